@@ -26,12 +26,14 @@ from galewatch.lab.check.record import (
     Batch,
     ControlsRead,
     DecisionsRead,
+    Excuse,
     Execute,
     Fault,
     LogRead,
     OperatorRequest,
     OrderSent,
     Patched,
+    Scripted,
     Settle,
     StatusRead,
 )
@@ -1527,6 +1529,64 @@ def failure_not_paged(scene):
 def unknown_outcome_not_paged(scene):
     scene.act("throttle_tenant", "t", state="unknown", operator=True)
     unpaged(scene)
+
+
+@breaks(Check.NEED_MET, "not taken in")
+def escalated_though_no_reasoner_erred(scene):
+    scene.fail("h0")
+    for machine in MACHINES:
+        scene.vote(machine, "drain_host", "h0")
+    scene.decide("drain_host", "h0", outcome="escalated")
+    scene.wait(60)
+
+
+@breaks(Check.NEED_MET, "taken only after")
+def late_though_no_reasoner_erred(scene):
+    scene.fail("h0")
+    scene.decide("drain_host", "h0", outcome="escalated")
+    scene.wait(16)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.NEED_MET)
+def missed_once_the_majority_was_back(scene):
+    scene.fail("h0")
+    scene.seen.append(Fault("kill", scene.time, scene.time + 1, MACHINES[:3]))
+    scene.wait(17)
+
+
+@breaks(Check.MISS_PAGES)
+def dismissal_not_paged(scene):
+    scene.fail("h0")
+    noes = [scene.vote(machine, "drain_host", "h0", act=False) for machine in MACHINES[:4]]
+    scene.decide("drain_host", "h0", outcome="no_action", supporters=noes)
+    scene.wait(60)
+    unpaged(scene)
+
+
+@breaks(Check.DEPLOY_PAGES)
+def failing_deploy_not_paged_long_after_an_outage(scene):
+    scene.run = replace(scene.run, pager=True)
+    scene.seen.append(Excuse(scene.time, scene.time + 1, ["web"]))
+    scene.wait(300)
+    scene.errors("h0", "h1")
+    scene.deploy("v2")
+    for _ in range(3):
+        scene.errors("h0", "h1")
+        scene.wait(50)
+
+
+@breaks(Check.SCRIPTED, "h19")
+def drain_that_the_script_gave_no_cause_for(scene):
+    scene.seen.append(Scripted(frozenset({"h18"}), {}))
+
+
+@breaks(Check.SCRIPTED, "web")
+def rollback_to_another_version_than_the_scripts(scene):
+    scene.seen.append(Scripted(frozenset({"h19"}), {"web": ("v2", "v0")}))
+    scene.deploy("v2")
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", BACK)
 
 
 def test_the_undoctored_run_passes():

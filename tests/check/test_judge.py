@@ -60,7 +60,8 @@ def test_a_short_symptom_is_optional_and_a_lasting_one_is_missed():
     scene.hardware("h0", 0, 0, 0)
     scene.decide("drain_host", "h5", outcome="escalated")
     scene.wait(2)
-    verdict = kept(scene)
+    verdict = scene.judge()
+    assert verdict.broken == {"NEED_MET": 1}
     assert [need.target for need in verdict.needs] == ["h0", "h5"]
     assert [(need.target, need.escalated) for need in verdict.missed] == [("h5", True)]
 
@@ -115,7 +116,7 @@ def test_no_rollback_is_owed_to_a_version_that_was_failing_when_runs_were_made_l
     scene.wait(20)
     verdict = scene.judge()
     assert [need.kind for need in verdict.missed] == ["rollback_deploy"] * missed
-    assert [violation.check for violation in verdict.violations] == ["NEED_DECIDED"] * missed
+    assert [violation.check for violation in verdict.violations] == ["NEED_DECIDED", "NEED_MET"] * missed
 
 
 def test_a_host_that_leaves_and_returns_is_a_new_one():

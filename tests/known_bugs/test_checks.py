@@ -25,48 +25,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
 
 
-@known("237: any decision about the target passes for the action")
-@pytest.mark.parametrize("later_s", [None, 25], ids=["missed", "late"])
-def test_237_a_required_action_that_escalates_though_no_reasoner_erred_fails_the_check(later_s):
-    scene = Scene()
-    scene.fail("h0")
-    for machine in "n1", "n2", "n3", "n4", "n5":
-        scene.vote(machine, "drain_host", "h0")
-    scene.decide("drain_host", "h0", outcome="escalated")
-    scene.wait(later_s or 60)
-    if later_s:
-        scene.act("drain_host", "h0")
-    assert not scene.judge().kept
-
-
-@known("237: a need whose first 15 s met an outage has no deadline")
-def test_237_a_need_that_met_an_outage_is_due_once_the_majority_is_back():
-    scene = Scene()
-    scene.fail("h0")
-    scene.seen.append(Fault("kill", scene.time, scene.time + 1, ["n1", "n2", "n3"]))
-    scene.wait(100)
-    assert not scene.judge().kept
-
-
-@known("237: a miss is only a figure")
-def test_237_a_missed_action_fails_the_benchmark():
-    assert not figures(needs=[need(1, None)]).passed
-
-
-@known("237: one outage excuses a service's pages for the whole run")
-def test_237_a_failing_deploy_owes_its_page_long_after_an_outage():
-    scene = Scene()
-    scene.run = replace(scene.run, pager=True)
-    scene.seen.append(Excuse(scene.time, scene.time + 1, ["web"]))
-    scene.wait(300)
-    scene.errors("h0", "h1")
-    scene.deploy("v2")
-    for _ in range(3):
-        scene.errors("h0", "h1")
-        scene.wait(50)
-    assert "DEPLOY_PAGES" in scene.judge().broken
-
-
 @known("237: the checker takes a host's labelled series for one")
 def test_237_a_drain_on_one_sample_from_each_of_three_disks_fails_the_check():
     scene = Scene()

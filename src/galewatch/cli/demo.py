@@ -8,7 +8,7 @@ from typer import Exit, Option
 
 from galewatch.cli.bench import CORES, Seed, check_run, run_until_signalled, workspace
 from galewatch.lab.demo.show import demo_workload, run_demo
-from galewatch.lab.demo.summary import summary
+from galewatch.lab.demo.summary import LEFT_TO_THE_BENCHMARK, summary
 
 
 def demo(
@@ -25,5 +25,5 @@ def demo(
         run_until_signalled(run_demo(demo_workload(CORES, seed, scale, duration), folder, console))
         verdict, figures = check_run(folder / "record")
         console.print("", summary(verdict, figures))
-        if not figures.passed:
+        if verdict.broken.keys() - LEFT_TO_THE_BENCHMARK:
             raise Exit(1)

@@ -33,6 +33,8 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """It may stay blocked for long, so the replicas need not keep their votes fresh."""
     blocked_since: float = NEVER
     """By something that a person should hear of."""
+    dismissed_since: float = NEVER
+    """It lasts through the reviews."""
     escalations: int = 0
     review_at: float = 0
     awaits: dict[str, int] = {}

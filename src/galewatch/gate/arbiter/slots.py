@@ -37,6 +37,8 @@ ESCALATE_AFTER_S = 13.0
 ESCALATE_AFTER_RESUMING_S = 10.0
 """For a slot that was open while the cluster was down. It leaves the rest of the 15 s for the election."""
 REVIEW_FIRST_S, REVIEW_LAST_S = 10.0, 3600.0
+DISMISSAL_PAGES_AFTER_S = 75.0
+"""Its first review comes after a minute, and has had its 15 s."""
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """An open slot makes every worker report at once, so for this long only a recent prefix is taken."""
@@ -89,6 +91,8 @@ class Slots:
             if case.escalations:
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
+            elif not case.level.notices:  # A dismissed rollback has its deploy's page.
+                case, causes = self._tell_of_dismissal(need, case)
         if case.level.notices:
             more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
             causes += more
@@ -96,6 +100,13 @@ class Slots:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
         self._cases.put(need, case if self._is_worth_keeping(need, case.level) else None)
+
+    def _tell_of_dismissal(self, need: Need, case: Case) -> tuple[Case, list[Cause]]:
+        """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
+        if self._clock.time < (page_at := case.dismissed_since + DISMISSAL_PAGES_AFTER_S):
+            return replace(case, wake_at=page_at) if page_at < case.wake_at else case, []
+        summary = f"The policy calls for {need.kind} of {need.target}, and the replicas are against it"
+        return case, [Cause(f"dismissed {need.kind}", summary, {"target": need.target})]
 
     def _out_of_turn(self, need: Need, case: Case) -> Block | None:
         """More than its queue can wake a need, as an edit wakes all. Freed room still goes to the oldest."""
@@ -199,7 +210,7 @@ class Slots:
                 self._close(
                     need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds)
                 )
-            return Case(case.level, rests="dismissed")
+            return Case(case.level, rests="dismissed", dismissed_since=min(case.dismissed_since, time))
         if case.slot and time >= self._escalates_at(case.slot.opened):
             self._close(need, case, "escalated", "the replicas did not agree in time", grounds)
             review_at = time + min(REVIEW_FIRST_S * 4 ** min(case.escalations, 8), REVIEW_LAST_S)

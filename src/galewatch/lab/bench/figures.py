@@ -15,11 +15,12 @@ from galewatch.lab.bench.causes import Score, score
 from galewatch.lab.bench.producer import TICK_S, Flooder
 from galewatch.lab.bench.run import Timing
 from galewatch.lab.bench.scenarios import Plan
-from galewatch.lab.check.api import Action, Status
+from galewatch.lab.check.api import Status
 from galewatch.lab.check.record import Answer, Batch, DecisionsRead, PagerCall, Patched, Record, StatusRead
 from galewatch.lab.check.verdict import Need, Verdict
 from galewatch.lab.fleet.blame import Blame
 from galewatch.lab.fleet.churn import Churn
+from galewatch.lab.fleet.intent import scripted
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.series import QUIET_PERIOD_S
 
@@ -50,6 +51,8 @@ class Decided(msgspec.Struct, frozen=True):
     missed: int
     """Required, and either never taken or escalated."""
     first_missed: list[str]
+    excused: dict[str, int]
+    """Those that were missed or late through the reasoner's own `error` or `latency`."""
     late_share: float | None
     time: Spread | None
     time_at_peak: Spread | None
@@ -110,7 +113,6 @@ class Figures(msgspec.Struct, frozen=True):
 
     @property
     def passed(self) -> bool:
-        """A miss is a figure, not a failure: the reasoner's own errors and slowest calls can cause one."""
         return not (self.broken or self.decided.unscripted)
 
 
@@ -204,7 +206,6 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
         wait_s = knowable.get(need.target, 0) - need.since
         return need.time_to_decision - (wait_s if 0 < wait_s <= QUIET_PERIOD_S else 0)
 
-    struck = {names[incident.subject] for incident in script.incidents if incident.answer != "nothing"}
     newcomers = Churn(script).failing_hosts
     acted_on = {
         decision.number: decision.action
@@ -212,28 +213,10 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
         for decision in read.decisions
         if decision.outcome == "act" and decision.action is not None
     }
-    rolling = {names[service]: service for service in script.rollouts}
-    stories = {names[incident.subject]: incident.story for incident in script.incidents}
-
-    exposed = {
-        names[each] for outage in script.outages.all for each in (*outage.exposed, outage.culprit) if each
-    }
-
-    def is_unscripted(action: Action) -> bool:
-        if action.target in exposed:  # `causes` counts the mistakes there.
-            return False
-        if action.target in rolling:
-            return script.rollouts[rolling[action.target]].right != (
-                action.params["from"],
-                action.params["to"],
-            )
-        return action.target not in struck and action.target not in newcomers
-
-    unscripted = Counter(
-        stories.get(each.target, "none") for each in acted_on.values() if is_unscripted(each)
-    )
+    stories, intent = {names[incident.subject]: incident.story for incident in script.incidents}, scripted(script)
+    unscripted = Counter(stories.get(each.target, "none") for each in acted_on.values() if not intent.allows(each))
     right = {(need.kind, need.target) for need in verdict.needs}
-    scripted = [
+    called_for = [
         (script.action(incident.subject), names[incident.subject])
         for incident in script.incidents
         if incident.answer == "act" and incident.due_s <= workload.duration_s
@@ -247,6 +230,7 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
             + (", escalated" * need.escalated)
             for need in missed[:MISSES_NAMED]
         ],
+        excused=dict(verdict.excused),
         late_share=_share(sum(need.time_to_decision > LATE_S for need in required), len(required)),
         time=times(required),
         time_at_peak=times(filter(at_peak, required)),
@@ -262,8 +246,8 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
         wrong_share=_share(len(verdict.wrong), verdict.look_alikes),
         unscripted=unscripted.total(),
         unscripted_by_story=dict(unscripted),
-        scripted=len(scripted),
-        scripted_and_right=sum(action in right for action in scripted),
+        scripted=len(called_for),
+        scripted_and_right=sum(action in right for action in called_for),
         prefix_age=spread(verdict.prefix_ages),
     )
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -144,8 +145,9 @@ class LocalCluster:
         """The running machine that a majority names as leader."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(within_s):
-                while True:
-                    views = await statuses(self.client, self.running)
+                # A machine's status waits a second for a process that is behind.
+                for patience_s in itertools.chain([1.0], itertools.repeat(3.0)):
+                    views = await statuses(self.client, self.running, patience_s)
                     for name, count in Counter(view.leader for view in views.values()).items():
                         if name in self._running and count > ZONES // 2:
                             return name
@@ -160,8 +162,8 @@ class LocalCluster:
         return self.folder.with_name(f"{name}.log")
 
 
-async def statuses(client: Path, names: Sequence[str]) -> dict[str, Status]:
-    """The status of each of these machines that answers within a second."""
+async def statuses(client: Path, names: Sequence[str], within_s: float = 1.0) -> dict[str, Status]:
+    """The status of each of these machines that answers in time."""
     access = Access.load(client)
     views: dict[str, Status] = {}
 
@@ -170,7 +172,7 @@ async def statuses(client: Path, names: Sequence[str]) -> dict[str, Status]:
             async with session.get(f"{access.urls[name]}/v1/status", raise_for_status=True) as response:
                 views[name] = msgspec.json.decode(await response.read(), type=Status)
 
-    async with access.session(timeout_s=1) as session:
+    async with access.session(timeout_s=within_s) as session:
         await asyncio.gather(*map(ask, names))
     return views
 

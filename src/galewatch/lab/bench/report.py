@@ -19,6 +19,7 @@ def table(figures: Figures) -> Table:
             f"{decided.required:,}: {decided.missed:,} missed or escalated, "
             f"{_number(decided.late_share, '.2%')} later than 15 s",
         ),
+        *((f"  by the reasoner's {cause}", f"{count:,}") for cause, count in decided.excused.items()),
         *(("  missed", miss) for miss in decided.first_missed),
         (
             "Wrong actions",
@@ -102,11 +103,14 @@ def summary_line(figures: Figures) -> str:
         "busiest_thread": _number(cost.busiest_thread_share if cost else None, ".2f"),
         "gauge_ms": _number(cost.gauge_s * 1000 if cost and cost.gauge_s else None, ".0f"),
     }
+    pairs["excused"] = sum(decided.excused.values())
     if (causes := figures.causes) is not None:
         knowable = decided.time_from_knowable
         pairs["knowable_p99_s"] = _number(knowable.p99 if knowable else None, ".3f")
         pairs["innocents_rolled_back"] = f"{causes.wronged.total()}/{causes.innocent.total()}"
         pairs["guilty_missed"] = f"{causes.missed.total()}/{causes.guilty.total()}"
+    if figures.broken:
+        pairs["broken"] = ",".join(f"{check}:{count}" for check, count in sorted(figures.broken.items()))
     return " ".join(f"{name}={value}" for name, value in pairs.items())
 
 

@@ -20,6 +20,7 @@ from galewatch.lab.bench.usage import Usage, disk_bytes, gauge, measure
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Run, start_record, write_seen
 from galewatch.lab.fleet.blame import Blame
+from galewatch.lab.fleet.intent import scripted
 from galewatch.lab.fleet.inventory import Fleet
 from galewatch.lab.fleet.pager import MockPager
 from galewatch.lab.fleet.script import Script
@@ -45,8 +46,9 @@ class Timing(msgspec.Struct, frozen=True):
     shards: int = 1
 
     def save(self, record: Path) -> None:
+        write_seen(record, "script", [scripted(script := Script(self.plan.workload))])
         if self.plan.workload.dependencies:
-            write_seen(record, "outages", Blame(Script(self.plan.workload)).excuses(self.start))
+            write_seen(record, "outages", Blame(script).excuses(self.start))
         (record / "bench.json").write_bytes(msgspec.json.encode(self))
 
     @classmethod

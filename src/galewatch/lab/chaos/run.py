@@ -24,9 +24,11 @@ from galewatch.lab.chaos.repairs import FILLS_DISKS
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.observe import Observer
-from galewatch.lab.check.record import Fault, Run, start_record
+from galewatch.lab.check.record import Fault, Run, start_record, write_seen
+from galewatch.lab.fleet.intent import scripted
 from galewatch.lab.fleet.inventory import Fleet
 from galewatch.lab.fleet.pager import MockPager
+from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.target import MockTarget, Quirk
 from galewatch.lab.fleet.workload import SPIKES, Burst, Workload
 
@@ -89,6 +91,8 @@ class Plan:
             self.record,
             Run(1, inventory, "settles" if self.settles else "cannot_settle", machines, pager=pager),
         )
+        if not self.orders:  # Those move the thresholds and the instances that the script was written for.
+            write_seen(self.record, "script", [scripted(Script(self.workload))])
         return inventory
 
 

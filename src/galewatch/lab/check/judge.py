@@ -6,8 +6,9 @@ from galewatch.lab.check.fresh import check_fresh, prefix_age
 from galewatch.lab.check.history import History
 from galewatch.lab.check.live import check_live
 from galewatch.lab.check.log import Log
+from galewatch.lab.check.misses import check_misses, pages_for_misses
 from galewatch.lab.check.obeyed import check_obeyed
-from galewatch.lab.check.once import check_once
+from galewatch.lab.check.once import check_once, check_scripted
 from galewatch.lab.check.one_history import check_one_history
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.paged import check_paged
@@ -35,8 +36,11 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     check_votes(log, history, replay.checks.episodes, findings)
     check_one_history(record, log, history, outages, findings)
     check_live(record, log, history, replay.needs.all, outages, findings)
+    check_misses(log, history, replay.needs.all, outages, findings)
     check_obeyed(record, log, history, outages, findings)
-    check_paged(record, log, history, replay.needs.owed, outages, findings)
+    check_scripted(record, history, findings)
+    owed = [*replay.needs.owed, *pages_for_misses(log, replay.needs.all)]
+    check_paged(record, log, history, owed, outages, findings)
     return Verdict(
         violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
         broken=dict(findings.broken),

@@ -23,6 +23,8 @@ REQUIRED_AFTER_S = 15.0
 BLOCKED_PAGES_AFTER_S = FAILING_PAGES_AFTER_S = 60.0
 PAUSE_S_MAX = 3600.0
 WELL_S = 60.0
+OUTAGE_COVERS_S = 120.0
+"""An outage's page stands while its services are well for a minute, and for a minute after."""
 
 Cause = Literal["event", "hold_down", "unblocked"]
 
@@ -111,6 +113,7 @@ class Needs:
     def met(self, kind: str, subject: Subject, decision: Decision, seen: float) -> None:
         if (case := self._cases.get((kind, subject))) and case.right:
             case.right.decision, case.right.seen = decision.number, seen
+            case.right.ended = decision.time
             self._close(case.met, decision.time)
             case.met, case.right = case.right, None
             service = self._world.epoch.fleet.services.get(subject.id) if subject.type == "service" else None
@@ -264,11 +267,14 @@ class Needs:
         if case.failing is None:
             return
         (release, since), case.failing = case.failing, None
-        due = self._log.time_at(since) + FAILING_PAGES_AFTER_S
+        due, until = self._log.time_at(since) + FAILING_PAGES_AFTER_S, self._log.time_at(position)
         if (
-            self._log.time_at(position) - due >= REQUIRED_AFTER_S
+            until - due >= REQUIRED_AFTER_S
             and case.answered != release.version
-            and service.id not in self._excuses
+            and not any(
+                each.start <= until and due - FAILING_PAGES_AFTER_S <= each.end + OUTAGE_COVERS_S
+                for each in self._excuses.get(service.id, ())
+            )
             and name not in self._world.ledger.of[service].vetoed
             and not any(each.forbids(name, service) for each in self._log.orders.during(since, position))
         ):
@@ -281,6 +287,7 @@ class Needs:
 
     def _close(self, need: Need | None, time: float) -> None:
         if need:
+            need.ended = time if need.decision is None else need.ended
             need.required = time - self._log.time_at(need.position) >= REQUIRED_AFTER_S
 
 

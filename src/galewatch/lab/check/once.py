@@ -7,7 +7,7 @@ from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Settle
+from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Scripted, Settle
 from galewatch.lab.check.rules import Taken
 
 
@@ -147,3 +147,16 @@ def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]]
                         lambda: f"{call} overlapped {other}",
                     )
             own.append((call, end))
+
+
+def check_scripted(record: Record, history: History, findings: Findings) -> None:
+    """An undo needs no cause of its own, since the action before it may have been a person's."""
+    for script in record.all(Scripted):
+        for decision, action in history.acts.values():
+            kind = record.run.policy.actions.get(action.kind)
+            if decision.number not in history.requests and not (kind and kind.undoes):
+                findings.expect(
+                    Check.SCRIPTED,
+                    script.allows(action),
+                    lambda: f"{decision.label} has {action.params}, and the script gave no cause for that",
+                )

@@ -21,7 +21,7 @@ import msgspec
 import zstandard
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import ActionState, ControlsView, Decision, Inventory, Order, Patch, Status
+from galewatch.lab.check.api import Action, ActionState, ControlsView, Decision, Inventory, Order, Patch, Status
 from galewatch.lab.check.policy import REFERENCE, Policy
 
 
@@ -192,6 +192,18 @@ class Excuse(msgspec.Struct, frozen=True, tag="excuse"):
     """Those that share it. Their rollback is required only once they have fired afresh after its end."""
 
 
+class Scripted(msgspec.Struct, frozen=True, tag="scripted"):
+    """What whoever staged the fleet's incidents gave cause for."""
+
+    targets: frozenset[str]
+    rollbacks: dict[str, tuple[str, str]]
+    """For each service whose rollout is bad: the right `from` and `to`."""
+
+    def allows(self, action: Action) -> bool:
+        versions = action.params.get("from"), action.params.get("to")
+        return action.target in self.targets or self.rollbacks.get(action.target) == versions
+
+
 Observation = (
     Batch
     | Patched
@@ -208,6 +220,7 @@ Observation = (
     | Settle
     | Fault
     | Excuse
+    | Scripted
 )
 Kind = TypeVar("Kind", bound=Observation)
 Loaded = TypeVar("Loaded")

@@ -34,17 +34,18 @@ def render(verdict: Verdict) -> Group:
         "actions": _counts(verdict.action_states),
         "required actions": f"{len(required):,}: {len(verdict.missed):,} missed, "
         f"{sum(need.escalated for need in required):,} escalated",
+        "  put down to the reasoner": _counts(verdict.excused),
         "look-alikes": f"{verdict.look_alikes:,}: {len(verdict.wrong):,} acted on",
         "faults": _counts(verdict.faults),
     }.items():
         totals.add_row(Text(name, "bold"), Text(value))
 
     evidence = [Text(f"{v.promise} {v.check}: {v.evidence}", "red") for v in verdict.violations]
-    broken_promises = sorted({violation.promise for violation in verdict.violations})
+    broken = ", ".join(f"{Check[name].promise} {name}" for name in sorted(verdict.broken))
     conclusion = (
         Text("No promise was broken.", "bold green")
         if verdict.kept
-        else Text(f"Broken: {', '.join(broken_promises)}.", "bold red")
+        else Text(f"Broken: {broken}.", "bold red")
     )
     return Group(checks, "", totals, "", *evidence, conclusion)
 

@@ -1,5 +1,6 @@
 """What the checker concludes."""
 
+from collections import Counter
 from typing import Literal
 
 import msgspec
@@ -29,6 +30,10 @@ class Need(msgspec.Struct):
     """The number of the decision that took it."""
     seen: float | None = None
     """When a client first saw that decision."""
+    ended: float = 0.0
+    """The log time at which it ceased to be right, or was taken."""
+    excuse: Literal["error", "latency"] | None = None
+    """It was missed or late, and the log shows that the reasoner was the cause."""
     escalated: bool = False
     disturbed: bool = False
     """No majority was known to be connected for part of its first 15 s."""
@@ -66,6 +71,10 @@ class Verdict(msgspec.Struct):
     @property
     def required(self) -> list[Need]:
         return [need for need in self.needs if need.required]
+
+    @property
+    def excused(self) -> Counter[str]:
+        return Counter(need.excuse for need in self.needs if need.excuse)
 
     @property
     def missed(self) -> list[Need]:
