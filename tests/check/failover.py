@@ -56,7 +56,9 @@ def rehearse_failover(seed, scale=0.05):
             if isinstance(sender, Feed):
                 rows, endings, beats = sender.take(float(pace.beats(time_s)))
                 if len(rows):
-                    cluster.send(_EVENTS.decode_lines(sender.render(rows, endings, START + pace.seconds(beats))))
+                    cluster.send(
+                        _EVENTS.decode_lines(sender.render(rows, endings, START + pace.seconds(beats)))
+                    )
             while isinstance(sender, deque) and sender and sender[0][0] < time_s:
                 cluster.change(sender.popleft()[1])
     return cluster, script
@@ -67,6 +69,13 @@ if __name__ == "__main__":
         cluster, script = rehearse_failover(seed)
         verdict = judge(cluster.record())
         stories = {script.fleet.names[each.subject]: each.story for each in script.incidents}
-        print(seed, len(verdict.required), "required", len(verdict.missed), "missed", verdict.broken, flush=True)
+        print(
+            seed, len(verdict.required), "required", len(verdict.missed), "missed", verdict.broken, flush=True
+        )
         for violation in verdict.violations[:6]:
-            print("   ", violation.check, violation.evidence[:300], [s for n, s in stories.items() if n in violation.evidence])
+            print(
+                "   ",
+                violation.check,
+                violation.evidence[:300],
+                [s for n, s in stories.items() if n in violation.evidence],
+            )

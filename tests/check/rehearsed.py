@@ -1,9 +1,10 @@
 """Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
 
-`python -m tests.check.rehearsed FIRST LAST [instances]` tries a range of seeds.
+`python -m tests.check.rehearsed FIRST LAST [instances] [labels]` tries a range of seeds.
 """
 
 import sys
+from collections import defaultdict
 from functools import partial
 from itertools import groupby
 from random import Random
@@ -14,12 +15,13 @@ from msgspec.structs import replace
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
 from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.lab.check import api, record
 from galewatch.lab.check.fleet import Fleet
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Threshold
-from galewatch.lab.fleet.random_events import random_events
+from galewatch.lab.fleet.random_events import Arrival, random_events
 from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory, random_patch, random_policy
 from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
@@ -203,16 +205,40 @@ def with_short_windows(random):
     )
 
 
-def rehearse(seed, seconds=400, instances=False):
+def labelled(random, policy, inventory, span):
+    """A second series, under a label, for about half of the subjects of each signal but the deploys."""
+    chosen = defaultdict(lambda: random.random() < 0.5)
+    return [
+        Arrival(time, replace(event, labels={"disk": "b"}))
+        for time, event in random_events(random, policy, inventory, span)
+        if not event.text and chosen[event.signal, event.service, event.host, event.tenant]
+    ]
+
+
+def retract(cluster, random, events):
+    """Some of what was lately said of one of these events' subjects."""
+    event = random.choice(events)
+    subject = {of: getattr(event, of) for of in ("service", "host", "tenant") if getattr(event, of)}
+    last = cluster.position - random.choice([0, 0, random.randrange(min(500, cluster.position))])
+    first = max(1, last - random.choice([30, 300, 3000]))
+    if not event.text:
+        cluster.order(records.Retract(event.signal, subject, Retraction([], first, last)))
+
+
+def rehearse(seed, seconds=400, instances=False, labels=False):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
     With `instances`, services list theirs and roll out, and four seeds in seven have the reference policy.
+    With `labels`, subjects have several series of a signal, and evidence is retracted.
     """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
     if instances and seed % 7 < 4:
         policy = with_short_windows(random)
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
+    if labels:
+        more = labelled(random, policy, inventory, (START, START + seconds))
+        arrivals = sorted(arrivals + more, key=lambda arrival: arrival.time)
     inventory = with_instances(random, inventory) if instances else inventory
     cluster = Recorded(policy, inventory, random)
     rollouts = Rollouts(cluster, drawn_for, random)
@@ -221,6 +247,8 @@ def rehearse(seed, seconds=400, instances=False):
         events = [arrival.event for arrival in batch]
         if events := list(rollouts.events(events)) if instances else events:
             cluster.send(events)
+        if labels and events and random.random() < 0.05:
+            retract(cluster, random, events)
         if instances:
             rollouts.step()
         if seed % 2 and random.random() < 0.04:
@@ -238,7 +266,9 @@ def rehearse(seed, seconds=400, instances=False):
 
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        verdict = judge(rehearse(seed, instances="instances" in sys.argv).record())
+        verdict = judge(
+            rehearse(seed, instances="instances" in sys.argv, labels="labels" in sys.argv).record()
+        )
         print(seed, verdict.outcomes, len(verdict.required), "required", len(verdict.missed), "missed")
         for violation in verdict.violations[:3]:
             print("   ", seed, violation.check, violation.evidence[:400])

@@ -213,8 +213,13 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
         for decision in read.decisions
         if decision.outcome == "act" and decision.action is not None
     }
-    stories, intent = {names[incident.subject]: incident.story for incident in script.incidents}, scripted(script)
-    unscripted = Counter(stories.get(each.target, "none") for each in acted_on.values() if not intent.allows(each))
+    stories, intent = (
+        {names[incident.subject]: incident.story for incident in script.incidents},
+        scripted(script),
+    )
+    unscripted = Counter(
+        stories.get(each.target, "none") for each in acted_on.values() if not intent.allows(each)
+    )
     right = {(need.kind, need.target) for need in verdict.needs}
     called_for = [
         (script.action(incident.subject), names[incident.subject])

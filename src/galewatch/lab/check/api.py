@@ -205,6 +205,17 @@ class Resolve(_Order, frozen=True, tag="resolve"):
     state: Literal["done", "failed"]
 
 
+class Span(msgspec.Struct, frozen=True):
+    first: int
+    last: int
+
+
+class Retract(msgspec.Struct, frozen=True, tag="retract"):
+    signal: str
+    subject: dict[Literal["host", "tenant", "service"], str]
+    retraction: Span
+
+
 class Claim(msgspec.Struct, frozen=True, tag="claim", gc=False):
     action: str
     attempt: int
@@ -281,7 +292,7 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-Note = Order | Claim | Result | Steps | Configure | Change | NewGeneration | Enlist | Join | Report
+Note = Order | Retract | Claim | Result | Steps | Configure | Change | NewGeneration | Enlist | Join | Report
 """The entries, other than events, that the checker reads."""
 
 

@@ -7,6 +7,7 @@ all do.
 """
 
 import enum
+import heapq
 import math
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Iterator
@@ -86,22 +87,48 @@ class SeriesHistory:
         self._window: list[Happened] = []
         self._silence: Happened | None = None
         self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
+        self._variants: dict[int, SeriesHistory] = {}
+        """By labels. The first to report is this one itself."""
+        self._was_retracted = False
+
+    def variant(self, labels: int) -> "SeriesHistory":
+        if labels not in self._variants:
+            new = self._variants[labels] = SeriesHistory(self._folds) if self._variants else self
+            for each in self._happened if new is not self else ():
+                if each.what == "deploy":
+                    new._insert(each)
+        return self._variants[labels]
+
+    def known(self, labels: int) -> "SeriesHistory | None":
+        return self._variants.get(labels)
+
+    @property
+    def variants(self) -> list["SeriesHistory"]:
+        return list(self._variants.values()) or [self]
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether `samples` are all that the product has to go by."""
+        return len(self._variants) <= 1 and not self._was_retracted
 
     def __contains__(self, condition: Condition) -> bool:
         return condition in self._folds
 
     def __getitem__(self, condition: Condition) -> "Fold":
-        return self._folds[condition]
+        if len(self._variants) <= 1:
+            return self._folds[condition]
+        return _AnyOf([each._folds[condition] for each in self.variants])
 
     @property
     def is_live(self) -> bool:
         return self.newest > -math.inf and not self.silent
 
     def samples(self) -> Iterator[Happened]:
-        return (each for each in self._happened if each.what == "sample")
+        happened = heapq.merge(*(each._happened for each in self.variants))
+        return (each for each in happened if each.what == "sample")
 
     def may_fire_before(self, date: float, position: int) -> bool:
-        return any(fold.before(date, position)[0] & State.FIRING for fold in self._folds.values())
+        return any(self[condition].before(date, position)[0] & State.FIRING for condition in self._folds)
 
     def sample(self, position: int, value: float, ts: float, time: float, limit_s: float) -> bool:
         """Returns whether anything but the length of a run may have changed."""
@@ -135,6 +162,8 @@ class SeriesHistory:
         surely_resets: bool = True,
     ) -> None:
         """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
+        for other in self.variants[1:]:
+            other.deploy(position, date, reset, instead_of, surely_resets)
         deploy = Happened(date, position, "deploy", reset=reset)
         for fold in self._folds.values():
             fold.note_deploy(
@@ -148,6 +177,18 @@ class SeriesHistory:
         for fold in self._folds.values() if reset is not Reset.NEVER else ():
             if fold.condition.reset_by_deploy and fold.state is State.UNKNOWN and not self.silent:
                 fold.doubt(State.CLEAR, position)  # It was silent at the deploy, but is not at the notice.
+
+    def retract(self, first: int, last: int, position: int) -> None:
+        """The samples at those positions lose their values."""
+        for other in self.variants[1:]:
+            other.retract(first, last, position)
+        self._was_retracted = True
+        for samples in self._happened, self._window:
+            samples[:] = [
+                each._replace(value=math.nan) if first <= each.position <= last else each for each in samples
+            ]
+        for fold in self._folds.values():
+            fold.note_retraction(position)
 
     def fall_silent(self, position: int, date: float) -> None:
         self.silent = True
@@ -222,6 +263,20 @@ class Fold:
             self.doubt(self.state | (self._readings[-1].says or 0), position)
         if late and self.state is not State.CLEAR:
             self.doubt(State.CLEAR | State.UNKNOWN, position)
+
+    def note_retraction(self, position: int) -> None:
+        """The product may know too little to work its state out again, or a deploy's. And healthy samples
+        that the sieve dropped may stand in for those that are gone."""
+        was, is_borrowed = self.state, self._readings[-1].borrowed
+        self.refold(0)
+        may_be_clear = was is State.CLEAR or is_borrowed
+        self.doubt(State.UNKNOWN | (State.CLEAR if may_be_clear else _NO_DOUBT), position)
+        self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
+
+    @property
+    def owes_a_run(self) -> bool:
+        known = (each.state for each in reversed(self._readings) if each.state is not State.UNKNOWN)
+        return next(known) is State.FIRING
 
     def has_run_since(self, date: float, surely: bool) -> bool:
         """Whether samples from that date on make a whole run for its present state.
@@ -318,3 +373,65 @@ class Fold:
 
     def _first_of_run(self, end: int) -> int:
         return min(sample.position for sample in self._run_to(end))
+
+
+def _of_all(variants: list[int]) -> int:
+    """A subject fires when any variant does, and is clear only when all are."""
+    may_not_fire = all(each & ~State.FIRING for each in variants)
+    return (
+        State.FIRING * any(each & State.FIRING for each in variants)
+        | State.CLEAR * all(each & State.CLEAR for each in variants)
+        | State.UNKNOWN * (may_not_fire and any(each & State.UNKNOWN for each in variants))
+    )
+
+
+class _AnyOf(Fold):
+    """One condition over the series that labels tell apart."""
+
+    def __init__(self, folds: list[Fold]) -> None:
+        self.condition, self._folds = folds[0].condition, folds
+
+    @property
+    def _speakers(self) -> list[Fold]:
+        return [fold for fold in self._folds if fold.possible & State.FIRING] or self._folds
+
+    @property
+    def state(self) -> State:
+        return State(_of_all([fold.state for fold in self._folds]))
+
+    @property
+    def possible(self) -> int:
+        """One that falls silent while clear is forgotten, and may come back as a new one."""
+        return _of_all(
+            [
+                fold.possible | (State.CLEAR if fold.state is State.UNKNOWN and not fold.owes_a_run else 0)
+                for fold in self._folds
+            ]
+        )
+
+    @property
+    def onset(self) -> int:
+        return min(fold.onset for fold in self._speakers)
+
+    @property
+    def fired(self) -> Fired:
+        return Fired(min(fold.fired.date for fold in self._speakers), is_sure=False)
+
+    def before(self, date: float, position: int) -> tuple[int, Fired]:
+        then = [fold.before(date, position) for fold in self._folds]
+        return _of_all([possible for possible, _ in then]), Fired(max(f.date for _, f in then), is_sure=False)
+
+    def has_run_since(self, date: float, surely: bool) -> bool:
+        return (all if surely else any)(fold.has_run_since(date, surely) for fold in self._speakers)
+
+    def has_run_since_a_reset(self) -> bool:
+        return all(fold.has_run_since_a_reset() for fold in self._folds)
+
+    def replace(self, earlier: Iterable[Fold], position: int) -> None:
+        variants = [fold for each in earlier if isinstance(each, _AnyOf) for fold in each._folds]
+        for fold in self._folds:
+            fold.replace(variants, position)
+
+    def doubt(self, states: int, position: int) -> None:
+        for fold in self._folds:
+            fold.doubt(states, position)

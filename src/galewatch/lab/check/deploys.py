@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from galewatch.lab.check.api import Retract
 from galewatch.lab.check.conditions import Fired, Fold, Happened, Reset, SeriesHistory, State
 from galewatch.lab.check.doubts import LATE_S, Tells, tells
 from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
@@ -91,6 +92,15 @@ class Deploys:
 
     def note(self, service: str, release: Release) -> None:
         self._policy_at[service, release.position] = self._epoch().policy
+
+    def retract(self, service: str, order: Retract, position: int) -> None:
+        """From the instances that have left. Whether a version served is then judged afresh."""
+        self._served.pop(service, None)
+        for member in self.roster(service).ever:
+            if order.subject.get("host") in (None, member.name.host) and order.signal in member.histories:
+                member.histories[order.signal].retract(
+                    order.retraction.first, order.retraction.last, position
+                )
 
     # Series
 
@@ -262,7 +272,7 @@ class Deploys:
         for member in self._members(service, condition.signal, its):
             history = self.history(service, condition.signal, member)
             samples = [e for e in self._kept(service, condition.signal, member) if not math.isnan(e.value)]
-            word = tells(member, samples, condition, start, end, time)
+            word = tells(member, samples, condition, start, end, time) if history.is_plain else Tells.AWAITED
             fires = condition in history and history[condition].before(*min(end, member.left))[0]
             if fires == State.FIRING and word in (Tells.WELL, Tells.TOO_FEW, Tells.NOTHING):
                 firing += 1

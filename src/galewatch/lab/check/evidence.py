@@ -10,14 +10,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from galewatch.lab.check.api import Service
+from galewatch.lab.check.api import Retract, Service
 from galewatch.lab.check.conditions import Fold, Reset, SeriesHistory, State
 from galewatch.lab.check.deploys import STATES, Deploys, backing
+from galewatch.lab.check.facts import Fact, Statement
 from galewatch.lab.check.fleet import Epoch, Fleet, Subject, Touched
 from galewatch.lab.check.instances import Member, Moment, Roster
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
-from galewatch.lab.check.scan import Notice
+from galewatch.lab.check.scan import Notice, variant_of
 from galewatch.lab.check.versions import Release, Versions
 
 JOINS_WITHIN_S = 900.0
@@ -42,8 +43,8 @@ class Evidence:
                 self._conditions[condition.signal][condition] = None
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
         self.ever_silent: set[Subject] = set()
-        self._facts: dict[Subject, dict[str, tuple[float, float | None]]] = defaultdict(dict)
-        self._fact_notices: dict[Subject, set[tuple[str, float, float | None]]] = defaultdict(set)
+        self._facts: dict[Subject, dict[tuple[str, int], Fact]] = defaultdict(dict)
+        """By signal and labels."""
         self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
 
@@ -59,10 +60,28 @@ class Evidence:
     def is_listed(self, number: int) -> bool:
         return bool(self._listed[number])
 
-    def fall_silent(self, number: int, position: int) -> None:
+    def fall_silent(self, number: int, variant: int, position: int) -> None:
         history, subjects = self.history(number)
-        history.fall_silent(position, self._log.time_at(position))
+        history.variant(variant).fall_silent(position, self._log.time_at(position))
         self.ever_silent.update(subjects)
+
+    def retract(self, order: Retract, position: int) -> set[Subject]:
+        """Returns the subjects that it bears on."""
+        span, subjects = order.retraction, {Subject(*each) for each in order.subject.items()}
+        if span.last >= position or not all(map(self.epoch.fleet.knows, subjects)):
+            return set()
+        for subject in subjects:
+            for (signal, _), fact in self._facts.get(subject, {}).items():
+                if signal == order.signal:
+                    fact.retract(span.first, span.last)
+        for number in self._series.retracted(order) if self._conditions[order.signal] else ():
+            history, its = self.history(number)
+            history.retract(span.first, span.last, position)
+            subjects.update(its)
+        for subject in filter(self.epoch.fleet.knows, subjects):
+            if subject.type == "service":
+                self.deploys.retract(subject.id, order, position)
+        return set(filter(self.epoch.fleet.knows, subjects))
 
     def notice(self, notice: Notice) -> list[Subject]:
         """Returns the subjects that it bears on, its own first, or none if it changes nothing."""
@@ -75,15 +94,8 @@ class Evidence:
             return []
         date = min(event.ts, self._log.time_at(notice.position))
         if signal.role == "fact":
-            sent = event.signal, event.ts, event.value
-            if (
-                sent in self._fact_notices[subject]
-                or date < self._facts[subject].get(event.signal, (date,))[0]
-            ):
-                return []
-            self._fact_notices[subject].add(sent)
-            self._facts[subject][event.signal] = date, event.value
-            return [subject]
+            fact = self._facts[subject].setdefault((event.signal, variant_of(event)), Fact())
+            return [subject] * fact.state(Statement(date, notice.position, event.ts, event.value))
         release = Release(date, notice.position, event.text or "", "notice")
         is_news, redated = (
             self.versions(subject.id).notice(release, event.ts) if event.text else (False, None)
@@ -127,7 +139,6 @@ class Evidence:
         for of in self.epoch.fleet.ids:
             for subject in (Subject(of, str(name)) for name in touched.left[of]):
                 self._facts.pop(subject, None)
-                self._fact_notices.pop(subject, None)
                 if of == "service":
                     self.deploys.forget(subject.id)
             for name in touched.joined[of]:
@@ -295,15 +306,18 @@ class Evidence:
         The parameters are None if it is a rollback, and there is no deploy to roll back.
         """
         declared: Params = {name: param.value for name, param in kind.params.items()}
-        facts = self._facts.get(subject, {})
-        excused = any(
-            unless.fact in facts and facts[unless.fact][1] == unless.equals for unless in kind.unless
-        )
+        said = [
+            fact.says(unless.equals)
+            for (signal, _), fact in self._facts.get(subject, {}).items()
+            for unless in kind.unless
+            if unless.fact == signal
+        ]
+        excused = {any(map(all, said)), any(map(any, said))}
         if kind.reverts_deploy_within_s is None:
-            yield declared, {excused}
+            yield declared, excused
             return
         for versions, no_better in self.deploys.proposals(kind, subject, time):
-            yield versions and declared | versions, {excused or each for each in no_better}
+            yield versions and declared | versions, {one or each for one in excused for each in no_better}
 
     # Silence
 
@@ -312,11 +326,10 @@ class Evidence:
         if host not in self.ever_silent:
             return False
         heard = [
-            self.history(number)[0].silent
+            each.silent
             for number in self._all_series(host)
-            if self.history(number)[0].silent
-            or self.history(number)[0].is_live
-            or self._was_always_heard(number, position)
+            for each in self.history(number)[0].variants
+            if each.silent or each.is_live or self._was_always_heard(number, position)
         ]
         return bool(heard) and all(heard)
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Event, Host, Instance, Inventory, Patch, Service, Tenant
+from galewatch.lab.check.api import Event, Host, Instance, Inventory, Patch, Retract, Service, Tenant
 from galewatch.lab.check.policy import Owner, Policy, Signal, Target
 
 
@@ -307,6 +307,20 @@ class Series:
             if policy is None or policy.signals.get(block.signal) == Signal(block.of)
             for name in names[block.of]
         ]
+
+    def retracted(self, order: Retract) -> list[int]:
+        """The series that it is about, those of instances that have left too."""
+        numbers = []
+        for block in (block for block in self.blocks.values() if block.signal == order.signal):
+            if block.of != "instance":
+                names: Iterable[Name] = [order.subject.get(block.of, "")] * (len(order.subject) == 1)
+            else:
+                service, host = order.subject.get("service"), order.subject.get("host")
+                instances = self._of_service.get(service, []) if service else self._names["instance"]
+                names = (name for name in instances if host in (None, name[1]))
+            places = self._places[block.of]
+            numbers += [block.numbers.start + places[name] for name in names if name in places]
+        return numbers
 
     def of_id(self, ids: set[str]) -> list[int]:
         """The series of the hosts, tenants and services with these ids, but not of their instances."""

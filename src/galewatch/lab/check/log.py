@@ -1,17 +1,30 @@
 """The whole log in about nine bytes an entry, with the evidence and the records that are worth replaying."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.lab.check.api import Change, Configure, Culprit, Enlist, Join, Note, Report, Service, digest
+from galewatch.lab.check.api import (
+    Change,
+    Configure,
+    Culprit,
+    Enlist,
+    Join,
+    Note,
+    Report,
+    Retract,
+    Service,
+    Stop,
+    digest,
+)
 from galewatch.lab.check.controls import Orders
 from galewatch.lab.check.edits import Edits
 from galewatch.lab.check.fleet import Series
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import ActionRead, DecisionsRead, Record
-from galewatch.lab.check.scan import SAMPLE, Columns, Notice, Samples, Stray, Wanted, scan
+from galewatch.lab.check.record import ActionRead, DecisionsRead, Record, SetAside
+from galewatch.lab.check.scan import SAMPLE, Columns, Notice, Samples, Stray, Wanted, scan, variant_of
 from galewatch.lab.check.sieve import Sieve
 
 LOG_TIME_ERROR_S = 0.5
@@ -24,6 +37,21 @@ def _has_other_versions(old: Service, new: Service) -> bool:
     versions = {instance.id: instance.version for instance in old.instances or ()}
     return old.version != new.version or any(
         versions.get(instance.id, instance.version) != instance.version for instance in new.instances or ()
+    )
+
+
+def _without(page: Columns, entry: SetAside) -> Columns:
+    """The entry stays in the log, and says nothing. The gates' stop takes its place."""
+    gone = range(entry.first, entry.first + entry.count)
+    notes = [each for each in page.notes if each[0] not in gone]
+    if entry.stops and page.positions[0] <= entry.first <= page.positions[-1]:
+        insort(notes, (entry.first, Stop(True)), key=lambda each: each[0])
+    return replace(
+        page,
+        samples=page.samples[~np.isin(page.samples["position"], gone)],
+        strays=[each for each in page.strays if each.position not in gone],
+        notices=[each for each in page.notices if each.position not in gone],
+        notes=notes,
     )
 
 
@@ -46,12 +74,15 @@ class Log:
         sieve = Sieve(self.series, self.edits.policies)
         sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
+        set_aside = record.all(SetAside)
         is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
         for page in scan(Wanted(list(self.series.blocks.values()), noticed), record.log, workers):
             if not len(page.positions):
                 continue
             if not self._extend(page, findings):
                 break
+            for entry in set_aside:
+                page = _without(page, entry)
             self._page_starts.append(int(page.positions[0]))
             sieve.add(*self._follow_edits(page))
             self.notices += page.notices
@@ -62,6 +93,7 @@ class Log:
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
         self.first_heard = sieve.first_heard
         self.orders = Orders(notes, self.edits)
+        self.retractions = [(at, note) for at, note in notes if isinstance(note, Retract)]
         self.reports = [
             (position, Enlist(note.founders) if isinstance(note, Configure) else note)
             for position, note in notes
@@ -87,7 +119,9 @@ class Log:
                 if name := self.edits.fleet.instance_named(event := item.event):
                     number = self.series.number(event.signal, "instance", name)
                     value = np.nan if event.value is None else event.value
-                    placed.append((position, number, value, event.ts, item.time))
+                    placed.append((position, number, value, event.ts, item.time, variant_of(event)))
+            elif isinstance(item, Retract):
+                edited[self.series.retracted(item)] = True
             elif isinstance(item, Configure | Change) and (done := self.edits.read(position, item)):
                 edit, touched = done
                 if edit.policy or not touched:

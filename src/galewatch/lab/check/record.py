@@ -21,7 +21,16 @@ import msgspec
 import zstandard
 
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.api import Action, ActionState, ControlsView, Decision, Inventory, Order, Patch, Status
+from galewatch.lab.check.api import (
+    Action,
+    ActionState,
+    ControlsView,
+    Decision,
+    Inventory,
+    Order,
+    Patch,
+    Status,
+)
 from galewatch.lab.check.policy import REFERENCE, Policy
 
 
@@ -192,6 +201,14 @@ class Excuse(msgspec.Struct, frozen=True, tag="excuse"):
     """Those that share it. Their rollback is required only once they have fired afresh after its end."""
 
 
+class SetAside(msgspec.Struct, frozen=True, tag="set_aside"):
+    """An entry that the gates failed on, as whoever made them fail knows it. It counts for nothing."""
+
+    first: int
+    count: int
+    stops: bool
+
+
 class Scripted(msgspec.Struct, frozen=True, tag="scripted"):
     """What whoever staged the fleet's incidents gave cause for."""
 
@@ -221,6 +238,7 @@ Observation = (
     | Fault
     | Excuse
     | Scripted
+    | SetAside
 )
 Kind = TypeVar("Kind", bound=Observation)
 Loaded = TypeVar("Loaded")

@@ -18,7 +18,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from galewatch.lab.check.actions import ActionChecks
-from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, SetMode, Stop
+from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retract, SetMode, Stop
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.edits import Edit
 from galewatch.lab.check.fleet import Subject, subjects_in
@@ -68,8 +68,8 @@ class Replay:
         self._controls = Controls()
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
         self._order = itertools.count()
-        self._lapsing: dict[int, float] = {}
-        """The series that may fall silent, each with the date of its newest sample."""
+        self._lapsing: dict[tuple[int, int], float] = {}
+        """The series and variants that may fall silent, each with the date of its newest sample."""
         self._room: list[bool] = []
         """Whether each of the fleet's budgets had room when last looked at."""
         self._plan()
@@ -80,6 +80,8 @@ class Replay:
     def _plan(self) -> None:
         for notice in self._log.notices:
             self._at(notice.position, _Step.EVENT, partial(self._notice, notice))
+        for position, retraction in self._log.retractions:
+            self._at(position, _Step.ORDER, partial(self._retract, retraction))
         self._at(1, _Step.REVIEW, self._review_the_healthy)
         for edit in self._log.edits.all:
             self._at(edit.position, _Step.ORDER, partial(self._edit, edit))
@@ -125,40 +127,47 @@ class Replay:
 
     # Evidence
 
-    def _sample(self, sample: tuple[int, int, float, float, float], may_lapse: bool) -> None:
-        (position, number, value, ts, time), evidence = sample, self._world.evidence
+    def _sample(self, sample: tuple[int, int, float, float, float, int], may_lapse: bool) -> None:
+        (position, number, value, ts, time, variant), evidence = sample, self._world.evidence
         if not evidence.is_listed(number):
             return
-        series, subjects = evidence.history(number)
+        history, subjects = evidence.history(number)
+        series = history.variant(variant)
         was_live = series.is_live
         if time - ts > evidence.epoch.policy.unknown_after_s:
             # It counts for nothing, except to show that a series which was never heard from is behind.
             if was_live:
-                self._watch(number, series.newest)
+                self._watch(number, variant, series.newest)
             elif not series.silent:
-                self._fall_silent(number)
+                self._fall_silent(number, variant)
             return
         changed = series.sample(position, value, ts, time, evidence.epoch.policy.unknown_after_s)
         if may_lapse:
-            self._watch(number, series.newest)
+            self._watch(number, variant, series.newest)
         for subject in subjects:
             if changed or subject in self.needs.awaiting_samples:
                 self._after_event(subject, ts)
             if series.is_live and not was_live:
                 self._after_sign_of_life(subject)
 
-    def _watch(self, number: int, newest: float) -> None:
-        self._lapsing[number] = newest
+    def _watch(self, number: int, variant: int, newest: float) -> None:
+        self._lapsing[number, variant] = newest
         silent_from = newest + self._world.policy.unknown_after_s + ROUNDING_S
-        self._at(self._log.first_at(silent_from), _Step.SILENCE, partial(self._lapse, number, newest))
+        self._at(
+            self._log.first_at(silent_from), _Step.SILENCE, partial(self._lapse, number, variant, newest)
+        )
 
-    def _lapse(self, number: int, newest: float) -> None:
-        series, _ = self._world.evidence.history(number)
-        if series.is_live and series.newest == newest < self._time - self._world.policy.unknown_after_s:
-            self._fall_silent(number)
+    def _lapse(self, number: int, variant: int, newest: float) -> None:
+        series = self._world.evidence.history(number)[0].known(variant)
+        if (
+            series
+            and series.is_live
+            and series.newest == newest < self._time - self._world.policy.unknown_after_s
+        ):
+            self._fall_silent(number, variant)
 
-    def _fall_silent(self, number: int) -> None:
-        self._world.evidence.fall_silent(number, self._position)
+    def _fall_silent(self, number: int, variant: int) -> None:
+        self._world.evidence.fall_silent(number, variant, self._position)
         for subject in self._world.evidence.history(number)[1]:
             self._review_soon([subject])
             self._after_sign_of_life(subject)
@@ -201,8 +210,8 @@ class Replay:
         self.needs.close(self._position, staying=policy.actions)
         world.evidence.adopt(policy, self._position)
         world.ledger.epoch = world.epoch
-        for number, newest in self._lapsing.items():
-            self._watch(number, newest)
+        for (number, variant), newest in self._lapsing.items():
+            self._watch(number, variant, newest)
         for subject in list(world.ledger.of):
             self._review_soon([subject])
             self._review_later(subject)
@@ -255,6 +264,9 @@ class Replay:
         if order.kind and not order.held:
             self._world.ledger.of[subject].vetoed.discard(order.kind)
         self._review_soon([subject])
+
+    def _retract(self, order: Retract) -> None:
+        self._review_soon(self._world.evidence.retract(order, self._position))
 
     def _resolve(self, order: Resolve) -> None:
         if subject := self._world.resolve(order.action, order.state):

@@ -16,14 +16,17 @@ import msgspec
 import numpy as np
 import zstandard
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Event, Hashes, Note, event_hashes, hash_lines
 from galewatch.lab.check.fleet import Block
 from galewatch.lab.check.record import Page, read_page
 
-SAMPLE = np.dtype([("position", "i8"), ("series", "i8"), ("value", "f8"), ("ts", "f8"), ("time", "f8")])
-"""`ts` is as it was sent, and `time` is the log's. A missing value is NaN."""
+SAMPLE = np.dtype(
+    [("position", "i8"), ("series", "i8"), ("value", "f8"), ("ts", "f8"), ("time", "f8"), ("variant", "u8")]
+)
+"""`ts` is as it was sent, and `time` is the log's. A missing value is NaN. `variant` is of its labels."""
 Samples = NDArray[np.void]
 
 
@@ -117,12 +120,19 @@ def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int16]:
     return np.fromiter(map(codes.get, names, repeat(-1)), np.int16)
 
 
+def variant_of(event: Event) -> int:
+    """0 for an event with no labels."""
+    return xxh3_64_intdigest(msgspec.json.encode(event.labels, order="sorted")) if event.labels else 0
+
+
 def _samples(
     block: Block, events: list[Event], positions: NDArray[np.int64], times: NDArray[np.float64]
 ) -> Samples:
     fields = ("service", "host", "instance") if block.of == "instance" else (block.of,)
     places = block.table.find(map(attrgetter(*fields), events))
-    samples = np.empty(len(events), SAMPLE)
+    samples = np.zeros(len(events), SAMPLE)
+    if any(map(attrgetter("labels"), events)):
+        samples["variant"] = np.fromiter(map(variant_of, events), np.uint64, len(events))
     samples["position"], samples["time"], samples["series"] = positions, times, block.numbers.start + places
     samples["value"] = np.array(list(map(attrgetter("value"), events)), np.float64)  # None becomes NaN.
     samples["ts"] = np.fromiter(map(attrgetter("ts"), events), np.float64, len(events))

@@ -1,6 +1,6 @@
 """Drops the samples that can change nothing, in bulk, so that Python steps through only the rest.
 
-A sample is *unusual* if it may complete a run that fires, or is out of order, late, valueless or a repeat.
+A sample is *unusual* if it may complete a run that fires, or is out of order, late, valueless, a repeat or labelled.
 The few before it are kept. So are all after it, until its series has *settled*: it has gone some way with
 nothing unusual, and has just had a whole healthy run. What lies between is dropped. The series is clear
 throughout, whatever lone spikes it has, and has the same last few samples by the time they matter.
@@ -81,9 +81,9 @@ class Sieve:
         rows[new] = samples.take(samples["series"].argsort(kind="stable"))
         self._recent[numbers] = rows.take((starts + counts)[:, None] + np.arange(WINDOW))
 
-        position, series, value, ts, time = (rows[column] for column in SAMPLE.names or ())
+        position, series, value, ts, time, variant = (rows[column] for column in SAMPLE.names or ())
         own, follows = series[new], position[new - 1] > 0
-        self._whole[own[follows & (ts[new] < ts[new - 1])]] = True
+        self._whole[own[(follows & (ts[new] < ts[new - 1])) | (variant[new] != 0)]] = True
         irregular = self._whole[own] | np.isnan(value[new]) | (time[new] - ts[new] > self._silent_after_s)
         for back in range(1, WINDOW + 1):
             irregular |= (ts[new] == ts[new - back]) & (value[new] == value[new - back])

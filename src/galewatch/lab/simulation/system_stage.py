@@ -6,7 +6,6 @@ Clients see it only through HTTP, and what they saw goes to the same checker tha
 import asyncio
 import contextlib
 import importlib
-import re
 import secrets
 import tempfile
 import time
@@ -23,7 +22,6 @@ from galewatch.gate import records
 from galewatch.gate.server import fold
 from galewatch.lab.check import record
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.promises import Check
 from galewatch.lab.fleet.random_rollouts import with_instances
 from galewatch.lab.fleet.target import MockTarget, Quirk
 from galewatch.lab.simulation import later_release
@@ -47,27 +45,13 @@ from galewatch.replica import worker
 
 _LAST_READS_S = 120.0
 _SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
-_BLIND_TO_RETRACTIONS = {
-    Check.ADMISSIBLE.name,
-    Check.ADMISSIBLE_AT_PREFIX.name,
-    Check.ADMISSIBLE_AT_CLAIM.name,
-    Check.LOOK_ALIKE.name,
-    Check.ONLY_LOOK_ALIKES.name,
-    Check.NEED_DECIDED.name,
-}
-"""The checker counts evidence that was retracted, so these say nothing once a premise has been."""
-_BLIND_TO_SETTING_ASIDE = _BLIND_TO_RETRACTIONS | {
-    check.name
-    for check in Check
-    if check.promise == "P5" or check in (Check.MAJORITY, Check.CONTROLS_CURRENT)
-}
-"""Nor does it know that an entry was skipped, or of the stop that follows."""
 
 
-def _patches_in(entries: list[Entry]) -> dict[int, records.Change]:
-    """By position."""
-    logged = {one.first: records.unpack_record(one.payload) for one in entries if one.kind is Kind.RECORD}
-    return {position: record for position, record in logged.items() if isinstance(record, records.Change)}
+def _set_aside(entries: list[Entry]) -> Iterator[record.SetAside]:
+    """A first report is lost quietly. Any other entry, or a second, stops all actions."""
+    indexes = entries_set_aside(entries)
+    for number, entry in enumerate(one for one in entries if one.index in indexes):
+        yield record.SetAside(entry.first, entry.count, stops=bool(number) or not records.reporter(entry))
 
 
 @contextlib.contextmanager
@@ -247,14 +231,12 @@ class SystemStage(Stage):
         if jumps := self.timeline.marks["fault: clock jump"]:
             outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
         entries = self.audit.entries
-        set_aside = entries_set_aside(entries)
+        set_aside = list(_set_aside(entries))
         if self._restores or self.source:  # The checker judges one history, with its clients' patches.
             check_calls(targets.all(record.Execute))
         else:
-            seen = [*targets.seen, *clients.recorder.seen, *outages]
-            self._judge(
-                record.Record(targets.run, seen, pages), [one for one in entries if one.index in set_aside]
-            )
+            seen = [*targets.seen, *clients.recorder.seen, *outages, *set_aside]
+            self._judge(record.Record(targets.run, seen, pages))
         for era in eras(entries):
             check_voters(era)
             self.gates.check(era)
@@ -266,27 +248,10 @@ class SystemStage(Stage):
             self.timeline.marks["upgrade: a later release took over"] += era.start is not None
         self._count_records()
 
-    def _judge(self, seen: record.Record, set_aside: list[Entry]) -> None:
-        marks, verdict, faults = self.timeline.marks, judge(seen), self.faults
-        blind = (
-            _BLIND_TO_SETTING_ASIDE
-            if set_aside
-            else _BLIND_TO_RETRACTIONS
-            if faults.retracts_premises
-            else set()
-        )
-        # If a patch that was set aside is sent again, it is the copy that takes effect.
-        resent = [
-            f"change {patch.seq} of {patch.producer} got .*first={position},"
-            for skipped in _patches_in(set_aside).values()
-            for position, patch in _patches_in(self.audit.entries).items()
-            if (patch.producer, patch.seq) == (skipped.producer, skipped.seq)
-        ]
+    def _judge(self, seen: record.Record) -> None:
+        marks, verdict = self.timeline.marks, judge(seen)
         for violation in verdict.violations:
-            if violation.check not in blind and not any(re.match(one, violation.evidence) for one in resent):
-                raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
-        if verdict.wrong and not (self.cluster.reasoner.error or blind):
-            raise Broken(f"a faultless reasoner acted on a look-alike: decision {verdict.wrong[0]}")
+            raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
         answers = [answer for batch in seen.all(record.Batch) for answer in batch.answers]
         for call in *answers, *seen.seen:
             if isinstance(call, record.Call) and call.status == 500:
