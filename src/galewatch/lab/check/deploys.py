@@ -38,6 +38,13 @@ class Witness(NamedTuple):
     """Whether it speaks of the version in question."""
 
 
+class _Said(NamedTuple):
+    """By one instance, of a version."""
+
+    word: Tells
+    has_spoken: bool
+
+
 def backing(
     premise: Premise, witnesses: list[Witness], surely: bool, since: float = -math.inf
 ) -> tuple[list[Fold], int]:
@@ -219,7 +226,7 @@ class Deploys:
             yield from EITHER
             return
         are_named = any(member.is_named for member in roster.ever)
-        if are_named and Tells.LEFT_UNHEARD in self._open_words(service, premise, old, release, math.inf):
+        if are_named and Tells.BLURRED in self._open_words(service, premise, old, release, math.inf):
             yield from EITHER
         members = roster.at(dated)
         if reshaped and not all(member.version for member in [*members, *roster.at(NEVER)]):
@@ -268,24 +275,70 @@ class Deploys:
             and each.left.date >= start.date - LATE_S * bool(each.version)
             and each.joined.date < end.date + LATE_S * (bool(each.version) or each.left != NEVER)
         ]
-        words, firing = Counter[Tells](), 0
-        for member in self._members(service, condition.signal, its):
-            history = self.history(service, condition.signal, member)
-            samples = [e for e in self._kept(service, condition.signal, member) if not math.isnan(e.value)]
-            word = tells(member, samples, condition, start, end, time) if history.is_plain else Tells.AWAITED
-            fires = condition in history and history[condition].before(*min(end, member.left))[0]
-            if fires == State.FIRING and word in (Tells.WELL, Tells.TOO_FEW, Tells.NOTHING):
-                firing += 1
-            else:
-                words[word] += 1
-        well, silent = words.pop(Tells.WELL, 0), words.pop(Tells.NOTHING, 0)
+        members = self._members(service, condition.signal, its)
+        misfiled_from = self._misfiled_from(service, condition.signal)
+        said = {
+            each: self._word(service, each, condition, start, end, time, misfiled_from) for each in members
+        }
+        listed = self._members(service, condition.signal, roster.at(end))
+        at_end = [each for each in listed if each in said]
+        there = Counter(said[each].word for each in at_end if said[each].has_spoken)
+        if there[Tells.FIRING] > max(share_of(premise.on_more_than, len(listed)), len(listed) > 1):
+            return set()
+        # Others speak only in the places of those that are listed at the end, and have not spoken.
+        places = len(listed) - there.total() if there else len(said)
+        words = Counter(each.word for each in said.values()) if places else there.copy()
+        well, silent, firing = (words.pop(word, 0) for word in (Tells.WELL, Tells.NOTHING, Tells.FIRING))
+        if well and not firing and words.keys() == {Tells.TOO_LATE}:
+            return set()
         if (is_heard := well or firing) and silent and not well and start.date > -math.inf:
             words[Tells.NOTHING] = silent  # All that was heard of it was bad.
         if not is_heard and silent and (deploy.by != "notice" or versions.has_run_before(deploy)):
             return {Tells.NOTHING, *words} if start.date > -math.inf else set(words)
-        at_end = self._members(service, condition.signal, [each for each in roster.at(end) if each in its])
-        are_enough = words.total() + firing > share_of(premise.on_more_than, len(at_end))
+        may_fail = min(words.total() + firing, there.total() - there[Tells.WELL] + places)
+        are_enough = may_fail > share_of(premise.on_more_than, len(at_end))
         return set(words) if are_enough or (not is_heard and start.date > -math.inf) else set()
+
+    def _word(
+        self,
+        service: str,
+        member: Member,
+        condition: Condition,
+        start: Moment,
+        end: Moment,
+        time: float,
+        misfiled_from: float,
+    ) -> _Said:
+        history = self.history(service, condition.signal, member)
+        samples = [
+            each for each in self._kept(service, condition.signal, member) if not math.isnan(each.value)
+        ]
+        # Once a successor has samples that may be its own, those that it lacks are awaited for good.
+        time = -math.inf if misfiled_from < member.left.date < math.inf else time
+        word = tells(member, samples, condition, start, end, time) if history.is_plain else Tells.AWAITED
+        fires = condition in history and history[condition].before(*min(end, member.left))[0]
+        if self._has_unplaced(service, condition.signal, member, samples, end):
+            word = Tells.BLURRED
+        elif fires == State.FIRING and word in (Tells.WELL, Tells.TOO_FEW, Tells.NOTHING):
+            word = Tells.FIRING
+        return _Said(word, any(start < each[:2] < end for each in samples))
+
+    def _has_unplaced(
+        self, service: str, signal: str, member: Member, samples: list[Happened], end: Moment
+    ) -> bool:
+        """Whether its last word may be among the samples that came while it was not listed."""
+        heard = max((each.date for each in samples if each[:2] < end), default=member.joined.date - LATE_S)
+        names = {member.name.id or member.name.host, *[member.name.host] * (heard < member.joined.date)}
+        dates = (ts for name in names for ts in self._log.unplaced.get((service, signal, name), ()))
+        return any(heard < ts < min(end, member.left).date for ts in dates)
+
+    def _misfiled_from(self, service: str, signal: str) -> float:
+        """The date of the first sample from before its instance was listed. It may be its predecessor's."""
+        members = self._members(service, signal, self.roster(service).ever)
+        firsts = ((next(self.history(service, signal, each).samples(), None), each) for each in members)
+        return min(
+            (one.date for one, each in firsts if one and one.date < each.joined.date), default=math.inf
+        )
 
     def _has_served(self, service: str, deploy: Release, successor: Release) -> Answers:
         if (deploy, successor) in self._served[service]:

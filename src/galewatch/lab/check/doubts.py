@@ -6,23 +6,25 @@ from collections.abc import Sequence
 from itertools import pairwise, takewhile
 
 from galewatch.lab.check.conditions import Happened
-from galewatch.lab.check.instances import LONG_AGO, NEVER, Member, Moment
+from galewatch.lab.check.instances import LONG_AGO, Member, Moment
 from galewatch.lab.check.policy import Condition
 
 LATE_S, SCRAPE_S, MOMENT_S = 120.0, 15.0, 5.0
-RUN_S_MIN = 0.5
-"""No sender fits a run of samples into less."""
+MOMENT_WAITED_S = 10.0
 
 
 class Tells(enum.Enum):
     WELL = enum.auto()
     """It had a sample that was not bad, and no others are to come that could make a run."""
+    FIRING = enum.auto()
     NOTHING = enum.auto()
     TOO_FEW = enum.auto()
     """All its samples were bad."""
     AWAITED = enum.auto()
-    LEFT_UNHEARD = enum.auto()
-    """Its samples may have come before it was listed, or after it left. The checker does not follow those."""
+    TOO_LATE = enum.auto()
+    """It was listed so late that its first samples may have found no series."""
+    BLURRED = enum.auto()
+    """It has samples from before it was listed, or after it left. The checker does not follow those."""
 
 
 def tells(
@@ -33,12 +35,14 @@ def tells(
     end, (low, high) = min(end, member.left), condition.fires.interval
     before = [each for each in samples if each[:2] < end]
     are_bad = [low < each.value < high for each in before]
-    is_new = member.was_ever_ready and member.joined != LONG_AGO
-    if not samples and is_new and -math.inf < start.date < replaced - MOMENT_S:
-        return Tells.LEFT_UNHEARD if member.left != NEVER else Tells.AWAITED
     was_listed_late = start.date > -math.inf and member.joined.date + SCRAPE_S > replaced
-    if samples and not before and member.version and was_listed_late:
-        return Tells.LEFT_UNHEARD
+    if not samples and member.was_ever_ready and -math.inf < start.date < replaced - MOMENT_S:
+        if was_listed_late:
+            return Tells.TOO_LATE
+        if time <= member.joined.date + SCRAPE_S + LATE_S:
+            return Tells.AWAITED
+    if samples and not before and member.version and was_listed_late:  # Its later samples speak for it.
+        return Tells.BLURRED if any(low < each.value < high for each in samples) else Tells.WELL
     if before and len(before) == len(samples):
         last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
         gaps = gaps or [SCRAPE_S / condition.samples]  # One sample is good for a usual scrape.
@@ -48,10 +52,8 @@ def tells(
         needed_s = min(gaps) * max(0, condition.samples - alike)
         if end.date - last >= (max(gaps) * condition.samples if is_steady else needed_s) - 1e-6:
             was_well_lately = is_steady and not are_bad[-1] and end.date - last < MOMENT_S
-            if member.left != NEVER and end.date - last > RUN_S_MIN and not was_well_lately:
-                return Tells.LEFT_UNHEARD
             late_s = 0 if was_well_lately else max([SCRAPE_S, *gaps]) + LATE_S
-            if time <= max(last + late_s, end.date + SCRAPE_S):
+            if time <= max(last + late_s, end.date + (MOMENT_WAITED_S if was_well_lately else 0)):
                 return Tells.AWAITED
     first = Moment(-math.inf, 0) if member.version and member.joined == LONG_AGO else start
     own = [is_bad for each, is_bad in zip(before, are_bad, strict=True) if each[:2] > first]

@@ -274,10 +274,18 @@ class Series:
             self.blocks[signal, of] = Block(signal, of, numbers, tables[of])
             self.count = numbers.stop
 
+    def _locate(self, number: int) -> tuple[Block, Name]:
+        block = next(block for block in self.blocks.values() if number in block.numbers)
+        return block, self._names[block.of][number - block.numbers.start]
+
+    def name_of(self, number: int) -> tuple[str, Name]:
+        """With its signal."""
+        block, name = self._locate(number)
+        return block.signal, name
+
     def describe(self, number: int) -> tuple[str, list[Subject]]:
         """Its signal, and the subjects that it bears on."""
-        block = next(block for block in self.blocks.values() if number in block.numbers)
-        name = self._names[block.of][number - block.numbers.start]
+        block, name = self._locate(number)
         if block.of == "instance":
             return block.signal, [Subject("service", name[0]), Subject("host", name[1])]
         return block.signal, [Subject(block.of, str(name))]

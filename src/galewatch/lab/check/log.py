@@ -1,6 +1,7 @@
 """The whole log in about nine bytes an entry, with the evidence and the records that are worth replaying."""
 
 from bisect import bisect_left, bisect_right, insort
+from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
@@ -61,6 +62,8 @@ class Log:
     def __init__(self, record: Record, workers: int, findings: Findings) -> None:
         self.head = 0
         self.notices: list[Notice] = []
+        self.unplaced: dict[tuple[str, str, str | None], list[float]] = defaultdict(list)
+        """By service, signal, and instance or else host: the dates of samples that no listed instance took."""
         self.inventory = record.run.inventory
         self.edits = Edits(record)
         self.series = Series(self.edits.patches, self.edits.policies)
@@ -116,10 +119,12 @@ class Log:
         strays = [(stray.position, stray) for stray in page.strays]
         for position, item in sorted([*page.notes, *strays], key=lambda pair: pair[0]):
             if isinstance(item, Stray):
-                if name := self.edits.fleet.instance_named(event := item.event):
+                if name := (fleet := self.edits.fleet).instance_named(event := item.event):
                     number = self.series.number(event.signal, "instance", name)
                     value = np.nan if event.value is None else event.value
                     placed.append((position, number, value, event.ts, item.time, variant_of(event)))
+                elif event.service and (event.instance or event.host not in fleet.hosts_of(event.service)):
+                    self.unplaced[event.service, event.signal, event.instance or event.host].append(event.ts)
             elif isinstance(item, Retract):
                 edited[self.series.retracted(item)] = True
             elif isinstance(item, Configure | Change) and (done := self.edits.read(position, item)):

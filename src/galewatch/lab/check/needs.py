@@ -146,6 +146,8 @@ class Needs:
             if admissible and world.too_soon(name, subject, surely=True):
                 admissible = False
                 self.awaiting_samples.add(subject)
+            elif case.episode and kind.reverts_deploy_within_s and world.is_in_doubt(kind, subject, time):
+                self.awaiting_samples.add(subject)
             look_alike = bool(admissible or case.met) and world.look_alike(name, subject, time, surely=False)
             if admissible:
                 self.admissible.add(subject)

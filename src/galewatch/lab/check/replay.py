@@ -21,7 +21,7 @@ from galewatch.lab.check.actions import ActionChecks
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retract, SetMode, Stop
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.edits import Edit
-from galewatch.lab.check.fleet import Subject, subjects_in
+from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.needs import Cause, Needs, OwedPage
@@ -130,6 +130,9 @@ class Replay:
     def _sample(self, sample: tuple[int, int, float, float, float, int], may_lapse: bool) -> None:
         (position, number, value, ts, time, variant), evidence = sample, self._world.evidence
         if not evidence.is_listed(number):
+            signal, name = self._log.series.name_of(number)
+            if isinstance(name, InstanceName):
+                self._log.unplaced[name.service, signal, name.id or name.host].append(ts)
             return
         history, subjects = evidence.history(number)
         series = history.variant(variant)

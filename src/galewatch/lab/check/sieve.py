@@ -1,9 +1,10 @@
 """Drops the samples that can change nothing, in bulk, so that Python steps through only the rest.
 
-A sample is *unusual* if it may complete a run that fires, or is out of order, late, valueless, a repeat or labelled.
-The few before it are kept. So are all after it, until its series has *settled*: it has gone some way with
-nothing unusual, and has just had a whole healthy run. What lies between is dropped. The series is clear
-throughout, whatever lone spikes it has, and has the same last few samples by the time they matter.
+A sample is *unusual* if it may complete a run that fires, or is out of order, late, valueless, labelled or a
+repeat. The few before it are kept, as are the few before an edit or a deploy. So are all after it, until its
+series has *settled*: it has gone some way with nothing unusual, and has just had a whole healthy run. What
+lies between is dropped. The series is clear throughout, whatever lone spikes it has, and has the same last
+few samples by the time they matter.
 """
 
 from collections.abc import Sequence
@@ -70,6 +71,7 @@ class Sieve:
         """`edited` marks the series that an edit has touched meanwhile, whose next samples matter too."""
         self._since["unusual"][edited] = 0
         self._since["settled"][edited] = _LONG_AGO
+        self._kept.append(self._recent[edited].ravel())  # They may be the last of a version.
         valued = ~np.isnan(samples["value"])
         np.minimum.at(self.first_heard, samples["series"][valued], samples["position"][valued])
         # Lay out each series' new samples behind its last few, so that a sample's predecessors are above it.

@@ -199,6 +199,10 @@ class World:
     def params(self, kind: Kind, subject: Subject, time: float) -> list[Params | None]:
         return [params for params, _ in self.evidence.proposals(kind, subject, time)]
 
+    def is_in_doubt(self, kind: Kind, subject: Subject, time: float) -> bool:
+        """Whether there may be a deploy to roll back, and may be none."""
+        return len({params is None for params in self.params(kind, subject, time)}) > 1
+
     def wrong_params(self, action: Action, subject: Subject, time: float) -> str | None:
         right = self.params(self.policy.actions[action.kind], subject, time)
         return (
