@@ -116,6 +116,11 @@ class Scene:
     def deploy(self, version, age=0.0):
         self.send({"service": "web", "signal": "deploy", "text": version}, age=age)
 
+    def retract(self, signal, host, first):
+        self.append(
+            "retract", signal=signal, subject={"host": host}, retraction={"first": first, "last": self.head}
+        )
+
     def vote(self, machine, kind, target, act=True, **fields):
         """Logs one replica's answer, and returns how a decision would name it."""
         call, prefix = f"call {self.head}", self.head

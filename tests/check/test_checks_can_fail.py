@@ -34,6 +34,7 @@ from galewatch.lab.check.record import (
     OrderSent,
     Patched,
     Scripted,
+    SetAside,
     Settle,
     StatusRead,
 )
@@ -1587,6 +1588,64 @@ def rollback_to_another_version_than_the_scripts(scene):
     scene.deploy("v2")
     scene.errors("h0", "h1")
     scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE)
+def drain_on_one_sample_from_each_of_three_disks(scene):
+    scene.send(*({"host": "h0", "signal": "hw_errors", "value": 11, "labels": {"disk": d}} for d in "abc"))
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE, "undrain_host")
+def undrain_on_a_healthy_run_of_another_disk(scene):
+    scene.wait(31)
+    scene.send(*[{"host": "h19", "signal": "hw_errors", "value": 0, "labels": {"disk": "b"}}] * 3)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.LOOK_ALIKE)
+def drain_though_a_fact_holds_under_other_labels(scene):
+    scene.send({"host": "h0", "signal": "burn_in", "value": 1, "labels": {"disk": "a"}})
+    scene.send({"host": "h0", "signal": "burn_in", "value": 0})
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.ADMISSIBLE)
+def drain_on_retracted_evidence(scene):
+    scene.fail("h0")
+    scene.retract("hw_errors", "h0", 1)
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.LOOK_ALIKE)
+def drain_though_the_end_of_a_burn_in_was_retracted(scene):
+    scene.send(*({"host": "h0", "signal": "burn_in", "value": value} for value in (1, 0)))
+    scene.retract("burn_in", "h0", scene.head)
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.NEED_DECIDED)
+def need_ignored_beside_a_retraction_of_another_host(scene):
+    scene.fail("h0", "h5")
+    scene.retract("hw_errors", "h5", 1)
+    scene.wait(20)
+
+
+@breaks(Check.ADMISSIBLE)
+def drain_on_evidence_that_was_set_aside(scene):
+    scene.fail("h0")
+    scene.seen.append(SetAside(scene.head - 2, 3, stops=True))
+    scene.order(Stop(False))
+    scene.act("drain_host", "h0")
+
+
+@breaks(Check.HELD)
+def drain_after_an_entry_was_set_aside(scene):
+    scene.seen.append(SetAside(scene.head, 1, stops=True))
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
 
 
 def test_the_undoctored_run_passes():

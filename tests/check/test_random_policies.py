@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from galewatch.lab.check.judge import judge
 from tests.check.rehearsed import rehearse
 
@@ -16,3 +18,18 @@ def test_every_declared_rule_holds_and_every_need_is_decided():
         "COMPATIBLE ADMISSIBLE LOOK_ALIKE MAJORITY NEED_DECIDED LIMIT_PAGES BLOCKED_PAGES ONLY_LOOK_ALIKES"
     )
     assert min(judged[check] for check in checks.split()) >= 5
+
+
+def test_the_same_holds_with_labelled_series_and_retractions():
+    for seed in range(3):
+        verdict = judge(rehearse(seed, labels=True).record())
+        assert verdict.violations == [], f"python -m tests.check.rehearsed {seed} {seed} labels"
+        assert verdict.judged["ADMISSIBLE"]
+
+
+@pytest.mark.parametrize(
+    ("seed", "instances"),
+    [(9018, False), (9040, False), (9052, False), (9071, False), (9029, True), (9143, True), (9154, True)],
+)
+def test_seeds_that_the_checker_once_failed_wrongly(seed, instances):
+    assert judge(rehearse(seed, instances=instances).record()).violations == []

@@ -274,9 +274,10 @@ class Fold:
         self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
 
     @property
-    def owes_a_run(self) -> bool:
+    def may_be_forgotten(self) -> bool:
+        """Whether it is unknown, and need not owe a healthy run."""
         known = (each.state for each in reversed(self._readings) if each.state is not State.UNKNOWN)
-        return next(known) is State.FIRING
+        return self.state is State.UNKNOWN and (next(known) is State.CLEAR or bool(self._doubts))
 
     def has_run_since(self, date: float, surely: bool) -> bool:
         """Whether samples from that date on make a whole run for its present state.
@@ -402,12 +403,7 @@ class _AnyOf(Fold):
     @property
     def possible(self) -> int:
         """One that falls silent while clear is forgotten, and may come back as a new one."""
-        return _of_all(
-            [
-                fold.possible | (State.CLEAR if fold.state is State.UNKNOWN and not fold.owes_a_run else 0)
-                for fold in self._folds
-            ]
-        )
+        return _of_all([fold.possible | State.CLEAR * fold.may_be_forgotten for fold in self._folds])
 
     @property
     def onset(self) -> int:

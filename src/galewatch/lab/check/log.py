@@ -63,7 +63,7 @@ class Log:
         self.head = 0
         self.notices: list[Notice] = []
         self.unplaced: dict[tuple[str, str, str | None], list[float]] = defaultdict(list)
-        """By service, signal, and instance or else host: the dates of samples that no listed instance took."""
+        """By service, signal, and instance or else host: the dates of samples that found no instance."""
         self.inventory = record.run.inventory
         self.edits = Edits(record)
         self.series = Series(self.edits.patches, self.edits.policies)

@@ -41,11 +41,11 @@ def render(verdict: Verdict) -> Group:
         totals.add_row(Text(name, "bold"), Text(value))
 
     evidence = [Text(f"{v.promise} {v.check}: {v.evidence}", "red") for v in verdict.violations]
-    broken = ", ".join(f"{Check[name].promise} {name}" for name in sorted(verdict.broken))
+    names = ", ".join(f"{Check[name].promise} {name}" for name in sorted(verdict.broken))
     conclusion = (
         Text("No promise was broken.", "bold green")
         if verdict.kept
-        else Text(f"Broken: {broken}.", "bold red")
+        else Text(f"Broken: {names}.", "bold red")
     )
     return Group(checks, "", totals, "", *evidence, conclusion)
 
