@@ -186,3 +186,24 @@ def test_only_a_person_acts_on_a_protected_target(by_operator):
     assert scene.needed() == []
     scene.act("throttle_tenant", "t", operator=by_operator)
     assert scene.broken() == ["COMPATIBLE"] * (not by_operator)
+
+
+@pytest.mark.parametrize(("unheard_s", "needed"), [(0, [("rollback_deploy", "web")]), (6, [])])
+@pytest.mark.parametrize("page_entries", [7, 5000])
+def test_no_rollback_is_owed_while_the_old_pods_last_samples_are_awaited(unheard_s, needed, page_entries):
+    """They were healthy and then left, so the sieve has no other reason to keep any of their samples."""
+    scene = Pods("a:v1 b:v1")
+    for _ in range(20):
+        scene.tick(1)
+        scene.send(
+            *(
+                {"service": "web", "signal": "error_rate", "value": 0, "host": "h0", "instance": pod}
+                for pod in "ab"
+            )
+        )
+    scene.wait(unheard_s)
+    scene.deploy("v2")
+    scene.runs("x:v2 y:v2", version="v2")
+    scene.report("x y")
+    scene.wait(20)
+    assert [(need.kind, need.target) for need in scene.judge(page_entries).needs] == needed
