@@ -132,6 +132,30 @@ async def feeders_stall(stage, _):
         await asyncio.sleep(1.2)
 
 
+async def groups_move(stage, _):
+    """One worker alone has voted when some of its groups go to a newcomer. Then the other zones wake."""
+    clients, voter = stage.clients, stage.log_hosts[0]
+    clients.regroups, zone = False, stage.machines[voter.name].zone
+    others = [host.processes["replicas"] for host in stage.hosts if stage.machines[host.name].zone != zone]
+    for worker in others:
+        worker.pause(PROGRESS_S)
+    surges = [{"tenant": one.id, "signal": "quota_used", "value": 2} for one in INVENTORY.tenants[:-1]]
+    faults = [{"host": one.id, "signal": "hw_errors", "value": 20} for one in INVENTORY.hosts]
+    await clients.send("incidents", (surges + faults) * 3)
+    await asyncio.sleep(4)
+    newcomer = stage.add_host(machine := stage.new_machine(zone, holds_log=False))
+    await clients.order("POST", "machines", {"machine": address(machine), "zone": zone})
+    for _ in range(500):  # In a zone that had two workers, it may get no group.
+        listed = await clients.order("GET", "machines")
+        if any(one["groups"] for one in listed if one["machine"]["name"] == machine.name):
+            break
+        await asyncio.sleep(0.01)
+    newcomer.processes["replicas"].pause(5)
+    for worker in others:
+        worker.pause(0)
+    await asyncio.sleep(5)
+
+
 def _alone(drill):
     """One of the changes or disasters that a run would otherwise have to draw."""
 
@@ -172,6 +196,7 @@ STORMS = {
     executor_restarts: Scope.SYSTEM,
     actuator_moves: Scope.SYSTEM,
     feeders_stall: Scope.SYSTEM,
+    groups_move: Scope.SYSTEM,
     rolling_restart: Scope.SYSTEM,
     worker_falls_silent: Scope.SYSTEM,
     majority_is_lost: Scope.SYSTEM,

@@ -1,12 +1,13 @@
 """Shows that the simulation's checks can fail: `python -m tests.simulation.plant [NAME ...]`.
 
-Each bug goes into its own copy of the source. Seeds run until one fails, and that seed must pass on the
-source as it is. Prints a Markdown table, and exits with 1 if a bug got through.
+Each bug goes into its own copy of the source. Seeds run until one fails the check that the bug names, and
+that seed must pass on the source as it is. Prints a Markdown table, and exits with 1 if a bug got through.
 """
 
 import argparse
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -38,16 +39,19 @@ def first_failure(
 
 
 def hunt(bug: Bug, workers: int = 1) -> tuple[int, str] | None:
-    """The first seed that fails only with this bug, and what it says."""
+    """The first seed that fails only with this bug, in the way that it should, and what it says."""
     with tempfile.TemporaryDirectory() as folder:
         copy = Path(
             shutil.copytree(SOURCE, Path(folder) / "src", ignore=shutil.ignore_patterns("__pycache__"))
         )
         path = copy / "galewatch" / bug.file
         path.write_text(bug.planted_in(path.read_text()))
-        found = first_failure(copy, bug.scope, 0, SEEDS_MAX[bug.scope], workers)
-    if found and found[1].startswith("a crash"):
-        raise RuntimeError(f"{bug.name!r} only made the code crash, which tests no check: {found[1]}")
+        first, end, found = 0, SEEDS_MAX[bug.scope], None
+        while first < end and (found := first_failure(copy, bug.scope, first, end - first, workers)):
+            if re.match(bug.caught_by, found[1]):
+                break
+            print(f"{bug.name}: seed {found[0]} does not count: {found[1][:200]}", file=sys.stderr)
+            first, found = found[0] + 1, None
     if found and first_failure(SOURCE, bug.scope, found[0], 1):
         raise RuntimeError(f"{bug.scope} seed {found[0]} fails with no bug planted")
     return found

@@ -7,6 +7,8 @@ class Bug(NamedTuple):
     name: str
     scope: str
     """One of the simulator's, or the name of a storm in `aimed.py`."""
+    caught_by: str
+    """A pattern for the start of the failures that show this bug. No other counts."""
     file: str
     edits: dict[str, str]
     is_rare: bool = False
@@ -20,10 +22,15 @@ class Bug(NamedTuple):
         return source
 
 
+LOSES_A_COMMIT = "a leader lacks a committed entry|logs differ|.* took back its commit"
+CALLS_AGAIN = "P2 (ATTEMPTS|RUNS_ONCE)|an action was sent again"
+RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost something|.* has another history"
+
 BUGS = [
     Bug(
         "say ready while old segments are still being copied",
         "log",
+        "a member was ready without its history",
         "log/member.py",
         {
             "if obtainable := self.census.obtainable:": "if obtainable := []:",
@@ -33,36 +40,42 @@ BUGS = [
     Bug(
         "keep no room for a stop",
         "log",
+        "no progress: .*stop",
         "log/reserve.py",
         {"if not self._bytes:": "if True:"},
     ),
     Bug(
         "spend the reserve on evidence",
         "log",
+        "no progress: .*stop",
         "log/leader.py",
         {"_FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE": "_FROM_RESERVE = tuple(Kind)"},
     ),
     Bug(
         "acknowledge before fsync",
         "log",
+        "a commit is not durable",
         "log/follower.py",
         {"min(self._matched, state.store.durable_index)": "self._matched"},
     ),
     Bug(
         "leave a new file's name unsynced",
         "log",
+        "a (sync was|commit is) not durable",
         "log/store.py",
         {"if offset == 0:": "if False:"},
     ),
     Bug(
         "commit on two of five",
         "log",
+        "a commit is not durable",
         "log/leader.py",
         {"values[-members.majority]": "values[1 - members.majority]"},
     ),
     Bug(
         "vote with an empty disk",
         "holder_is_wiped",
+        LOSES_A_COMMIT,
         "log/rejoin.py",
         {
             "        if self.admitted:\n            return\n": (
@@ -76,30 +89,35 @@ BUGS = [
     Bug(
         "vote for a shorter log",
         "log",
+        LOSES_A_COMMIT,
         "log/election.py",
         {"and canvass.end >= state.store.tail.end": ""},
     ),
     Bug(
         "vote twice in a term",
         "log",
+        "two leaders in one term",
         "log/election.py",
         {"granted and state.store.promises.vote in (None, canvass.sender)": "granted"},
     ),
     Bug(
         "serve a read without a quorum",
         "log",
+        "a read was stale",
         "log/leader.py",
         {"self._reads[0].round <= confirmed": "True"},
     ),
     Bug(
         "confirm a read by an entry from before it",
         "deaf_leader",
+        "a read was stale",
         "log/leader.py",
         {"self._round + 1, store.tail.last.index + 1": "self._round + 1, store.tail.last.index"},
     ),
     Bug(
         "put off the sync of an uncommitted entry, and count it",
         "log",
+        "a (sync was|commit is) not durable",
         "log/store.py",
         {
             "self._records_can_wait():\n": (
@@ -110,84 +128,98 @@ BUGS = [
     Bug(
         "serve a read before the term's first commit",
         "log",
+        "a read was stale",
         "log/leader.py",
         {"if self._reads and store.commit_index >= self._opening.index:": "if self._reads:"},
     ),
     Bug(
         "keep a conflicting entry",
         "log",
+        "logs differ",
         "log/follower.py",
         {"store.tail.at(entry.index).term == entry.term": "True"},
     ),
     Bug(
         "leave producers out of the snapshot",
         "log",
+        "a batch was (stored twice|given the wrong answer)",
         "log/ledger.py",
         {"OrderedDict(snapshot.producers)": "OrderedDict()"},
     ),
     Bug(
         "trust the page cache after a failed sync",
         "log",
+        "a (sync was|commit is) not durable",
         "log/survey.py",
         {" or last_index > synced_index": ""},
     ),
     Bug(
         "trust the witness of a disk in doubt",
         "sync_fails_while_refilling",
+        "a (sync was|commit is) not durable",
         "log/survey.py",
         {"if testimony and found.promises.doubt is None else 0": "if testimony else 0"},
     ),
     Bug(
         "ignore a record's checksum",
         "log",
+        "logs differ",
         "log/records.py",
         {" or xxhash.xxh3_64_intdigest(body) != checksum": ""},
     ),
     Bug(
         "list decisions from the local gate alone",
         "lagging_gate",
+        "P[46] (READS|RETURNS)_CURRENT",
         "gateway/decisions.py",
         {"    index = head_of(request).index\n": "    index = 0\n"},
     ),
     Bug(
         "serve an action's state from the local gate alone",
         "lagging_gate",
+        "P[46] (READS|RETURNS)_CURRENT",
         "gateway/backend.py",
         {"return (await self.log.barrier()).index": "return 0"},
     ),
     Bug(
         "skip a premise (more than half must fail)",
         "system",
+        "P3 ADMISSIBLE",
         "evidence/releases.py",
         {"max(share_of(share, on_version) + 1, min(2, share_of(share, in_all) + 1))": "1"},
     ),
     Bug(
         "restamp a prefix without the recheck",
         "system",
+        "a prefix was restamped",
         "replica/stances.py",
         {"            for seat in seats:\n                self._withdraw(seat)\n": ""},
     ),
     Bug(
         "take any prefix as fresh",
         "system",
+        "P3 FRESH",
         "gate/clock.py",
         {"if self.position - 1 - prefix <= LAG_ENTRIES_MAX:": "if True:"},
     ),
     Bug(
         "resend an attempt",
         "system",
+        CALLS_AGAIN,
         "executor/core.py",
         {"job.started |= outcome": "job.executed &= outcome != Outcome.LOST; job.started |= outcome"},
     ),
     Bug(
         "take an unknown outcome for void",
         "system",
+        CALLS_AGAIN,
         "executor/core.py",
         {'Outcome.CANNOT_SETTLE: "unknown"': 'Outcome.CANNOT_SETTLE: "void"'},
     ),
     Bug(
         "call under another executor's claim",
         "executor_restarts",
+        CALLS_AGAIN,
         "executor/core.py",
         {
             "job.act.claimant == self._claimant(job)": 'self._machine.name + "/" in str(job.act.claimant)',
@@ -198,24 +230,28 @@ BUGS = [
     Bug(
         "overdraw a budget",
         "system",
+        "P2 COMPATIBLE",
         "gate/arbiter/rules.py",
         {"is_shadow)\n        if used < limit:": "is_shadow)\n        if used <= limit:"},
     ),
     Bug(
         "leave operators' keys out of the checkpoint",
         "restores",
+        RESTORES_WRONGLY,
         "gate/gate.py",
         {"= saved.memory if saved": "= msgspec.structs.replace(saved.memory, receipts={}) if saved"},
     ),
     Bug(
         "start a session without the gate's evidence",
         "system",
+        "beliefs differ",
         "replica/stances.py",
         {"        self.beliefs.restore(opening.observed, earlier)\n": ""},
     ),
     Bug(
         "admit whoever gives a member's name",
         "system",
+        "an outsider acted",
         "wire/server.py",
         {'elif caller is None or hello.instance in ("", site.instance):': "elif True:"},
         is_rare=True,
@@ -223,24 +259,28 @@ BUGS = [
     Bug(
         "settle at the new actuator",
         "actuator_moves",
+        CALLS_AGAIN,
         "executor/core.py",
         {'if act.actuator and act.state != "pending" else': "if False else"},
     ),
     Bug(
         "go on after a restore without a stop",
         "disasters",
+        "the agent went on after a disaster",
         "gate/arbiter/orders.py",
         {'        self.stop_unasked(f"generation {order.generation}", order.cause)\n': ""},
     ),
     Bug(
         "take a restore for a restart",
         "disasters",
+        "the agent went on after a disaster",
         "log/generation.py",
         {"if not moved and (just_recovered or not restored):": "if not moved:"},
     ),
     Bug(
         "give a restored cluster's actions their old ids",
         "disasters",
+        "an? (id|fence) was used again",
         "gate/gate.py",
         {"if entry.kind is Kind.TICK and entry.payload:": "if False:"},
         is_rare=True,
@@ -248,18 +288,21 @@ BUGS = [
     Bug(
         "recover only the sealed part of a log",
         "majority_is_lost",
+        "recover lost what a disk held",
         "recovery/salvage.py",
         {"ledger, tail, latest.members": "ledger, tail[:1], latest.members"},
     ),
     Bug(
         "never stand down",
         "majority_is_lost",
+        "an outsider acted|no progress: .*stand down",
         "node/peers.py",
         {"if (generation := max(known, default=0)) <=": "if (generation := 0) <="},
     ),
     Bug(
         "show a decision before two marks cover it",
         "disasters",
+        "P4 SAME_DECISIONS",
         "gate/server/fold.py",
         {"self.history.total - len(unreleased)": "self.history.total"},
         is_rare=True,
@@ -267,18 +310,21 @@ BUGS = [
     Bug(
         "never set an entry aside",
         "gates_fail_on_an_entry",
+        "no progress: the entry should be settled",
         "log/attestations.py",
         {".count(failure.index) > 1:": ".count(failure.index) > 5:"},
     ),
     Bug(
         "go on acting past an entry that was set aside",
         "gates_fail_on_an_entry",
+        "the agent went on after a disaster",
         "gate/gate.py",
         {'            self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)\n': ""},
     ),
     Bug(
         "count a budget's window from the clock at a restore",
         "restores",
+        RESTORES_WRONGLY,
         "gate/arbiter/arbiter.py",
         {
             "        self._due: set[str] = set()\n": (
@@ -292,24 +338,28 @@ BUGS = [
     Bug(
         "reverse the queues of blocked needs at a restore",
         "restores",
+        RESTORES_WRONGLY,
         "gate/arbiter/cases.py",
         {"if case.queue):": "if case.queue)[::-1]:"},
     ),
     Bug(
         "leave the targets out of the marks",
         "restores",
+        RESTORES_WRONGLY,
         "gate/checkpoint.py",
         {'    "arbiter.silent_series",\n': '    "arbiter.silent_series",\n    "arbiter.targets",\n'},
     ),
     Bug(
         "take over from the seal alone, without the marks' rows",
         "upgrades",
+        "gates differ|P4 (SAME_DECISIONS|DECISION_ORDER)|.* has another history",
         "gate/server/handover.py",
         {"history, sealed, steps, attested.digest": "history, sealed, steps[:1], attested.digest"},
     ),
     Bug(
         "take a former follower's patches",
         "discovery",
+        "the inventory ",
         "gate/gate.py",
         {"if change.session and change.session != self.memory.controls.following:": "if False:"},
         is_rare=True,
@@ -317,36 +367,42 @@ BUGS = [
     Bug(
         "doubt every loss",
         "discovery",
+        "the inventory |no progress: .*inventory",
         "discovery/guard.py",
         {"LOSS_SHARE_MAX = 0.25": "LOSS_SHARE_MAX = 0.0", "SMALL_LOSS = 2": "SMALL_LOSS = 0"},
     ),
     Bug(
         "hear only one partition in each step",
         "system",
+        "partitions differ",
         "gate/arbiter/arbiter.py",
         {"for batch in batches for need, level": "for batch in batches[:1] for need, level"},
     ),
     Bug(
         "drop the rest of a share's pass",
         "feeders_stall",
+        "beliefs differ",
         "replica/subscriber.py",
         {"[late] if len(late.series) else []": "[]"},
     ),
     Bug(
         "keep the session of a worker whose groups moved",
-        "changes",
+        "groups_move",
+        "a replaced replica voted",
         "gate/roster.py",
         {"worker.session = new, None": "worker.session = new, None if new else worker.session"},
     ),
     Bug(
         "never give up on a silent worker",
         "worker_falls_silent",
+        "each zone should have one voting replica",
         "gate/roster.py",
         {"self.heard_steady >= GONE_AFTER_S": "self.heard_steady == math.inf"},
     ),
     Bug(
         "end on SIGTERM without handing over",
         "rolling_restart",
+        r"\w+ ended on SIGTERM without an heir",
         "log/server.py",
         {"            await self._on_hand_over(None)\n": ""},
     ),

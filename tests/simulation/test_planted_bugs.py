@@ -19,4 +19,3 @@ def test_every_planted_bug_but_the_rare_ones_is_caught():
     with ThreadPoolExecutor(max(2, os.cpu_count() // 4)) as pool:
         found = dict(zip((bug.name for bug in bugs), pool.map(hunt, bugs), strict=True))
     assert [name for name, failure in found.items() if failure is None] == []
-    assert found["acknowledge before fsync"][1].startswith("a commit is not durable")

@@ -274,6 +274,7 @@ class Proposal(Withdrawal, frozen=True, kw_only=True):
     call: str
     act: bool
     reasoned_at: int
+    params: dict[str, Any] = {}
     cause: Culprit | None = None
 
 

@@ -52,20 +52,27 @@ class _Answers:
         timely = [each for each in begun if time_at(each.position) <= deadline]
         if self._carried(need, timely, deadline - COUNTS_WITHIN_S):
             return None
-        if any(not each.proposal.act for each in timely):
+        if any(self._is_wrong(need, each) for each in timely):
             return "error"
         awaited = (each for each in begun if each.position > need.position)
         return "latency" if any(self._ran_s(each) > CALL_S_MAX for each in awaited) else None
 
+    def _is_wrong(self, need: Need, answer: _Answer) -> bool:
+        """A no, or a yes to other parameters. One from before the need may be about the deploy before."""
+        kind, said = self._log.edits.policy_at(need.position).actions[need.kind], answer.proposal
+        is_other = not any(kind.is_alike(right, said.params) for right in need.params)
+        return not said.act or (is_other and said.reasoned_at >= need.position)
+
     def _carried(self, need: Need, answers: list[_Answer], by: float) -> bool:
         """Whether replicas that were alive had by then outvoted every no that was to come."""
         at = self._log.first_at(by)
-        against = {(each.report.worker, each.proposal.second) for each in answers if not each.proposal.act}
+        against = {
+            (each.report.worker, each.proposal.second) for each in answers if self._is_wrong(need, each)
+        }
         backers = {
             each.report.worker
             for each in answers
-            if each.proposal.act
-            and need.position <= each.proposal.reasoned_at < each.position < at
+            if need.position <= each.proposal.reasoned_at < each.position < at
             and (each.report.worker, each.proposal.second) not in against
             and self._reports[each.report.worker, each.report.session][-1][1] >= at
         }

@@ -171,7 +171,8 @@ class Needs:
                 case.right = None
             elif case.right is None:
                 declined |= bool((case.episode and case.episode.dismissed) or is_blamed_elsewhere)
-                case.right = Need(name, subject.id, position, cause, since, declined=declined)
+                params = [each for each in world.params(kind, subject, time) if each is not None]
+                case.right = Need(name, subject.id, position, cause, since, params, declined=declined)
                 self.all.append(case.right)
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
                 self._close(case.met, time)

@@ -73,6 +73,15 @@ class Kind(_Declared, frozen=True):
     second_group: bool = False
     stays_in_service: bool = False
 
+    def is_alike(self, right: Params, given: Params) -> bool:
+        def is_close(name: str) -> bool:
+            one, other = right[name], given[name]
+            if isinstance(one, int | float) and isinstance(other, int | float):
+                return abs(one - other) <= self.params[name].tolerance
+            return bool(one == other)
+
+        return right.keys() == given.keys() and all(map(is_close, right))
+
 
 class HoldDown(_Declared, frozen=True, tag="hold_down"):
     seconds: float

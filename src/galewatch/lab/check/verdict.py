@@ -1,7 +1,7 @@
 """What the checker concludes."""
 
 from collections import Counter
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -24,6 +24,8 @@ class Need(msgspec.Struct):
     cause: Literal["event", "hold_down", "unblocked"]
     since: float
     """The scheduled send of that event, or else the log time at which the obstacle ended."""
+    params: list[dict[str, Any]] = []
+    """Those that were right at first."""
     required: bool = False
     """It stayed right for 15 s, or would have if it had not been taken."""
     decision: int | None = None
