@@ -58,10 +58,10 @@ class _Answers:
         return "latency" if any(self._ran_s(each) > CALL_S_MAX for each in awaited) else None
 
     def _is_wrong(self, need: Need, answer: _Answer) -> bool:
-        """A no, or a yes to other parameters. One from before the need may be about the deploy before."""
+        """A no, or a yes to other parameters. One from before the episode may be about the deploy before."""
         kind, said = self._log.edits.policy_at(need.position).actions[need.kind], answer.proposal
         is_other = not any(kind.is_alike(right, said.params) for right in need.params)
-        return not said.act or (is_other and said.reasoned_at >= need.position)
+        return not said.act or (is_other and said.reasoned_at >= need.onset)
 
     def _carried(self, need: Need, answers: list[_Answer], by: float) -> bool:
         """Whether replicas that were alive had by then outvoted every no that was to come."""

@@ -171,8 +171,9 @@ class Needs:
                 case.right = None
             elif case.right is None:
                 declined |= bool((case.episode and case.episode.dismissed) or is_blamed_elsewhere)
+                onset = case.episode.onset if case.episode else position
                 params = [each for each in world.params(kind, subject, time) if each is not None]
-                case.right = Need(name, subject.id, position, cause, since, params, declined=declined)
+                case.right = Need(name, subject.id, position, cause, since, params, onset, declined=declined)
                 self.all.append(case.right)
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
                 self._close(case.met, time)

@@ -26,6 +26,8 @@ class Need(msgspec.Struct):
     """The scheduled send of that event, or else the log time at which the obstacle ended."""
     params: list[dict[str, Any]] = []
     """Those that were right at first."""
+    onset: int = 0
+    """Where the run began that made its premises true."""
     required: bool = False
     """It stayed right for 15 s, or would have if it had not been taken."""
     decision: int | None = None
