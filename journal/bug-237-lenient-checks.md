@@ -1,5 +1,33 @@
-# 237. The checks cannot see missed actions, retractions or labelled series
+# 237. The checks could not see missed actions, retractions or labelled series
 
-The manual and the tests' history admitted it. **Open.** [The review of the checks](review-of-changed-checks.md) says what was tightened, what became looser, and why a missed action does not yet fail a run.
+The manual and the tests' history admitted it. At a load of 80 on 32 cores, a full-size run missed 1,044 of 1,328 required actions and printed `promises=kept`.
 
-**Tests.** `tests/known_bugs/test_checks.py`, expected to fail.
+| now | planted in `tests/check/` |
+|---|---|
+| `NEED_MET`: a required action commits within 15 s, counted from when a majority is back. Only a reasoner's error or latency that the log shows [excuses](../docs/chaos.md#missed-and-late-actions) it | Five ayes and no action; a late one; one after an outage; a starved worker; a call that began late |
+| `MISS_PAGES`: an excused miss that lasts has paged | A dismissal with no page |
+| `SCRIPTED`: an action against the fleet's script fails `check` and `chaos`, as it did `bench` | A drain with no cause; a rollback to another version |
+| An outage excuses a deploy's page only while its own stands | A failing deploy five minutes later |
+| Labelled series and facts, retractions, and entries that were set aside are modelled. The simulator ignores no check, where it had ignored 6 in a quarter of its runs and 22 after a set-aside | Eight doctored records |
+| A planted bug is caught only by the failure that it names | At least three hunts had ended on another |
+
+Late samples were modelled already. "Keep the session of a worker whose groups moved" has a storm of its own, which caught it in three of four seeds. The gate drops a
+former replica's new votes anyway, so the bug shows only in a vote that was cast before the move. A first storm, which made needs after the move, caught nothing.
+
+## What they found
+
+- **A wrong dismissal paged nobody**, unless it was of a rollback. It now pages `dismissed KIND` after 75 s, when its first review has upheld it. The cost is one more page
+  for those whose models rightly turn a declared action down. `tests/check/test_misses.py`.
+- [Bug 394](bug-394-two-retractions.md), and [three faults in verdicts](bug-374-gate-and-checker-disagree.md).
+
+## A busy host
+
+It fails `check`, `bench` and `chaos`, as it should. The tests on real processes and the demo print `NEED_MET` and do not fail on it, and the chaos tests do the same
+for `MISS_PAGES` and `SCRIPTED`. They fail on all that they did before. Runs in virtual time are held to every check.
+
+## Not done
+
+- No checker runs after a restore, or on stale markers, Prometheus's moving exporters, alerts or unlisted pods.
+- A failed call leaves nothing in the log, so a real model's outage fails `NEED_MET`.
+- The three loosened stories of `experiments/instances_trial` were not restored. They need a control plane, and were not run.
+- Tests whose expectations followed a documented change, and the benchmark's scoring of outages, are as they were.
