@@ -12,9 +12,9 @@ manual, with seeds 37 and 9062, which also failed by then. Seed 122 no longer di
 | 9143i | Checker | A pod that may have run the old version counted towards the half, and could not count towards the run after the deploy |
 | 9018 | Checker | A service that had left and returned still counted as having reported before |
 | 9101i | Gate | Bug 390: new pods that succeed a rolled-back version's failing pods never counted against the restored one |
-| 9062i | Gate | A version that had been failing was gone back to, after the inventory had shown it for 1.5 s with no sample |
+| 9062i | Gate | Bug 402: a version that had been failing was gone back to, after the inventory had shown it for 1.5 s with no sample |
 
-Seed 12 with labelled series showed a third fault of the gate's: a healthy series spoke for a sibling whose past had been forgotten.
+Seed 12 with labelled series showed a third fault of the gate's, bug 415: a healthy series spoke for a sibling whose past had been forgotten.
 
 ## The rollbacks that were no longer required
 

@@ -15,6 +15,9 @@ It now keeps each series' last samples at a deploy or an edit, and passes that r
 This fits the first report: a fast host, no wrong action, and 0.6.0, which does not wait, passing. But seed 7103's rollouts, replayed in virtual time, did not show it.
 Nor did 14 small fleets at 8f5b6f3 with each producer stalled at the failover.
 
+A second wrong failure showed in an overloaded run of seed 7103. A need escalated, was blocked for a moment by a drain, and was then owed a new decision within 15 s, though an
+escalation is reviewed only after 10 s and has 13 s more. `NEED_DECIDED` now takes the escalation for its decision, and `NEED_MET` still fails such a run.
+
 **So that it cannot be lost again.** The last line of `bench` now ends with `broken=CHECK:COUNT`, and that of `check` and `chaos` names the checks. A failed run's folder is kept.
 
 `bench` also gave up with "no majority named a leader" on a busy host, since it waited for a status only as long as a status waits for a slow process. It now waits 3 s.

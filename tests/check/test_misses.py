@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from galewatch.lab.check.api import Event
+from galewatch.lab.check.api import Event, Stop
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE
 from galewatch.lab.check.record import Fault
@@ -84,3 +84,11 @@ def test_the_gate_pages_once_for_a_dismissal_that_outlasts_its_first_review(wron
     verdict = judge(cluster.record())
     assert (verdict.broken, verdict.excused) == ({}, {"error": 1})
     assert verdict.judged.get("MISS_PAGES", 0) == len(pages)
+
+
+def test_a_need_that_has_escalated_is_owed_its_action_and_no_other_decision_after_a_brief_block():
+    scene = escalated()
+    scene.order(Stop(True))
+    scene.order(Stop(False))
+    scene.wait(20)
+    assert outcome(scene) == ({"NEED_MET": 1}, {})

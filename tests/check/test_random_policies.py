@@ -29,7 +29,17 @@ def test_the_same_holds_with_labelled_series_and_retractions():
 
 @pytest.mark.parametrize(
     ("seed", "instances"),
-    [(9018, False), (9040, False), (9052, False), (9071, False), (9029, True), (9143, True), (9154, True)],
+    [
+        (9018, False),
+        (9040, False),
+        (9052, False),
+        (9071, False),
+        (9029, True),
+        (9143, True),
+        (9154, True),
+        (9062, True),
+        (9101, True),
+    ],
 )
-def test_seeds_that_the_checker_once_failed_wrongly(seed, instances):
+def test_seeds_on_which_the_gate_and_the_checker_once_disagreed(seed, instances):
     assert judge(rehearse(seed, instances=instances).record()).violations == []

@@ -1,6 +1,7 @@
 """Facts, and what a retraction leaves of them, of conditions and of a failure before a deploy."""
 
 import random
+from itertools import permutations
 
 import pytest
 
@@ -99,3 +100,16 @@ def test_a_failure_before_a_deploy_falls_with_the_majority_that_it_rests_on():
     assert stage.release().failing_before == ("service_errors",)
     stage.retract(instances[1:2], 1, last)
     assert (stage.release().failing_before, stage.seen.changed_at(stage.series("deploy"))) == ((), stage.head)
+
+
+@pytest.mark.parametrize("ranges", list(permutations([(3, 5), (6, 14)])))
+@pytest.mark.parametrize(("was", "value", "state"), [(0, 50, "firing"), (50, 0, "clear")])
+def test_no_state_outlasts_two_retractions_that_take_all_its_samples(ranges, was, value, state):
+    stage = Stage()
+    positions = stage.hardware(*[was] * 3, *[value] * 12)
+    for first, last in ranges:
+        assert stage.state() == state
+        stage.retract([stage.series()], positions[first], positions[last])
+    assert stage.state() == "unknown"
+    stage.hardware(*[value] * 3)
+    assert stage.state() == state

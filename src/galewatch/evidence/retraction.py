@@ -75,6 +75,19 @@ def _retract_from(row: np.void, retraction: Retraction) -> bool:
         for name in set(MACHINE.names or ()) - {"resets_owed"}:
             row[f"base_{name}"] = BLANK_MACHINE.get(name, 0)
         row["base_state"] = UNKNOWN
-    elif retraction.overlaps((row["base_first_position"], row["base_last_position"])):
-        row["base_count"] = 0
+    else:
+        _keep_state(row, retraction)
     return owes
+
+
+def _keep_state(row: np.void, retraction: Retraction) -> None:
+    """It rests on its first run or on its newest. A later retraction must find that the other has gone."""
+    first, last = row["base_proof_first"], row["base_last_position"]
+    if retraction.overlaps((row["base_first_position"], last)):
+        row["base_count"] = 0
+    if not first or row["base_state"] == UNKNOWN:
+        return
+    if retraction.overlaps((first, row["base_proof_last"])):
+        row["base_proof_last"] = max(last, row["base_proof_last"])
+    elif retraction.undermines((first, last), row["base_dated"]):
+        row["base_dated"] = -math.inf

@@ -73,7 +73,8 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
                 Check.NEED_DECIDED,
                 need.declined
                 or any(
-                    decision.position >= need.position
+                    # An escalation is reviewed in its own time, whatever blocks the need meanwhile.
+                    decision.position >= (need.onset if decision.outcome == "escalated" else need.position)
                     and decision.time <= start + DECIDE_S + LOG_TIME_ERROR_S
                     for decision in (*about[need.target], *about[None])
                 ),
