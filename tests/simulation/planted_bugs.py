@@ -23,7 +23,7 @@ class Bug(NamedTuple):
 
 
 LOSES_A_COMMIT = "a leader lacks a committed entry|logs differ|.* took back its commit"
-CALLS_AGAIN = "P2 (ATTEMPTS|RUNS_ONCE)|an action was sent again"
+CALLS_AGAIN = "P2 (ATTEMPTS|RUNS_ONCE|APART_AT_TARGET)|an action was sent again"
 RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost something|.* has another history"
 
 BUGS = [

@@ -72,14 +72,22 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
             findings.expect(
                 Check.NEED_DECIDED,
                 need.declined
+                or _rests_after_escalating(need, about[need.target])
                 or any(
-                    # An escalation is reviewed in its own time, whatever blocks the need meanwhile.
-                    decision.position >= (need.onset if decision.outcome == "escalated" else need.position)
+                    decision.position >= need.position
                     and decision.time <= start + DECIDE_S + LOG_TIME_ERROR_S
                     for decision in (*about[need.target], *about[None])
                 ),
                 lambda: f"{need}, at log time {start}; decided: {[d.label for d in about[need.target]]}",
             )
+
+
+def _rests_after_escalating(need: Need, decisions: list[Decision]) -> bool:
+    """That is reviewed in its own time, though something has blocked it for a moment since."""
+    earlier = [
+        one for one in decisions if one.kind == need.kind and need.onset < one.position < need.position
+    ]
+    return bool(earlier) and earlier[-1].outcome == "escalated"
 
 
 def _check_writes(record: Record, outages: Outages, findings: Findings) -> None:
