@@ -117,6 +117,7 @@ class Stage:
         """A gateway that is `lagging` goes on with the catalog from before."""
         self.head += 1
         if policy:
+            self.world.free_dropped_signals(policy, self.time)
             self.seen.follow_policy(self.world.with_policy(policy), self.head)
         if inventory:
             touched = self.world.apply(Patch.between(self.world.topology.inventory(), inventory), self.time)

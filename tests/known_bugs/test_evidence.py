@@ -3,18 +3,7 @@
 import pytest
 
 from galewatch.evidence.variants import Origin, variant
-from tests.evidence.stage import Stage, edited
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 199: a dropped signal keeps its series' numbers"
-)
-def test_199_edits_that_swap_a_signal_keep_the_number_of_series():
-    stage, sizes = Stage(), []
-    for number in range(40):
-        stage.edit(edited(("signals:", f"signals:\n  extra_{number}: {{of: instance}}")))
-        sizes.append(stage.world.catalog.size)
-    assert sizes[-1] <= sizes[9]
+from tests.evidence.stage import Stage
 
 
 @pytest.mark.xfail(

@@ -72,6 +72,8 @@ class Effect(msgspec.Struct, frozen=True, omit_defaults=True):
     retraction: Retraction | None = None
     numbering: Numbering | None = None
     """Of a patch's new series, by which the frames after it were packed."""
+    freed_signals: bool = False
+    """A policy freed the numbers of dropped signals."""
 
 
 class Noted(msgspec.Struct, frozen=True):

@@ -386,7 +386,10 @@ class Gate:
         old, memory, output = self.world, self.memory, self._output
         if patch:
             check_tenants(memory.controls.setting("actuator"), None, any(t.by_label for t in patch.tenants))
+        closed = None
         if policy:
+            closed = old.free_dropped_signals(policy, self.clock.time)
+            output.closed_catalogs += filter(None, [closed])
             self.world = old.with_policy(policy)
             if not is_founding:
                 states, expiry = self.arbiter.state.targets, self.arbiter.expiry
@@ -408,7 +411,7 @@ class Gate:
             memory.roster.follow(touched)
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, touched))
             output.closed_catalogs += filter(None, [touched.closed])
-        self._lasting.note("noted.effects", self.clock.position, Effect(numbering=numbering))
+        self._lasting.note("noted.effects", self.clock.position, Effect(None, numbering, bool(closed)))
         output.edits.append(Edit(self.clock.position, self.clock.time, policy, patch))
 
 

@@ -124,6 +124,9 @@ class Reopening:
         if isinstance(record, records.Configure):
             self._world.version += 1
             if record.policy:
+                if effect.freed_signals:
+                    closed = self._world.free_dropped_signals(record.policy, self.clock.time)
+                    self.history.record_catalogs(filter(None, [closed]))
                 self._world = self._world.with_policy(record.policy)
                 self._shard.follow_policy(self._world)
         if isinstance(record, records.Configure | records.Change) and record.patch:

@@ -79,7 +79,7 @@ class Columns:
         if not wrong.any():
             return index.rows_of_columns(series, self._ts, self._value)
         for cause, stale in (
-            ("its series left the inventory", in_range & (freed_at > held_freed_at)),
+            ("its series left the inventory or the policy", in_range & (freed_at > held_freed_at)),
             ("the cluster has been recovered", (series > _SERIES) & (self._numbers != 0) & bool(generation)),
         ):
             if stale.any():

@@ -3,16 +3,19 @@
 A subject (a host, tenant, service or instance) has a *slot*, and a signal's series are blocks over the slots.
 Number 0 is every event that belongs to no known series.
 
-Slots are reused, or a fleet that never stands still would grow the tables for ever. That happens only between
-*epochs*. Within one, a slot has at most one name, so an epoch's last catalog reads every frame of that epoch.
+Slots are reused, or a fleet that never stands still would grow the tables for ever. So are the blocks of
+signals that the policy has dropped. Either is freed only between *epochs*. Within one, a number has at most
+one meaning, so an epoch's last catalog reads every frame of that epoch.
 """
 
+from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple, get_args
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.policy.schema import Policy, Subject, Target
@@ -46,13 +49,23 @@ def needed_names(key: Key, of: Subject | None) -> Key:
     )
 
 
-class Block(msgspec.Struct, frozen=True, array_like=True):
+class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Consecutive series: one signal of the slots numbered `start` to `stop`."""
 
     signal: str
+    """Empty if the block is blank."""
     of: Subject
     start: int
     stop: int
+    freed: int = 0
+    """The version at which its numbers were last taken from a dropped signal."""
+
+    @property
+    def size(self) -> int:
+        return self.stop - self.start
+
+    def is_declared_in(self, policy: Policy) -> bool:
+        return self.signal in policy.signals and policy.signals[self.signal].of == self.of
 
 
 class Naming(NamedTuple):
@@ -124,7 +137,7 @@ class Catalog(msgspec.Struct, dict=True):
     @cached_property
     def starts(self) -> Numbers:
         """Each block's first series, and then the number of series."""
-        return np.cumsum([1] + [block.stop - block.start for block in self.blocks])
+        return np.cumsum([1] + [block.size for block in self.blocks])
 
     @property
     def size(self) -> int:
@@ -158,11 +171,14 @@ class Catalog(msgspec.Struct, dict=True):
         return [None if key[0] is None else key for key in zip(*self.names_of(series), strict=True)]
 
     def freed_at(self, series: Numbers) -> Numbers:
-        """The version at which each one's slot was last blanked, or 0. In an older frame it meant another."""
+        """The version at which each one's slot or block was last blanked, or 0. Before, it meant another."""
         versions = np.zeros(len(series), np.int64)
         for block, rows, slots in self._by_block(series):
-            versions[rows] = self._freed(block.of).take(slots)
+            versions[rows] = np.maximum(self._freed(block.of).take(slots), block.freed)
         return versions
+
+    def block_of(self, series: int) -> Block:
+        return self.blocks[int(self.starts.searchsorted(series, side="right")) - 1]
 
     def _freed(self, of: Subject) -> Numbers:
         stored = np.frombuffer(self.freed.get(of, b""), "<i8")
@@ -179,10 +195,14 @@ class Catalog(msgspec.Struct, dict=True):
             block, rows = self.blocks[number], np.flatnonzero(blocks == number)
             yield block, rows, series[rows] - self.starts[number] + block.start
 
+    def _blocks_in_use(self) -> Iterator[tuple[Block, int]]:
+        """Each with its first series."""
+        return (pair for pair in zip(self.blocks, self.starts.tolist(), strict=False) if pair[0].signal)
+
     def series_of(self, of: Subject, slots: Sequence[int]) -> Numbers:
-        """For each slot: one for each signal that was ever declared of such a subject while it existed."""
+        """For each slot: one for each signal of such a subject, and for each dropped one that has a block."""
         numbers, found = np.array(slots, np.int64), [np.zeros(0, np.int64)]
-        for block, first in zip(self.blocks if slots else (), self.starts.tolist(), strict=False):
+        for block, first in self._blocks_in_use() if slots else ():
             if block.of == of:
                 found.append(numbers[(block.start <= numbers) & (numbers < block.stop)] + first - block.start)
         return np.concatenate(found)
@@ -195,7 +215,7 @@ class Catalog(msgspec.Struct, dict=True):
             chosen &= matches.take(self.instances[target]) if of == "instance" else matches
         found = [
             first + np.flatnonzero(chosen[block.start : block.stop])
-            for block, first in zip(self.blocks, self.starts.tolist(), strict=False)
+            for block, first in self._blocks_in_use()
             if (block.signal, block.of) == (signal, of)
         ]
         return np.concatenate([np.zeros(0, np.int64), *found])
@@ -203,7 +223,7 @@ class Catalog(msgspec.Struct, dict=True):
     def named_series(self) -> Iterator[Numbers]:
         """All whose slot has a name, some thousands at a time."""
         named = {of: self.is_named(of) for of in SUBJECTS}
-        for block, first in zip(self.blocks, self.starts.tolist(), strict=False):
+        for block, first in self._blocks_in_use():
             series = first + np.flatnonzero(named[block.of][block.start : block.stop])
             yield from (series[at : at + _NAMED_AT_ONCE] for at in range(0, len(series), _NAMED_AT_ONCE))
 
@@ -229,13 +249,20 @@ class Catalog(msgspec.Struct, dict=True):
                 self.assign(Naming(of, slot, (BLANK, BLANK, "") if of == "instance" else ""))
         self.freed = {of: versions.astype("<i8").tobytes() for of, versions in freed.items()}
 
+    def free_blocks(self, blocks: Collection[Block]) -> None:
+        """Call it as an epoch begins."""
+        self.blocks = [
+            replace(block, signal="", freed=self.version) if block in blocks else block
+            for block in self.blocks
+        ]
+
     def size_with(self, policy: Policy, more: dict[Subject, int]) -> int:
         """How many series `extend` would leave."""
-        return self.size + sum(block.stop - block.start for block in self._new_blocks(policy, more))
+        return 1 + sum(block.size for block in self._blocks_with(policy, more))
 
     def extend(self, policy: Policy, more: dict[Subject, int]) -> None:
         """Adds so many blank slots, and a series for each of the policy's signals wherever one is missing."""
-        self.blocks += self._new_blocks(policy, more)
+        self.blocks = self._blocks_with(policy, more)
         for of, count in more.items():
             if of == "instance":
                 self.instance_services += [BLANK] * count
@@ -245,10 +272,25 @@ class Catalog(msgspec.Struct, dict=True):
                 self.names(of).extend([""] * count)
         self.__dict__.clear()
 
-    def _new_blocks(self, policy: Policy, more: dict[Subject, int]) -> list[Block]:
-        covered = {(block.signal, block.of): block.stop for block in self.blocks}
-        blocks = (
-            Block(name, one.of, covered.get((name, one.of), 0), self.subjects(one.of) + more.get(one.of, 0))
+    def _blocks_with(self, policy: Policy, more: dict[Subject, int]) -> list[Block]:
+        """New series take the place of blank blocks, and then go at the end."""
+        covered = Counter[tuple[str, Subject]]()
+        for block in self.blocks:
+            covered[block.signal, block.of] += block.size
+        new = deque(
+            Block(name, one.of, start, stop)
             for name, one in policy.signals.items()
+            if (start := covered[name, one.of]) < (stop := self.subjects(one.of) + more.get(one.of, 0))
         )
-        return [block for block in blocks if block.start < block.stop]
+        blocks = []
+        for block in self.blocks:
+            while new and not block.signal and block.size:
+                first = new.popleft()
+                size = min(first.size, block.size)
+                blocks.append(replace(first, stop=first.start + size, freed=block.freed))
+                if size < first.size:
+                    new.appendleft(replace(first, start=first.start + size))
+                block = replace(block, start=block.start + size)
+            if block.size:
+                blocks.append(block)
+        return [*blocks, *new]

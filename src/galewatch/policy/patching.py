@@ -90,10 +90,14 @@ def _users(topology: Topology, of: Target, name: str, replaced: set[int]) -> Ite
     return (catalog.services[catalog.instance_services[one]] for one in running if one not in replaced)
 
 
-def close_epoch(topology: Topology, freed: list[tuple[Subject, int]], time: float, touched: Touched) -> None:
+def begin_epoch(topology: Topology, freed: list[tuple[Subject, int]], time: float) -> ClosedEpoch:
     catalog = topology.catalog
     topology.former.keep(catalog, freed, time)
-    touched.closed = ClosedEpoch(catalog.epoch_start, catalog.version, topology.slots.close_epoch(freed))
+    return ClosedEpoch(catalog.epoch_start, catalog.version, topology.slots.close_epoch(freed))
+
+
+def free_slots(topology: Topology, freed: list[tuple[Subject, int]], time: float, touched: Touched) -> None:
+    touched.closed = begin_epoch(topology, freed, time)
     _drop_idle_groups(topology, touched)
 
 

@@ -15,10 +15,10 @@ from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Names, Numbers
 from galewatch.policy.inventory import Inventory, Patch
-from galewatch.policy.patching import Patcher, close_epoch, slots_wanted
+from galewatch.policy.patching import Patcher, begin_epoch, free_slots, slots_wanted
 from galewatch.policy.schema import HoldDown, Policy, Target
 from galewatch.policy.slots import Numbering
-from galewatch.policy.topology import StoredTopology, Topology, Touched
+from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
 _SERIES_TABLES = (
@@ -138,9 +138,26 @@ class World:
         slots_wanted(self.topology, patch)
         self.vet(patch, policy)
 
+    def free_dropped_signals(self, policy: Policy, time: float) -> ClosedEpoch | None:
+        """Call it before `with_policy`. It frees the numbers of signals that neither policy declares.
+
+        An epoch costs a stored catalog, and a reused number needs 64 bits. So it waits until they are most.
+        """
+        catalog = self.catalog
+        dropped = {
+            block
+            for block in catalog.blocks
+            if block.signal and not (block.is_declared_in(self.policy) or block.is_declared_in(policy))
+        }
+        if 2 * sum(block.size for block in dropped) <= sum(one.size for one in catalog.blocks if one.signal):
+            return None
+        closed = begin_epoch(self.topology, [], time)
+        catalog.free_blocks(dropped)
+        return closed
+
     def with_policy(self, policy: Policy) -> "World":
         """This world can still be read, but the next patch must go to the new one."""
-        if self.catalog.size_with(policy, {}) > self.catalog.size:
+        if policy.signals != self.policy.signals:
             self.catalog.extend(policy, {})
         self.catalog.version += 1
         return World(policy, self.topology, self.version, self)
@@ -157,7 +174,7 @@ class World:
         topology, touched = self.topology, Touched(grew=bool(numbering.added))
         topology.former.expire(time)
         if numbering.freed:
-            close_epoch(topology, list(numbering.freed), time, touched)
+            free_slots(topology, list(numbering.freed), time, touched)
         if numbering.added:
             self.catalog.extend(self.policy, numbering.added)
             topology.slots.follow_growth()
@@ -271,7 +288,9 @@ class World:
 
     def names_at(self, series: int, version: int, was_freed: bool) -> Names | None:
         """What a series' subject was called at a version of the catalog, if that is still known."""
-        if (signal := self.signal_of(series)) is None:
+        if (signal := self.signal_of(series)) is None or (
+            was_freed and self.catalog.block_of(series).freed > version
+        ):
             return None
         of, slot = self.policy.signals[signal].of, self._series_subject.item(series)
         return (
@@ -370,8 +389,8 @@ class World:
         self.series = {name: np.zeros(catalog.subjects(s.of), np.int64) for name, s in signals.items()}
         """For each signal, its series by subject number."""
         for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
-            if block.signal in signals and signals[block.signal].of == block.of:
-                numbers = np.arange(first, first + block.stop - block.start)
+            if block.is_declared_in(self.policy):
+                numbers = np.arange(first, first + block.size)
                 self.series[block.signal][block.start : block.stop] = numbers
                 self.series_signal[numbers] = self._signal_names.index(block.signal)
                 self._series_subject[numbers] = np.arange(block.start, block.stop)

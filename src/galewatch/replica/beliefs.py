@@ -191,6 +191,7 @@ class Beliefs:
             yield edit.retraction
             return
         if edit.policy:
+            self.world.free_dropped_signals(edit.policy, edit.time)
             old, self.world = self.world, self.world.with_policy(edit.policy)
             self.seen.follow_policy(self.world, edit.position)
             self._start_afresh(self.surroundings)
