@@ -41,6 +41,8 @@ def test_it_opens_whole_and_no_action_runs_twice(name, tmp_path, monkeypatch):
             assert checks.includes(cluster.json("GET", "/v1/controls")["stop"], told["controls"]["stop"])
             checks.check_the_past(cluster, told)
             checks.check_what_stands(cluster, told)
+            in_force = cluster.json("GET", "/v1/overview")["in_force"]
+            assert {one["actuator"] for one in in_force} == {told["settings"]["actuator"]["value"]}
             checks.check_tokens(cluster, told)
             checks.check_repeats(cluster, told)
             checks.check_series_numbers(cluster, told)

@@ -7,6 +7,7 @@ working state, such as votes and levels, whose layout is free to change.
 from collections.abc import Callable
 from typing import Any
 
+from galewatch.actuators.credentials import address_of
 from galewatch.errors import Malformed
 from galewatch.evidence.upgrade import observed_from_0_5_0
 from galewatch.evidence.upgrade_debts import debts_from_0_6_0
@@ -62,6 +63,17 @@ def _from_0_6_0(state: Plain) -> None:
     targets = state["arbiter"]["targets"].items()
     in_force = (Need(kind, split_key(key)[1]) for key, its in targets for kind in its.get("in_force", ()))
     debts_from_0_6_0(observed, world, in_force)
+    name_actuators(state)
+
+
+def name_actuators(state: Plain) -> None:
+    """An action in force did not record its actuator. It is the present one, unless there was another."""
+    controls = state["memory"]["controls"]
+    present = controls["settings"].get("actuator", {}).get("value")
+    if present and address_of(controls["founded_with"].get("actuator") or present) == address_of(present):
+        for target in state["arbiter"]["targets"].values():
+            for force in target.get("in_force", {}).values():
+                force["actuator"] = address_of(present)
 
 
 STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0}
