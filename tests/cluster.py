@@ -74,10 +74,15 @@ class Cluster(LocalCluster):
         """Like `http`, but tries again until the outcome is known."""
 
         def answered():
-            status, text = self.http(method, path, body, **options)
+            last[:] = status, text = self.http(method, path, body, **options)
             return status not in (0, 503) and (status, text)
 
-        return eventually(answered, f"an answer to {method} {path}")
+        last = []
+        try:
+            return eventually(answered, f"an answer to {method} {path}")
+        except AssertionError as error:
+            error.add_note(f"The last try gave {last}.")
+            raise
 
     def json(self, method, path, body=None, **options):
         status, text = self.ask(method, path, body, **options)

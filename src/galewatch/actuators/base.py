@@ -56,6 +56,8 @@ class Standing:
     target: str
     went_here: bool = True
     """It is known to have been sent to the actuator that is asked about it."""
+    rolling_back: frozenset[str] = frozenset()
+    """The services that have a rollback under way, which it must not hold up."""
 
 
 class Outcome(enum.StrEnum):

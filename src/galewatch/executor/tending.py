@@ -48,8 +48,13 @@ class Tending:
         overview = await self._gates.ask(api.OVERVIEW, (await self._log.barrier()).index)
         # A pending action has not touched its target, and may wait long for approval.
         busy = {act.target for act in overview.unfinished if act.state != "pending"}
+        rolling_back = frozenset(
+            act.target for act in overview.unfinished if act.state == "claimed" and act.reverts is not None
+        )
         ours = [
-            Standing(force.action, force.kind, force.target, force.actuator == address_of(actuator))
+            Standing(
+                force.action, force.kind, force.target, force.actuator == address_of(actuator), rolling_back
+            )
             for force in overview.in_force
             if not force.shadow and force.target not in busy and is_ours(force.action)
         ]

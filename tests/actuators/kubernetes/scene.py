@@ -45,9 +45,11 @@ async def allow(_):
     pass
 
 
-def tend(plane, attempt, permit=allow):
-    """How someone has undone it, if anyone has."""
-    return reply(plane, "tend", [Standing(attempt.id, attempt.kind, attempt.target)], permit).get(attempt.id)
+def tend(plane, attempt, permit=allow, beside=None):
+    """How someone has undone it, if anyone has. `beside` is a rollback that the log has under way."""
+    rolling_back = frozenset([beside.target] if beside else [])
+    standing = Standing(attempt.id, attempt.kind, attempt.target, rolling_back=rolling_back)
+    return reply(plane, "tend", [standing], permit).get(attempt.id)
 
 
 def drained(plane, node):

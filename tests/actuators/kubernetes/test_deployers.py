@@ -261,9 +261,3 @@ def test_an_action_is_still_tended_after_an_undo_that_never_ran(plane, name):
     assert tend(plane, drain) is None
     plane.kubectl("uncordon", name)
     assert "uncordoned" in (tend(plane, drain) or "")
-
-
-def test_the_agents_own_undo_is_not_taken_for_a_persons(plane, name):
-    drain = drained(plane, name)
-    execute(plane, action("undrain_host", name))
-    assert tend(plane, drain) is None

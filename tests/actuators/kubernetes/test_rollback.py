@@ -155,7 +155,7 @@ def test_a_rollback_does_not_bring_back_a_throttle_that_was_lifted_meanwhile(pla
 
     execute(plane, action("unthrottle_tenant", name))
     finish_rollout(plane, name, rollback)
-    assert tend(plane, throttle) is None
+    tend(plane, throttle)
     assert quota(plane, name)["spec"] == {}
 
 

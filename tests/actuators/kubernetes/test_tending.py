@@ -8,6 +8,7 @@ import pytest
 
 from galewatch.actuators.base import Outcome
 from galewatch.executor.tending import Tending
+from galewatch.gate import records
 from galewatch.gate.overview import overview
 from galewatch.log.entries import Head
 from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
@@ -62,3 +63,32 @@ def test_an_uncordon_during_a_second_drain_undoes_the_first_too(plane, name):
 
     assert settle(plane, second) == Outcome.OVERRULED
     assert tend(plane, first) == "someone uncordoned the node"
+
+
+@pytest.mark.parametrize("kinds", [("drain_host", "undrain_host"), ("throttle_tenant", "unthrottle_tenant")])
+def test_an_undo_that_the_log_has_lost_is_noticed(plane, name, kinds):
+    done, undo = (action(kind, name) for kind in kinds)
+    execute(plane, done)
+    assert (settle(plane, done), tend(plane, done)) == (Outcome.DONE, None)
+    assert execute(plane, undo) == Outcome.DONE
+
+    assert tend(plane, done).startswith("someone")
+
+
+@pytest.mark.parametrize("stage", ["claimed", "done", "drained again", "lost from the log"])
+def test_the_agents_own_undo_is_not_taken_for_a_persons(stage):
+    """Tending may read the node just after the undo, so the gate has the last word."""
+    rig = Rig()
+    rig.request("drain_host", "h5")
+    rig.finish(drain := rig.last_act())
+    if stage != "lost from the log":
+        rig.request("undrain_host", "h5", override_hold_down=True)
+        (rig.claim if stage == "claimed" else rig.finish)(rig.last_act())
+    if stage == "drained again":
+        rig.request("drain_host", "h5", override_hold_down=True)
+        rig.finish()
+    before = overview(rig.gate).in_force, dict(rig.gate.memory.controls.holds)
+
+    rig.record(records.Reverted(drain.id, "drain_host", "h5", "someone uncordoned the node"))
+    is_unchanged = before == (overview(rig.gate).in_force, rig.gate.memory.controls.holds)
+    assert is_unchanged == (stage != "lost from the log")

@@ -110,7 +110,7 @@ def test_a_rollout_that_cannot_use_its_room_is_not_lent_more_and_more(plane, nam
         for number in range(8):
             if for_a_rollback:
                 settle(plane, rollback)
-            tend(plane, throttle)
+            tend(plane, throttle, beside=rollback if for_a_rollback else None)
             eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "it")
             add_task(plane, name, f"task-{number}", containers=containers)
     assert 2 <= len(pods_in(plane, name)) <= 4
@@ -189,7 +189,8 @@ def test_a_loan_keeps_no_pod_from_room_that_was_not_lent(plane, name, room):
     assert quota(plane, name)["spec"]["hard"] == {"pods": "2" if room == "a pod ends" else room}
 
 
-def test_a_daemonset_gets_room_for_its_surge(plane, name):
+@pytest.mark.parametrize("is_from_0_6_0", [False, True])
+def test_a_daemonset_gets_room_for_its_surge(plane, name, is_from_0_6_0):
     start(
         plane,
         name,
@@ -198,6 +199,8 @@ def test_a_daemonset_gets_room_for_its_surge(plane, name):
         updateStrategy={"rollingUpdate": {"maxSurge": "10%", "maxUnavailable": 0}},
     )
     throttle = throttled(plane, name)
+    if is_from_0_6_0:  # It recorded only the other kinds.
+        plane.kubectl("annotate", "quota", "--all", "--overwrite", "galewatch.io/sizes=db=1", "-n", name)
     release(plane, name, "daemonset")
 
     with running_pods(plane, name, [name]):
@@ -263,6 +266,22 @@ def test_only_the_throttles_tending_writes_its_quota_for_a_rollback(plane, name)
     eventually(lambda: sum(asked_for(plane, name)) == 4, "the surge")
 
     assert (settle(plane, rollback), limit(plane, name)) == (Outcome.RUNNING, 1)
-    eventually(lambda: tend(plane, throttle) or limit(plane, name) >= 4, "room beyond the throttled size")
+    eventually(
+        lambda: tend(plane, throttle, beside=rollback) or limit(plane, name) >= 4, "room beyond its size"
+    )
     lent = limit(plane, name)
     assert (abort(plane, rollback), limit(plane, name)) == (Outcome.FAILED, lent)
+
+
+def test_a_rollback_that_the_log_no_longer_has_under_way_gets_no_room_beyond_its_size(plane, name):
+    start(plane, name, 1)
+    with running_pods(plane, name, [name]):
+        release(plane, name)
+        eventually(lambda: web(plane, name) == ["web:v2"], "v2")
+        assert execute(plane, roll_back(name, "v2", "v1")) == Outcome.RUNNING  # Its label stays so.
+        eventually(lambda: web(plane, name) == ["web:v1"], "v1")
+    eventually(lambda: sum(asked_for(plane, name)) == 1, "the rollout's end")
+    throttle = throttled(plane, name)
+    scale(plane, name, 30)
+
+    assert (tend(plane, throttle), limit(plane, name)) == (None, 1)

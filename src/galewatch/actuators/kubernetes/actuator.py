@@ -126,13 +126,10 @@ async def _tend(standing: Standing, api: Api) -> str | None:
     change = _change_for(attempt, api)
     target = await change.read()
     mark = Mark.on(target)
-    if not mark or mark.action != Mark.of(attempt, mark.state).action:
-        if not standing.went_here:
-            return None  # Nothing shows that it was done to this object, so nothing shows that it was undone.
-        # An object that was made anew has no mark, and a void or overruled attempt leaves no effect.
-        if mark and mark.state not in (Outcome.VOID, Outcome.OVERRULED):
-            return None  # A later action, such as the undo, has had its effect.
-    return await change.tend(target)
+    if not standing.went_here and not (mark and mark.action == Mark.of(attempt, mark.state).action):
+        return None  # Nothing shows that it was done to this object, so nothing shows that it was undone.
+    # Another mark proves nothing: the log may have lost that action. If it has not, the gate drops this news.
+    return await change.tend(target, standing)
 
 
 def _change_for(attempt: Attempt, api: Api) -> Change:

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import ClassVar
 
-from galewatch.actuators.base import Attempt, Outcome, Reply
+from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import Api, Object
 
 LIVE_PODS = "status.phase!=Succeeded,status.phase!=Failed"
@@ -58,7 +58,7 @@ class Change(abc.ABC):
         """Clear up after a running attempt, just before its end is stored with `target`."""
         return
 
-    async def tend(self, target: Object) -> str | None:
+    async def tend(self, target: Object, standing: Standing) -> str | None:
         """Look after an action that has ended and is in force. If someone has undone it, say how."""
         return None
 
@@ -94,6 +94,12 @@ def is_serving(pod: Object) -> bool:
 
 def is_terminating(pod: Object) -> bool:
     return "deletionTimestamp" in pod["metadata"]
+
+
+def place_of(service: str, api: Api) -> tuple[str, str]:
+    """The namespace and the name of its workload."""
+    namespace, is_named, name = service.partition("/")
+    return (namespace, name) if is_named else (api.default_namespace, service)
 
 
 def is_overdue(pod: Object, by: timedelta = timedelta()) -> bool:

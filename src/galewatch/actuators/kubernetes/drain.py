@@ -11,7 +11,7 @@ import asyncio
 import time
 from datetime import timedelta
 
-from galewatch.actuators.base import BLOCKED, Outcome, Reply
+from galewatch.actuators.base import BLOCKED, Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object, TooLate
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
@@ -84,7 +84,7 @@ class Drain(_NodeChange):
         if not _cordon_is_ours(target):
             annotations(target).pop(CORDON_ANNOTATION, None)
 
-    async def tend(self, target: Object) -> str | None:
+    async def tend(self, target: Object, standing: Standing) -> str | None:
         return None if target["spec"].get("unschedulable") else "someone uncordoned the node"
 
     async def _pods(self) -> list[Object]:

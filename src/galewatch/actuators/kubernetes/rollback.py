@@ -12,6 +12,7 @@ from galewatch.actuators.kubernetes.change import (
     is_overdue,
     is_terminating,
     labels,
+    place_of,
     some_of,
 )
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
@@ -41,9 +42,7 @@ def _pair(bad: object, good: object) -> str:
 class Rollback(Change):
     def locate(self, target: str) -> tuple[str, str]:
         self._bad, self._good = self.attempt.params.get("from"), self.attempt.params.get("to")
-        self._namespace, name = (
-            target.split("/", 1) if "/" in target else (self.api.default_namespace, target)
-        )
+        self._namespace, name = place_of(target, self.api)
         self._apps = f"apis/apps/v1/namespaces/{checked(self._namespace)}"
         return "", checked(name)  # `read` finds the collection.
 

@@ -19,12 +19,17 @@ from typing import NamedTuple
 
 import xxhash
 
-from galewatch.actuators.base import Outcome, Reply
+from galewatch.actuators.base import Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object
-from galewatch.actuators.kubernetes.change import LIVE_PODS, Change, annotations, checked, is_terminating
+from galewatch.actuators.kubernetes.change import (
+    LIVE_PODS,
+    Change,
+    annotations,
+    checked,
+    is_terminating,
+    place_of,
+)
 from galewatch.actuators.kubernetes.demands import Demand, demands_in
-from galewatch.actuators.kubernetes.mark import MARK_LABEL, is_running_on
-from galewatch.actuators.kubernetes.workloads import WORKLOADS
 
 QUOTA_NAME = "galewatch-throttle"
 LIMIT_ANNOTATION = "galewatch.io/throttled-at"  # The limit to go back to. Present only while it is raised.
@@ -64,7 +69,7 @@ class Throttle(_QuotaChange):
             annotations(target)[SIZES_ANNOTATION] = sizes
         return Reply(Outcome.DONE)
 
-    async def tend(self, target: Object) -> str | None:
+    async def tend(self, target: Object, standing: Standing) -> str | None:
         if not _has_limit(target):
             # The quota also goes when its namespace does, and that is nobody's objection to it.
             living = f"metadata.name={self.attempt.target},status.phase=Active"
@@ -72,24 +77,23 @@ class Throttle(_QuotaChange):
             return f"someone removed the quota {QUOTA_NAME}" if is_alive else None
         headroom = Headroom(self.api, self.attempt.target, target)
         demands = await demands_in(self.api, self.attempt.target)
-        sizes: dict[str, float] = {**(_recorded_sizes(target) or {n: one.has for n, one in demands.items()})}
-        if any(demand.lacking for demand in demands.values()):
-            sizes |= dict.fromkeys(await self._rolling_back(), math.inf)
+        sizes = self._sizes(target, demands, standing.rolling_back)
         if any(demand.owed(sizes.get(name, 0)) for name, demand in demands.items()):
             await headroom.lend(demands, sizes)
         elif all(demand.revisions < 2 for demand in demands.values()):
             await headroom.take_back()
         return None
 
-    async def _rolling_back(self) -> list[str]:
-        """The workloads with a running rollback. They are lent room whatever their size was."""
-        apps = f"apis/apps/v1/namespaces/{self.attempt.target}"
-        return [
-            each["metadata"]["name"]
-            for kind in WORKLOADS.values()
-            for each in await self.api.items(f"{apps}/{kind.plural}", labelSelector=MARK_LABEL)
-            if is_running_on(each)
-        ]
+    def _sizes(
+        self, quota: Object, demands: dict[str, Demand], rolling_back: Iterable[str]
+    ) -> dict[str, float]:
+        """A workload with none recorded may keep its pods if it has them all. A rollback has no limit."""
+        sizes: dict[str, float] = {
+            name: one.desired for name, one in demands.items() if one.has >= one.desired
+        }
+        sizes |= _recorded_sizes(quota) or {name: one.has for name, one in demands.items()}
+        places = (place_of(service, self.api) for service in rolling_back)
+        return sizes | {name: math.inf for namespace, name in places if namespace == self.attempt.target}
 
 
 class Unthrottle(_QuotaChange):
