@@ -156,6 +156,8 @@ Redesigns and checks that came of them:
 - [A permit before each effect](permits.md)
 - [Review of the checks that changed for 0.7.0](review-of-changed-checks.md)
 - [Model-run testers of 0.7.0, and their leads](testers-of-0.7.0.md)
+- [The testers' leads on causes and votes](leads-of-causes.md)
+- [Rations of work](rations.md)
 
 | bug | what it was |
 |---|---|
@@ -198,7 +200,7 @@ Redesigns and checks that came of them:
 | [137](bug-137-copy-aborts-the-original.md) | a stopped copy aborted the original's actions |
 | [138](bug-138-a-delayed-resume.md) | a delayed resume with no prefix lifts a newer stop |
 | [139](bug-139-second-notice-lifts-a-veto.md) | a second notice of a deploy lifted its veto |
-| [139](bug-139-vetoes-that-end-too-soon.md) | Bugs 139 and 304: a veto ended with no recovery |
+| [139](bug-139-vetoes-that-end-too-soon.md) | a veto ended with no recovery |
 | [140](bug-140-merged-into-the-wrong-action.md) | a person's action was merged into one that would not happen |
 | [141](bug-141-protected-host-drained.md) | a protected host was drained, two ways |
 | [142](bug-142-a-second-way-to-drain.md) | a second way to drain overdrew every budget |
@@ -232,7 +234,7 @@ Redesigns and checks that came of them:
 | [170](bug-170-runs-that-never-fired.md) | a true run never fired if its samples lagged, or came unevenly |
 | [171](bug-171-facts-that-outlive-their-series.md) | a fact that had ended held an action back for ever, with no page |
 | [172](bug-172-undos-that-never-came.md) | an undo never came, with no page |
-| [173](bug-173-unheard-witnesses.md) | Bugs 173 and 233: a replica voted on witnesses that it had not heard |
+| [173](bug-173-unheard-witnesses.md) | a replica voted on witnesses that it had not heard |
 | [174](bug-174-deployed-dependency.md) | a dependency's bad deploy rolled back its dependant too |
 | [175](bug-175-excused-for-good.md) | a bad deploy was excused for good |
 | [176](bug-176-evidence-lost-at-an-upgrade.md) | an upgrade from 0.4.0 or 0.5.0 changed what the evidence meant |
@@ -249,8 +251,8 @@ Redesigns and checks that came of them:
 | [187](bug-187-narrow-leader.md) | a leader that was slow and not dead kept leading |
 | [188](bug-188-floods-of-facts.md) | a flood of facts or deploy notices delayed every decision by 44 s |
 | [189](bug-189-a-census-for-each-new-pod.md) | one batch of healthy samples stopped every decision for 21 s |
-| [190](bug-190-a-bad-deploy-of-the-whole-fleet.md) | a bad deploy of the whole fleet delays every decision |
-| [191](bug-191-votes-that-never-come.md) | Bugs 191 and 195: a round waited for votes that would never come |
+| [190](bug-190-a-bad-deploy-of-the-whole-fleet.md) | a bad deploy of the whole fleet delays decisions (partly open) |
+| [191](bug-191-votes-that-never-come.md) | a round waited for votes that would never come |
 | [192](bug-192-hung-executor-keeps-actions.md) | an executor whose calls hung kept its actions for five minutes |
 | [193](bug-193-groups-move-late.md) | with six of ten machines up, nothing committed for 22 s |
 | [194](bug-194-votes-that-do-not-come.md) | votes did not come after a change of group, or in a new session |
@@ -259,7 +261,7 @@ Redesigns and checks that came of them:
 | [197](bug-197-call-never-leaves-dead-machine.md) | the client's `call` never left a machine that drops packets |
 | [198](bug-198-hung-archive.md) | a hung archive blocked reads of the newest positions, and the next archive |
 | [198](bug-198-stalled-upload.md) | a stalled upload of the inventory blocked edits |
-| [199](bug-199-vetoes-outlive-their-hosts.md) | departed hosts' vetoes were kept for ever |
+| [199](bug-199-vetoes-outlive-their-hosts.md) | departed hosts' vetoes, and dropped signals' series, were kept for ever |
 | [200](bug-200-an-expired-approval-goes-silent.md) | an expired approval left a failing host with no page |
 | [201](bug-201-a-veto-outlives-a-repair.md) | a veto never ended if its host was repaired while away |
 | [202](bug-202-actions-that-get-nowhere.md) | an action that got nowhere never paged |
@@ -292,13 +294,13 @@ Redesigns and checks that came of them:
 | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md) | 0.5.0 can start on a member that missed the upgrade, and act |
 | [229](bug-229-untraced-actions.md) | Actions against the fleet's script, and missed rollbacks, were never traced |
 | [230](bug-230-copies-pass-for-readings.md) | One or two readings can pass for three |
-| [231](bug-231-scores-in-outages.md) | Bugs 231 and 232: wrong, missed and late rollbacks in outages (partly fixed) |
-| [232](bug-232-late-rollbacks-in-outages.md) | A rollback in an outage can wait 33 s |
+| [231](bug-231-scores-in-outages.md) | wrong and missed rollbacks in outages (partly fixed) |
+| [232](bug-232-late-rollbacks-in-outages.md) | late rollbacks in outages, and after the cluster was down |
 | [233](bug-233-votes-on-a-partial-view.md) | A replica that starts while no peer answers votes on a partial view |
 | [234](bug-234-protected-pods-and-refusals.md) | protected pods were evicted, refusals used up the attempts, and a person's cordon is lifted |
-| [235](bug-235-clocks-full-disks-and-gates-down.md) | Three fast clocks blind the agent, a stop can wait for room, and with the gates down a patch stops evidence |
-| [236](bug-236-admitted-leaks.md) | An actuator URL's path is logged, a revoked token reads metrics in a minority, and an unknown name is taken at its word |
-| [237](bug-237-lenient-checks.md) | The checks cannot see missed actions, retractions or labelled series |
+| [235](bug-235-clocks-full-disks-and-gates-down.md) | Three fast clocks blind the agent, a stop can wait for room, and with the gates down a patch stopped evidence |
+| [236](bug-236-admitted-leaks.md) | An actuator URL's path was logged, a revoked token reads metrics in a minority, and an unknown name was taken at its word |
+| [237](bug-237-lenient-checks.md) | The checks could not see missed actions, retractions or labelled series |
 | [238](bug-238-documents-promise-less.md) | The documents promise less than the brief, and contradict one another |
 | [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
 | [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
@@ -333,12 +335,12 @@ Redesigns and checks that came of them:
 | [332](bug-332-retry-after-as-a-date.md) | a webhook's `Retry-After` as a date asked for no wait |
 | [333](bug-333-empty-token-file.md) | an empty `tokenFile` logged in as nobody |
 | [334](bug-334-adding-a-drills-host.md) | `machine add` at an address where a restore drill still runs stands production down |
-| [335](bug-335-modest-frames-wait-behind-bulk.md) | Modest senders are refused behind bulky ones once their frame is over 64 KiB |
+| [335](bug-335-modest-frames-wait-behind-bulk.md) | Modest senders were refused behind bulky ones once their frame was over 64 KiB |
 | [336](bug-336-halt-note-unreadable-to-0-6-0.md) | A local stop that was noted during an upgrade is unreadable to 0.6.0 |
 | [337](bug-337-facts-refused-while-gates-hang.md) | While gates hang, a modest sender's facts get 503 |
 | [338](bug-338-csv-offset-still-reversed.md) | A CSV's `GMT+1` was still reversed unless it directly followed the minutes |
 | [339](bug-339-upgrade-strands-labelled-fact.md) | a labelled plain fact from 0.6.0 could not be ended after the upgrade |
-| [340](bug-340-storm-holds-back-a-scraper.md) | in a storm, a scraper with facts in its bodies is held back (partly open) |
+| [340](bug-340-storm-holds-back-a-scraper.md) | in a storm, a scraper with facts in its bodies was held back |
 | [341](bug-341-stored-and-cut-off.md) | requests over TLS were cut off after they were stored |
 | [342](bug-342-surge-of-the-scaled-size.md) | a release under a throttle was lent the surge of its scaled-up size |
 | [343](bug-343-drains-wait-for-each-other.md) | two drains waited for each other |
@@ -346,9 +348,9 @@ Redesigns and checks that came of them:
 | [345](bug-345-new-actuator-calls-actions-undone.md) | a new actuator called the former one's actions undone |
 | [346](bug-346-protected-job.md) | the agent's drain evicted the pod of a protected Job |
 | [347](bug-347-rollback-writes-quota.md) | a rollback wrote the throttle's quota under a hold on the tenant, and after a stop |
-| [348](bug-348-rollout-feeds-a-fast-creator.md) | a rollout lets a fast creator of pods grow a throttled namespace (open) |
+| [348](bug-348-rollout-feeds-a-fast-creator.md) | a rollout let a fast creator of pods grow a throttled namespace |
 | [349](bug-349-stop-waits-on-hung-disks.md) | with no majority of disks writing, a stop waited 35 s for its 503 |
-| [350](bug-350-narrow-leader-keeps-leading.md) | a leader on a narrow link keeps leading if senders have few batches in flight (open) |
+| [350](bug-350-narrow-leader-keeps-leading.md) | a leader on a narrow link kept leading if senders had few batches in flight |
 | [351](bug-351-key-in-founding-archive.md) | a key in cluster.json's archive URL went into the log |
 | [352](bug-352-move-after-upgrade-copies-twice.md) | a move after the upgrade stored the whole archive twice |
 | [353](bug-353-silent-version-on-instances-upgraded-in-place.md) | a silent version was judged by the samples of the one before |
@@ -363,7 +365,7 @@ Redesigns and checks that came of them:
 | [362](bug-362-a-successor-paid-with-copies.md) | a successor paid a debt with copies of one reading |
 | [363](bug-363-another-exporter-paid.md) | after a reboot, a healthy exporter paid another's debt |
 | [364](bug-364-a-mapped-rename-stranded-debts.md) | renaming a signal by `labels.signals` left a debt that could never be paid |
-| [364](bug-364-mapped-look-alike-never-ends.md) | , for facts: a look-alike that was renamed by `labels.signals` never ended |
+| [364](bug-364-mapped-look-alike-never-ends.md) | a look-alike that was renamed by `labels.signals` never ended |
 | [365](bug-365-servers-whose-values-differ.md) | servers with no replica label fired on one or two scrapes, if their values differed |
 | [366](bug-366-switched-look-alike-forgets.md) | a look-alike that was switched to a fact that had spoken forgot a running test |
 | [367](bug-367-early-fact-under-alias-with-port.md) | an early fact under an alias with a port was lost |
@@ -373,7 +375,7 @@ Redesigns and checks that came of them:
 | [371](bug-371-namesake-renames-a-service.md) | a namesake in a second namespace renamed a service |
 | [372](bug-372-labels-after-an-upgrade.md) | after an upgrade, a host drained on labelled plain events was never undrained |
 | [373](bug-373-a-plain-sender-that-moved.md) | a JSON Lines sender whose pod label changed never undrained its host |
-| [374](bug-374-gate-and-checker-disagree.md) | The gate and the checker disagree on 9 of 240 random policies |
+| [374](bug-374-gate-and-checker-disagree.md) | The gate and the checker disagreed on 9 of 240 random policies |
 | [375](bug-375-pods-that-never-start-count-as-ready.md) | under Prometheus discovery, pods that never started counted as ready |
 | [376](bug-376-rack-under-a-shared-service.md) | a rack's outage rolled back a service that its neighbours depend on |
 | [377](bug-377-cycle-with-a-well-service.md) | an innocent deploy in a cycle was rolled back |
@@ -383,6 +385,22 @@ Redesigns and checks that came of them:
 | [380](bug-380-a-failed-second-drain.md) | Resolving a failed second drain forgets the first |
 | [381](bug-381-a-whole-number-in-a-snapshot.md) | A gate that was restored wrote another snapshot than one that kept running |
 | [382](bug-382-a-fact-stated-just-before-the-upgrade.md) | A labelled fact that was stated just before the upgrade is ended under any labels |
-| [383](bug-383-restart-ends-an-excuse.md) | a restart of all five machines rolls back an excused deploy (open) |
-| [384](bug-384-three-cannot-overturn.md) | three models can dismiss a need, and cannot take that back (open) |
+| [383](bug-383-restart-ends-an-excuse.md) | a restart of all five machines rolled back an excused deploy |
+| [384](bug-384-three-cannot-overturn.md) | three models could dismiss a need, and could not take that back |
 | [385](bug-385-a-broken-promise-at-full-size.md) | One full-size run ended with a broken promise |
+| [386](bug-386-peer-on-a-deleted-node.md) | a pod on a deleted node passed for a ready peer |
+| [387](bug-387-evicted-pod-stuck-ending.md) | a StatefulSet's rollback was silent while an evicted pod was stuck ending |
+| [388](bug-388-limit-with-a-binary-suffix.md) | a limit such as `1Ki` ended a round of tending |
+| [389](bug-389-controller-not-woken.md) | a controller that changed while room was lent was not woken |
+| [390](bug-390-heirs-kept-an-old-version.md) | the heirs of failing pods kept their predecessors' version |
+| [392](bug-392-undo-lost-in-a-restore.md) | an action that was undone after a backup stayed in force after the recovery |
+| [394](bug-394-two-retractions.md) | A state outlasted two retractions that took all of its samples |
+| [395](bug-395-stale-running-label.md) | a rollback's stale label exempted its workload from later throttles |
+| [396](bug-396-old-quota-deleted.md) | after the upgrade, nobody noticed when a quota that 0.6.0 had set was deleted |
+| [397](bug-397-old-throttle-starves-daemonset.md) | a throttle that 0.6.0 had placed starved a DaemonSet's update |
+| [398](bug-398-fleet-that-failed-first.md) | a deploy that all depend on was blamed though the fleet had failed 20 s before it |
+| [399](bug-399-two-bad-deploys.md) | two bad deploys were excused by each other's dependants |
+| [400](bug-400-worker-that-never-votes.md) | a worker that joined and never voted kept its zone's groups |
+| [401](bug-401-one-sample-cleared-a-version.md) | one healthy sample of each successor cleared a failing version |
+| [402](bug-402-a-moment-cleared-a-version.md) | a version that had failed passed for well when it came back for a moment |
+| [415](bug-415-sibling-cleared-a-version.md) | a healthy series spoke for a failing sibling whose past had blurred |
