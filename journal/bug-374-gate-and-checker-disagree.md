@@ -14,6 +14,9 @@ manual, with seeds 37 and 9062, which also failed by then. Seed 122 no longer di
 | 9101i | Gate | Bug 390: new pods that succeed a rolled-back version's failing pods never counted against the restored one |
 | 9062i | Gate | Bug 402: a version that had been failing was gone back to, after the inventory had shown it for 1.5 s with no sample |
 
+After the gate's fixes seed 9141i failed in another way, which was the checker's. The gate takes a version for failing on one of its two instances if the policy's share
+is under a half, whatever else the service has. The manual leaves that open, so the checker now does too.
+
 Seed 12 with labelled series showed a third fault of the gate's, bug 415: a healthy series spoke for a sibling whose past had been forgotten.
 
 ## The rollbacks that were no longer required

@@ -5,7 +5,7 @@ Found while timing 0.7.0 beside 0.6.0. At commit 8f5b6f3, one of three runs of `
 
 ## The gate waited for samples that were not due
 
-The same command at the same commit broke `NEED_DECIDED` at a load average of 22 on 32 cores. Five runs at 36 to 82 had kept every promise, as that checker saw them.
+The same command at the same commit broke `NEED_DECIDED` in both runs at a load average of about 20 on 32 cores, on one service. Five runs at 36 to 82 had kept every promise, as that checker saw them.
 The first record is lost, so it is only likely that it was the same failure.
 
 A service's two pods each sent one healthy sample, and were replaced 5 and 7 s later by a deploy that failed. It was never rolled back. With one sample a series has no

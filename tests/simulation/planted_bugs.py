@@ -352,7 +352,7 @@ BUGS = [
     Bug(
         "take over from the seal alone, without the marks' rows",
         "upgrades",
-        "gates differ|P4 (SAME_DECISIONS|DECISION_ORDER)|.* has another history",
+        "gates differ|P4 (SAME_DECISIONS|DECISION_ORDER|ENDED_STAYS)|no progress: the upgrade",
         "gate/server/handover.py",
         {"history, sealed, steps, attested.digest": "history, sealed, steps[:1], attested.digest"},
     ),
@@ -381,7 +381,7 @@ BUGS = [
     Bug(
         "drop the rest of a share's pass",
         "feeders_stall",
-        "beliefs differ",
+        "beliefs differ|a prefix was restamped",
         "replica/subscriber.py",
         {"[late] if len(late.series) else []": "[]"},
     ),

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from itertools import product
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Retract
@@ -253,8 +254,10 @@ class Deploys:
                 possible, fired = history[condition].before(*min(dated, member.left))
                 on_version = self._runs(service, old, member, possible, fired)
                 witnesses.append(Witness(history[condition], possible, on_version))
-            for surely in (True, False):
-                backers, too_few = backing(premise, witnesses, surely)
+            # Whether one instance alone is too few may go by the version's instances, or by the service's.
+            own = [each for each in witnesses if any(each.on_version)]
+            for among, surely in product((witnesses, own), (True, False)):
+                backers, too_few = backing(premise, among, surely)
                 yield len(backers) > too_few
 
     def _may_be_unknown(self, service: str, deploy: Release, successor: Release, time: float) -> bool:
