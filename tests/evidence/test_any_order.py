@@ -22,7 +22,7 @@ def test_with_lags_of_seconds_every_rollback_is_right(first):
         assert outcome(seed, SHORT_LAGS) in ("right", *["late"] * may_wait), seed
 
 
-ONCE_WRONG = 1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931, 8938, 10091
+ONCE_WRONG = 1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931, 8938, 10091, 204113
 BEHIND_AN_INVENTORY = 3517, 10575, 11459, 20093, 110713
 
 

@@ -365,7 +365,8 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         is_sooner |= extend_pod(t, row, s);
     }
     if (another_owes(t, row) && drop_predecessors(t, row, s)) news |= CHANGED;
-    if (is_late && fired != fired_before_deploys(t, row)) news |= REVISED;
+    // An alert's machine takes its end at its arrival, but its trace goes by its date.
+    if (is_late && ((alert && s->value == 0) || fired != fired_before_deploys(t, row))) news |= REVISED;
     if (news) set_due(t, row->slot);
     else if (is_sooner) add_due(t, row);
     return news;
