@@ -7,7 +7,9 @@
 **Fix.** It has two, and a kind gets the one with shadows only if it would itself be pretended. That covers rollbacks, hold-downs, excuses, and
 the position before which votes are void. Shadows no longer push real rollbacks out of the eight that are kept, and go with their kind.
 
-**Not changed.** The evidence knows no modes, so a version on which a shadow kind's condition fired still counts as having failed.
+**Verdicts.** The evidence knows no modes, and judges a version by every rollback kind's conditions. A real kind now leaves out those that only
+shadows rest on, and each update tells the replicas which. A first attempt missed the check of a committed action, which then cancelled what
+the slot committed, without end. Both must read the same standing.
 
 **Tests.** `tests/gate/test_shadows.py`, whose seeded test runs each story with and without shadows. The three cases pass.
 

@@ -74,3 +74,20 @@ def test_only_the_replicas_of_a_shadow_wait_for_a_shadows_hold_down():
         "reboot": rig.time + 30
     }
     assert rig.gate.arbiter.targets.standing_for(Need("drain_host", "h5")).settled_at == 0
+
+
+@pytest.mark.parametrize(("mode", "last_good"), [("shadow", "v2"), ("live", "v1")])
+def test_only_a_real_kinds_condition_makes_a_real_rollback_pass_over_a_version(mode, last_good):
+    rig = with_trials()
+    rig.record(records.SetMode("rollback_slow", mode))
+    rig.errors("s4", 0, instances=3)
+    rig.send("deploy", None, service="s4", text="v2")
+    rig.errors("s4", 0, instances=3)
+    for host in rig.gate.world.topology["s4"].hosts:
+        rig.send("latency_ms", 900, 900, 900, service="s4", host=host)
+    rig.send("deploy", None, service="s4", text="v3")
+    rig.errors("s4", instances=3)
+    rig.wait(11)
+    told = Feeds(rig.gate).open("n1", "s").collect().unheeded
+    assert told == ({"rollback_deploy": ("service_slow",)} if mode == "shadow" else {})
+    assert rig.vote("rollback_deploy", "s4", params={"from": "v3", "to": last_good}) == ["act"]

@@ -217,6 +217,8 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     """The log time at which each kind last finished."""
     rollbacks: tuple[Rollback, ...] = ()
     excuse: Excuse | None = None
+    unheeded: tuple[str, ...] = ()
+    """For one real kind of rollback: the conditions that only kinds in shadow mode rest on."""
 
 
 class Plan(msgspec.Struct, frozen=True, gc=False):
@@ -252,7 +254,7 @@ def plan(
     params, finished = declared_params(action), standing.finished.get(kind, -math.inf)
     if (within_s := action.reverts_deploy_within_s) is None:
         return Plan(params, finished)
-    release = current_release(notices, standing.rollbacks, within_s)
+    release = current_release(notices, standing.rollbacks, within_s, standing.unheeded)
     counts_from, expires = window(release, standing.excuse, within_s)
     if release.last_good is None or counts_from == math.inf or time > expires:
         return None

@@ -157,9 +157,12 @@ class Release(msgspec.Struct, frozen=True, gc=False):
         return max(self.ts, self.progress) if self.ts > -math.inf else self.ts
 
 
-def current_release(notices: Sequence[Notice], rollbacks: Sequence[Rollback], within_s: float) -> Release:
-    """`within_s` is how long after its own deploy a version's failure is held against it."""
-    walk = _Walk(notices[0], within_s)
+def current_release(
+    notices: Sequence[Notice], rollbacks: Sequence[Rollback], within_s: float, unheeded: Sequence[str] = ()
+) -> Release:
+    """`within_s` is how long after its own deploy a version's failure is held against it, unless its
+    condition is one of `unheeded`."""
+    walk = _Walk(notices[0], within_s, unheeded)
     for event in _with_rollbacks(notices[1:], rollbacks) if rollbacks else notices[1:]:
         if isinstance(event, Rollback):
             walk.roll_back(event)
@@ -194,7 +197,8 @@ def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) ->
 class _Walk:
     """Through a service's deploys and rollbacks, the oldest first."""
 
-    def __init__(self, first: Notice, within_s: float) -> None:
+    def __init__(self, first: Notice, within_s: float, unheeded: Sequence[str]) -> None:
+        self._unheeded = unheeded
         self.release, self._within_s = Release(first.version, position=first.position), within_s
         self._came, self._previous = first.ts, first
         self._versions = {first.position: first.version}
@@ -250,6 +254,7 @@ class _Walk:
                 one.condition
                 for one in among
                 if self._came <= one.came_by
+                and one.condition not in self._unheeded
                 and (one.version == version or (one.version is None and one.condition not in listed))
             )
         )

@@ -71,6 +71,8 @@ class Update(msgspec.Struct, frozen=True):
     """The worker's, if they have changed."""
     shadow_standings: dict[str, dict[str, Standing]] = {}
     """For the targets in `standings`: each kind that would be pretended there, if it is to heed shadows."""
+    unheeded: dict[str, tuple[str, ...]] | None = None
+    """`Standing.unheeded`, for each kind that has any. None if it does not say."""
 
 
 class Session(msgspec.Struct, frozen=True):

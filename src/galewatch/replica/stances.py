@@ -70,6 +70,7 @@ class Stances:
         """The group of each stance that is not the need's owner's."""
         self._standings: dict[str, Standing] = {}
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
+        self._unheeded: dict[str, tuple[str, ...]] = {}
         self._asked: dict[Need, tuple[api.Question, float]] = {}
         """What the gate last said of a need, and when."""
         self._open: set[Need] = set()
@@ -172,6 +173,9 @@ class Stances:
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position)
+        if update.unheeded is not None and update.unheeded != self._unheeded:
+            self._unheeded = update.unheeded
+            stirred.update(self._asked, (seat.need for seat in self._stances))
         for key, standing in update.standings.items():
             self._shadow_standings.pop(key, None)
             if shadows := update.shadow_standings.get(key):
@@ -242,7 +246,8 @@ class Stances:
 
     def _standing(self, need: Need) -> Standing:
         key = self._world.key_of(need)
-        return self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
+        standing = self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
+        return replace(standing, unheeded=its) if (its := self._unheeded.get(need.kind)) else standing
 
     def _recheck(self, need: Need, seats: list[Seat]) -> None:
         standing = self._standing(need)

@@ -228,7 +228,7 @@ class Lifecycle:
             return "the policy now declares it otherwise"
         if within_s and level.notices:
             rollbacks = self._targets.standing(act.key).rollbacks
-            release = current_release(level.notices, rollbacks, within_s)
+            release = current_release(level.notices, rollbacks, within_s, self._targets.unheeded(act.kind))
             if release.position != act.reverts:
                 return "another deploy came"
             if act.by == AGENT and release.last_good != act.params["to"]:
@@ -245,7 +245,8 @@ class Lifecycle:
 
     def _plan(self, act: Act) -> Plan | None:
         """What the agent would do now, had it not committed this action."""
-        standing = replace(self._targets.standing(act.key), unfinished=None)
+        unheeded = self._targets.unheeded(act.kind)
+        standing = replace(self._targets.standing(act.key), unfinished=None, unheeded=unheeded)
         action, notices = self._world.policy.actions[act.kind], self._cases[act.need].level.notices
         return plan(act.kind, action, standing, notices, self._clock.time)
 

@@ -73,8 +73,10 @@ class Requests:
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
             return None
-        rollbacks = self._targets.standing_for(need).rollbacks
-        return current_release(self._cases[need].level.notices, rollbacks, declared.reverts_deploy_within_s)
+        standing, notices = self._targets.standing_for(need), self._cases[need].level.notices
+        return current_release(
+            notices, standing.rollbacks, declared.reverts_deploy_within_s, standing.unheeded
+        )
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
         params = declared_params(self._world.policy.actions[need.kind])

@@ -216,7 +216,21 @@ class Targets:
         return self._controls.mode(excuse.kind) == "shadow"
 
     def standing_for(self, need: Need) -> Standing:
-        return self.standing(self._world.key_of(need), self.is_shadow(need))
+        standing = self.standing(self._world.key_of(need), self.is_shadow(need))
+        unheeded = self.unheeded(need.kind)
+        return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
+
+    def unheeded(self, kind: str) -> tuple[str, ...]:
+        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's conditions."""
+        actions = self._world.policy.actions
+        if not actions[kind].reverts_deploy_within_s or self._controls.mode(kind) == "shadow":
+            return ()
+        real, pretended = set[str](), set[str]()
+        for name, action in actions.items():
+            if action.reverts_deploy_within_s:
+                its = pretended if self._controls.mode(name) == "shadow" else real
+                its.update(premise.condition for premise in action.when)
+        return tuple(sorted(pretended - real))
 
     def standing(self, key: str, with_shadows: bool = False) -> Standing:
         """Without shadows, it is as if none had ever been decided."""

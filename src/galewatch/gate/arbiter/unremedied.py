@@ -57,7 +57,7 @@ class Unremedied:
             return [], NEVER
         key, within_s = self._world.key_of(need), action.reverts_deploy_within_s
         standing = self._targets.standing_for(need)
-        release = current_release(level.notices, standing.rollbacks, within_s)
+        release = current_release(level.notices, standing.rollbacks, within_s, standing.unheeded)
         if row and row.position == release.position:
             if (
                 row.page_key

@@ -49,6 +49,7 @@ class Feed:
         self._groups: list[str] | None = None
         self._standings: dict[str, Standing] = {}
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
+        self._unheeded: dict[str, tuple[str, ...]] | None = None
         self._questions: dict[Need, Question] = {}
 
     @property
@@ -79,6 +80,7 @@ class Feed:
         for key in update.standings if self._shadow_standings else ():
             self._shadow_standings.pop(key, None)
         self._shadow_standings.update(update.shadow_standings)
+        self._unheeded = self._unheeded if update.unheeded is None else update.unheeded
         self._questions.update((question.need, question) for question in update.questions)
 
     def collect(self) -> Update:
@@ -91,6 +93,7 @@ class Feed:
             self._edits,
             self._groups,
             self._shadow_standings,
+            self._unheeded,
         )
         self._edits, self._groups, self._shadow_standings = [], None, {}
         self._samples, self._events, self._standings, self._questions = [], 0, {}, {}
@@ -227,7 +230,13 @@ class Feeds:
     ) -> dict[Feed, Update]:
         """Without their samples."""
         gate, clock = self._gate, self._gate.clock
-        updates = {feed: Update(clock.index, clock.position, clock.time, [], {}, [], []) for feed in feeds}
+        unheeded = {
+            kind: its for kind in gate.world.policy.actions if (its := gate.arbiter.targets.unheeded(kind))
+        }
+        updates = {
+            feed: Update(clock.index, clock.position, clock.time, [], {}, [], [], unheeded=unheeded)
+            for feed in feeds
+        }
         for key in sorted(targets):
             standing, shadows = gate.arbiter.targets.standing(key), gate.arbiter.targets.shadow_standings(key)
             of, target = split_key(key)
