@@ -14,5 +14,6 @@ the one that has any of them, among those with no id of their own.
 
 **Cost.** No format changes. Not timed: hosts are compared only at a follower's first reading, or for a service with no namespace.
 
-**What is left.** The inventory does not record the namespace. If the namesake appears just as the follower changes, and on the very
-same hosts, both are still qualified. If the first has no target in that same list, the namesake takes its id.
+**Across a change of follower.** The inventory now records the namespace, in a service's `namespace`, in place of the follower's memory. So a
+namesake on the very same hosts renames nothing. The hosts are compared only for a service that 0.6.0 recorded, at its first reading. That is
+one more optional field in the inventory, and one patch of such services after the upgrade.

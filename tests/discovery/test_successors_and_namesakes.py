@@ -82,7 +82,7 @@ def webs(table):
 @pytest.mark.parametrize(("home", "labels"), [("prod", {"tenant": "acme"}), ("default", {}), ("prod", {})])
 @pytest.mark.parametrize(
     ("hosts", "fails_over"),
-    [([9], False), ([0, 1], False), ([9], True), ([1], True), ([0, 1, 2], True)],
+    [([9], False), ([0, 1], False), ([9], True), ([1], True), ([0, 1], True), ([0, 1, 2], True)],
 )
 def test_a_service_with_no_pods_keeps_its_id_when_a_namesake_appears(
     following, home, labels, hosts, fails_over

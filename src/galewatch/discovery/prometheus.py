@@ -36,8 +36,6 @@ class Memory:
         self.lacking_since: dict[Hashable, float] = {}
         self.said_by: dict[Hashable, set[str]] = {}
         """For a subject's label: the targets that last had it."""
-        self.homes: dict[str, set[str]] = {}
-        """For a service whose id is its bare name: its namespace."""
         self.served_in: dict[str, set[str]] = {}
         """For a service: the jobs that last had a target of it that served."""
 
@@ -57,7 +55,6 @@ class _Reading:
     def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
         self._logged, self._names, self._now = logged, names, now
         self._before, self.after = before, Memory()
-        self.after.homes = {name: its for name, its in before.homes.items() if name in logged.services}
         self.after.served_in = {
             name: its for name, its in before.served_in.items() if name in logged.services
         }
@@ -75,7 +72,7 @@ class _Reading:
                 on_host[host].append(target)
                 if name := self._subjects.take("service", dict(target.labels))[0]:
                     by_name[name][first(names.namespace, target.labels) or ""].append((host, target))
-        by_id = defaultdict[str, Placed](list)
+        by_id, home = defaultdict[str, Placed](list), dict[str, str]()
         for name, by_namespace in by_name.items():
             homes = self._namespaces_of(name, by_namespace) or by_namespace.keys() - {""}
             for namespace, placed in by_namespace.items():
@@ -88,8 +85,8 @@ class _Reading:
                 )
                 by_id[name if is_plain else whole] += placed
                 if is_plain and namespace:
-                    self.after.homes[name] = {namespace}
-        services = [self._service(name, by_id[name]) for name in sorted(by_id)]
+                    home[name] = namespace
+        services = [self._service(name, by_id[name], home.get(name)) for name in sorted(by_id)]
         unlisted = {host for service in services for host in service.hosts} - on_host.keys()
         hosts = [*self._hosts(on_host), *map(self._unlisted_host, sorted(unlisted))]
         return Inventory(hosts, self._tenants(targets, services), services)
@@ -159,7 +156,7 @@ class _Reading:
         if name not in logged.services:
             return set()
         of_pods = {pod.partition("/")[0] for pod in logged.instances.get(name, ()) if "/" in pod}
-        if known := of_pods or self.after.homes.get(name):
+        if known := of_pods or set(filter(None, [logged.services[name].namespace])):
             return known
         tenant = logged.tenants[logged.services[name].tenant]
         if not (tenant.by_label or tenant.id == DEFAULT):
@@ -175,7 +172,7 @@ class _Reading:
                 return fitting
         return set(candidates)
 
-    def _service(self, name: str, placed: Placed) -> Service:
+    def _service(self, name: str, placed: Placed, namespace: str | None) -> Service:
         names, subject, targets = self._names, ("service", name), [target for _, target in placed]
         was = self._logged.services.get(name)
         tenant = self._label(
@@ -193,6 +190,7 @@ class _Reading:
             _commonest(["version"], versioned) or (was.version if was else ""),
             protected=self._protected(subject, targets, bool(was and was.protected), is_system),
             version_by_label=True,
+            namespace=namespace or (was.namespace if was else None),
         )
         has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for one in targets)
         instances = self._instances(name, placed, has_pods)

@@ -93,6 +93,8 @@ class Service(_Item, frozen=True):
     """For each recent version: a digest of the pod template that has that name."""
     version_by_label: bool = False
     """Its `version` is only a label of its targets, which a dated notice outranks."""
+    namespace: Id | None = None
+    """Of its targets, if its id is a bare name. A namesake in another namespace then takes a longer id."""
 
     def __post_init__(self) -> None:
         if type(self.version) is _NoVersion:

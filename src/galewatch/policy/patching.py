@@ -230,6 +230,7 @@ class Patcher:
         _set(topology.gone, slot, service.gone)
         _set(topology.templates, slot, service.templates)
         _set(topology.version_by_label, slot, service.version_by_label)
+        _set(topology.namespaces, slot, service.namespace)
         self._set_rollout(slot, service.rollout)
         self._set_tenant(slot, tenant)
         self._set_aliases(service.id, service.aliases)

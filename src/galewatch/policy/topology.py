@@ -129,6 +129,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     templates: dict[int, dict[str, str]] = {}
     version_by_label: dict[int, bool] = {}
     former: list[Freed] = []
+    namespaces: dict[int, str] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -155,7 +156,7 @@ class Topology(Mapping[str, Service]):
         self.tenants_by_label, self.unready_hosts = stored.tenants_by_label, stored.unready_hosts
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
-        self.version_by_label = stored.version_by_label
+        self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
         }
@@ -202,6 +203,7 @@ class Topology(Mapping[str, Service]):
             templates=self.templates,
             version_by_label=self.version_by_label,
             former=self.former.epochs,
+            namespaces=self.namespaces,
         )
 
     def fit_catalog(self) -> None:
@@ -416,6 +418,7 @@ class Topology(Mapping[str, Service]):
             rollout=self.rollouts.get(slot),
             templates=self.templates.get(slot, {}),
             version_by_label=slot in self.version_by_label,
+            namespace=self.namespaces.get(slot),
         )
 
     def _instance(self, slot: int) -> Instance:
