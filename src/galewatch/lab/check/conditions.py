@@ -276,8 +276,13 @@ class Fold:
     @property
     def may_be_forgotten(self) -> bool:
         """Whether it is unknown, and need not owe a healthy run."""
-        known = (each.state for each in reversed(self._readings) if each.state is not State.UNKNOWN)
-        return self.state is State.UNKNOWN and (next(known) is State.CLEAR or bool(self._doubts))
+        if self.state is not State.UNKNOWN:
+            return False
+        known = max(at for at, each in enumerate(self._readings) if each.state is not State.UNKNOWN)
+        was_reset = self.condition.reset_by_deploy and any(
+            each.reset is not Reset.NEVER for each in self._happened[known:]
+        )
+        return self._readings[known].state is State.CLEAR or bool(self._doubts) or was_reset
 
     def has_run_since(self, date: float, surely: bool) -> bool:
         """Whether samples from that date on make a whole run for its present state.
