@@ -89,6 +89,33 @@ def test_a_batch_too_old_to_check_is_not_said_to_be_absent(tmp_path):
     run(tmp_path, scenario)
 
 
+def test_a_producer_that_resumes_from_far_back_goes_on_to_its_new_batches(tmp_path):
+    async def scenario(gateway, client):
+        for count in 70, 75:
+            producer = Producer(client, "p")
+            for number in range(count):
+                with suppress(Rejected):
+                    await producer.send([note(str(number))])
+                assert producer.next_seq == number + 2
+        assert gateway.texts == [str(number) for number in range(75)]
+
+    run(tmp_path, scenario)
+
+
+def test_rows_and_columns_are_broadcast_to_a_table_of_values(tmp_path, monkeypatch):
+    async def scenario(gateway, client):
+        await Producer(client).send_columns([1, 2, 3], [[7], [8]], [[1, 2, 3], [4, 5, 6]])
+        await Producer(client).send_columns([1, 2, 3] * 2, [7, 7, 7, 8, 8, 8], [1, 2, 3, 4, 5, 6])
+
+    async def keep(producer, batch):
+        sent.append(batch)
+
+    sent = []
+    monkeypatch.setattr(Producer, "send_batch", keep)
+    run(tmp_path, scenario)
+    assert sent[0] == sent[1]
+
+
 @pytest.mark.parametrize("call", ["add", "send", "send_columns"])
 @pytest.mark.parametrize("odd", [os.fsdecode(b"caf\xe9"), numpy.float32(1), object()], ids=type)
 def test_what_cannot_be_encoded_costs_no_event_before_it(tmp_path, call, odd):

@@ -127,5 +127,4 @@ async def _was_stored(producer: Producer, batch: bytes, head: int) -> bool:
     except Rejected as error:
         if error.code != "too_old":
             raise
-        producer.next_seq += 1
         return True

@@ -137,10 +137,13 @@ class Producer:
         """The cheapest way in, for both ends. `Client.series` gives the series' numbers."""
         try:
             given = np.asarray(ts, "<f8"), np.asarray(value, "<f8"), np.asarray(series, "<u8")
+            columns, shapes = (
+                np.broadcast_arrays(*given),
+                sorted({one.shape for one in given if one.size != 1}),
+            )
             # NumPy would pair each item of a row with each item of a column.
-            if len(shapes := {column.shape for column in given if column.size != 1}) > 1:
-                raise ValueError(f"their shapes are {' and '.join(map(str, sorted(shapes)))}")
-            columns = np.broadcast_arrays(*given)
+            if columns[0].size not in (one.size for one in given):
+                raise ValueError(f"their shapes are {' and '.join(map(str, shapes))}")
         except (ValueError, TypeError, OverflowError) as error:
             cause = f"the columns must be numbers, and equally long: {error}"
             raise BatchRejected(400, "invalid", cause, []) from None
@@ -217,6 +220,7 @@ class Producer:
                 raise _StaysQueued(error.status, error.code, cause, []) from None
             self._in_doubt = self._is_resumed
             if error.code == "too_old":
+                self.next_seq += 1  # Its number is used, and the next batch had the next one.
                 return Rejected(error.status, error.code, f"{error}. It may have been stored long ago")
             return BatchRejected(error.status, error.code, f"{which}: {error}", [batch])
         self.next_seq, self._in_doubt = self.next_seq + 1, self._is_resumed
