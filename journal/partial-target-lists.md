@@ -35,3 +35,18 @@ CPU seconds of `galewatch init --from`, three times each in turn, at a load of 5
 
 That is a first reading, with no inventory to compare. Later ones were not timed. A deleted service, and a deleted host that is protected or has an alias,
 stay for ten minutes, and such a host counts towards budgets meanwhile. The follower's notes in the log have one more part.
+
+## One rule
+
+Bugs [405](bug-405-partial-list-forgets-a-host.md) and [410](bug-410-partial-list-makes-a-majority.md) were what the first rule left out:
+it kept only some hosts, and only a service's last ready instances. Now whatever the list lacks stays for ten minutes, unless the list shows it
+to be gone: a host by a new name, and an instance by a successor or by its own job's answer. These options were only reasoned about:
+
+| For an instance that is lacking | |
+|---|---|
+| Keep it as ready | After a real scale-down it would stand in for the last live one, whose host could then be drained |
+| Keep every one as not ready | A deploy with new names would double the service. The old half would outvote the new, and its leaving would look like a large loss |
+| **Keep as many as the service is narrower, as not ready** | It counts against a majority, and never for a drain |
+
+`test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing` reads 60 lists for each of 40 seeds, with jobs late and followers replaced.
+No host, tenant or instance may leave, and exactly the listed live instances are ready if there are any. All 40 failed before.

@@ -232,3 +232,58 @@ def test_a_large_loss_of_targets_is_held_even_if_it_comes_in_small_steps(followi
 
 def test_the_notes_of_0_6_0_are_read():
     assert Guard(msgpack.encode({7: [4, 3, 2, 1]})).peak == (4, 3, 2, 1)
+
+
+def instances_of(table, name):
+    return set(table.instances.get(name) or table.services[name].hosts)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing(following, seed):
+    rng, has_pods = random.Random(seed), seed % 2
+    fleet = [target(f"node{n // 2}", f"box{n}:9100") for n in range(20)] + apps()
+    fleet.append(target("lab", "box19:9000", tenant="lab"))
+    for n in range(5):
+        labels = {"service": "web", "host": f"box{n}"}
+        own = labels | ({"pod": f"web-{n}"} if has_pods else {})
+        fleet.append(target(f"web{n // 2}", f"box{n}:81", "down" if n == 0 else "up", **own))
+        fleet += [target("blackbox", f"http://box{n}:81/", **labels)] * (seed % 4 > 1)
+    fleet = [one for one in fleet if one["labels"].get("host") not in ("box18", "box19")]
+    jobs, whole = sorted({one["labels"]["job"] for one in fleet}), following.read(fleet)
+    live = {f"box{n}" for n in range(1, 5)}
+    assert (len(instances_of(whole, "web")), following.ready("web")) == (5, live)
+
+    for _ in range(60):
+        if rng.random() < 0.2:
+            following.fail_over()
+        late = rng.sample(jobs, rng.choice([0, 1, 2, 4, 12]))
+        listed = [one for one in fleet if one["labels"]["job"] not in late]
+        now = following.read(listed)
+        assert (now.hosts.keys(), now.tenants.keys()) == (whole.hosts.keys(), whole.tenants.keys())
+        assert instances_of(now, "web") == instances_of(whole, "web")
+        assert set() < following.ready("web") <= live
+        if scraped := {one["labels"]["host"] for one in listed if "web" in one["labels"]["job"]} & live:
+            assert following.ready("web") == scraped
+    now = following.read(fleet)
+    assert (now.hosts, now.services, now.instances) == (whole.hosts, whole.services, whole.instances)
+
+
+@pytest.mark.parametrize(("job", "stays_s"), [("east", 30), ("west", UNLISTED_S)])
+def test_an_instance_that_has_really_gone_is_not_ready_and_then_leaves(following, job, stays_s):
+    rest = [*apps(), target("east", "box0:81", service="db")]
+    following.read([*rest, target(job, "box1:81", service="db")])
+    for after_s, hosts in (5, {"box0", "box1"}), (stays_s - 1, {"box0", "box1"}), (1, {"box0"}):
+        assert (instances_of(following.read(rest, after_s), "db"), following.ready("db")) == (hosts, {"box0"})
+
+
+def test_instances_that_serve_take_the_place_of_those_that_go(following):
+    following.read([*apps(), target("blue", "box0:81", service="db")])
+    now = following.read([*apps(), target("green", "box1:81", service="db")])
+    assert instances_of(now, "db") == {"box1"}
+
+
+def test_a_service_with_nothing_but_probes_has_them_for_instances(following):
+    probes = [target("blackbox", f"http://box{n}/", host=f"box{n}", service="db") for n in range(3)]
+    for count in 2, 3:
+        following.read([*apps(), *probes[:count]])
+        assert following.ready("db") == {f"box{n}" for n in range(count)}

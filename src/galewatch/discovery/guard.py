@@ -5,8 +5,8 @@ loss. And a subject with an action in force, which would be forgotten with it, s
 for a minute. Additions always pass.
 
 A list of scrape targets says less still: a service has none while it is recreated, and a host may be given a
-name long after it was listed by its address. So what could not be learnt again stays longer, and a host that
-is acted on or held keeps its id.
+name long after it was listed by its address. So whatever it lacks stays for ten minutes, and a host that is
+acted on or held keeps its id.
 """
 
 import copy
@@ -83,7 +83,7 @@ class Guard:
         passed = {one: self._unlisted_since[one] for one in missing if one in self._unlisted_since}
         self.held = self._suspect_loss(_without(passed, logged), found, now)
         for of, name in missing:
-            if is_inferred and _is_remembered(of, name, logged, renamed):
+            if is_inferred and not (of == "host" and name in renamed):
                 waits_s[of, name] = UNLISTED_S
             elif (of, name) in acted_on:
                 waits_s[of, name] = MISSING_S
@@ -130,13 +130,6 @@ def _without(subjects: Container[Subject], table: Table) -> Table:
     rest.hosts = {name: one for name, one in table.hosts.items() if ("host", name) not in subjects}
     rest.services = {name: one for name, one in table.services.items() if ("service", name) not in subjects}
     return rest
-
-
-def _is_remembered(of: Target, name: str, logged: Table, renamed: Container[str]) -> bool:
-    """Whether it has what a target that returns need not bring back: versions, a name or a protection."""
-    if of != "host":
-        return of == "service"
-    return name not in renamed and bool(logged.hosts[name].aliases or logged.hosts[name].protected)
 
 
 def _renamed(found: Table, logged: Table) -> dict[str, str]:

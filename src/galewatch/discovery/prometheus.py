@@ -36,8 +36,8 @@ class Memory:
         self.lacking_since: dict[Hashable, float] = {}
         self.said_by: dict[Hashable, set[str]] = {}
         """For a subject's label: the targets that last had it."""
-        self.served_in: dict[str, set[str]] = {}
-        """For a service: the jobs that last had a target of it that served."""
+        self.jobs: dict[str, dict[str, set[str]]] = {}
+        """For each instance of a service: the jobs that last listed it."""
 
 
 def inventory_of(
@@ -55,9 +55,7 @@ class _Reading:
     def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
         self._logged, self._names, self._now = logged, names, now
         self._before, self.after = before, Memory()
-        self.after.served_in = {
-            name: its for name, its in before.served_in.items() if name in logged.services
-        }
+        self.after.jobs = {name: its for name, its in before.jobs.items() if name in logged.services}
         self._directory = Directory()
         self._subjects = Subjects(names, self._directory)
 
@@ -193,6 +191,7 @@ class _Reading:
             namespace=namespace or (was.namespace if was else None),
         )
         has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for one in targets)
+        has_pods |= name in self._logged.instances and all(one.is_probe for one in targets)
         instances = self._instances(name, placed, has_pods)
         if has_pods:
             return replace(service, hosts=hosts_of(instances), instances=instances)
@@ -202,32 +201,35 @@ class _Reading:
 
     def _instances(self, service: str, placed: Placed, has_pods: bool) -> tuple[Instance, ...]:
         """With no pods, each host is one. A pod has a target for each port, and labels give it no version."""
-        names, hosts, targets = self._names, dict[str, str](), defaultdict[str, list[Target]](list)
+        names, hosts = self._names, dict[str, str]()
+        targets, probes = defaultdict[str, list[Target]](list), defaultdict[str, list[Target]](list)
         for host, target in placed:
             labels = target.labels
             if pod := first(names.pod, labels):
                 name = "/".join(filter(None, [first(names.namespace, labels), pod]))
+            elif has_pods and target.is_probe:
+                continue
             else:
                 name = (has_pods and first(names.address, labels)) or host
             hosts[name] = min(host, hosts.get(name, host))
-            targets[name].append(target)
+            (probes if target.is_probe else targets)[name].append(target)
         logged = {
             one.id: one for one in self._logged_instances(service) if hosts.get(one.id, one.host) == one.host
         }
-        ready = _ready(targets, {name: one.ready for name, one in logged.items()})
-        if serving := {target.job for _, target in placed if target.serves}:
-            self.after.served_in[service] = serving
-        # Without its last ready instances, nothing would keep their hosts from being drained.
-        if not ready and has_pods == (service in self._logged.instances):
-            lacking = [one for one in logged.values() if one.ready]
-            # A new follower knows no old job. Instances that come just as those go are their successors.
-            if came := {one.job for name in targets.keys() - logged.keys() for one in targets[name]}:
-                self.after.served_in.setdefault(service, came)
-            if self._are_replaced(service, [target for _, target in placed]):
-                ready = set(targets)
-            elif lacking and self._is_awaited(("instances", service)):
-                hosts.update((one.id, one.host) for one in lacking)
-                ready = {one.id for one in lacking}
+        were_ready = {name: one.ready for name, one in logged.items()}
+        # A probe's target is up even if what it probes is dead. It counts only where there is no other.
+        if not targets:
+            for name, its in probes.items():
+                if were_ready.get(name, True) or not self._is_awaited(("own target", service, name)):
+                    targets[name] = its
+        ready = _ready(targets, were_ready)
+        is_same_shape = has_pods == (service in self._logged.instances)
+        lacking = self._lacking(service, logged if is_same_shape else {}, targets)
+        # They may really have gone, so only the last ready ones stay ready, to keep their hosts from a drain.
+        ready = ready or {one.id for one in lacking if one.ready} or set(targets or hosts)
+        room = max(0, len(logged) - len(hosts.keys() | ready))  # Newcomers take the others' places.
+        others = [one for one in lacking if one.id not in ready and one.id not in hosts][:room]
+        hosts.update((one.id, one.host) for one in [*others, *(one for one in lacking if one.id in ready)])
         # A failed scrape may be Prometheus's fault, but a pod that Kubernetes holds back does not serve.
         ready -= {
             name
@@ -236,18 +238,32 @@ class _Reading:
         }
         return tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
 
-    def _are_replaced(self, service: str, listed: list[Target]) -> bool:
-        """Whether its last ready instances are gone for good. If kept, they would outvote failing successors.
+    def _lacking(
+        self, service: str, logged: Mapping[str, Instance], listed: Mapping[str, list[Target]]
+    ) -> list[Instance]:
+        """The instances that the list lacks, and does not show to be gone.
 
-        Kubernetes gives a workload's pods together. Another job may be partial, but not for long.
+        It shows that by giving others of the service from their job. Kubernetes gives a workload's pods
+        together. Another job may be partial, but not for long.
         """
-        scraped = [one for one in listed if one.is_scraped]
-        if any(one.discovered_labels.pod_ready for one in scraped):
-            return True
-        jobs = self.after.served_in.get(service)
-        if not (jobs and jobs <= {one.job for one in scraped}):
-            return False
-        return not self._is_awaited(("successors", service), REPLACED_S)
+        before, jobs = self._before.jobs.get(service, {}), self.after.jobs
+        jobs[service] = {name: {one.job for one in its} for name, its in listed.items()}
+        if not (missing := sorted(logged.keys() - listed.keys())):
+            return []
+        scraped = [one for its in listed.values() for one in its if one.is_scraped]
+        answered = {one.job for one in scraped}
+        in_kubernetes = any(one.discovered_labels.pod_ready for one in scraped)
+        came = {job for name in listed.keys() - logged.keys() for job in jobs[service][name]}
+        lacking = []
+        for name in missing:
+            # A new follower knows no old job. Instances that come just as this goes are its successors.
+            its = jobs[service][name] = before.get(name) or came
+            is_shown_gone = its <= answered and (
+                in_kubernetes or (its and not self._is_awaited(("successors", service, name), REPLACED_S))
+            )
+            if self._is_awaited(("instance", service, name)) and not is_shown_gone:
+                lacking.append(logged[name])
+        return lacking
 
     def _logged_instances(self, service: str) -> Iterable[Instance]:
         """On their hosts as those are called now."""
