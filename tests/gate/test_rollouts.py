@@ -148,6 +148,43 @@ def test_a_recording_rule_carries_a_pods_errors_over_to_one_of_the_same_name(ori
         assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
 
 
+def unversioned(web, add=(), remove=()):
+    instances = [{"id": name, "host": f"h{V1.index(name)}"} for name in add]
+    web.patch(updates=[{"service": "web", "instances": instances, "remove": list(remove)}])
+
+
+@pytest.mark.parametrize(
+    ("steps", "origin", "at_first"),
+    [
+        ("deploy leave return", Origin.RULE, None),
+        ("leave deploy return", Origin.RULE, None),
+        ("leave return deploy", Origin.RULE, None),
+        ("deploy leave return", Origin.SCRAPE, ("v3", "v1")),
+        ("leave return", Origin.RULE, ("v2", "v1")),
+    ],
+)
+def test_a_rules_errors_linger_on_pods_with_no_listed_version(steps, origin, at_first):
+    web = Web(6, [], default_policy_text() + b"scrape_interval_s: 2\n")
+    series = variant(origin, {"job": "web"})
+    unversioned(web, V1)
+    web.scrape(V1, variant=series)
+    hold(web)
+    web.deploy("v2")
+    web.scrape(bad=V1, times=5, variant=series)
+    for step in steps.split():
+        if step == "deploy":
+            web.deploy("v3")
+        else:
+            unversioned(web, **{"remove" if step == "leave" else "add": V1})
+        web.wait(1)
+    hold(web, False)
+    web.scrape(bad=V1, times=10, variant=series)
+    assert web.proposed == at_first
+    if at_first is None:
+        web.scrape(bad=V1, times=150, variant=series)
+        assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
+
+
 def test_pods_that_failed_on_the_restored_version_say_nothing_of_a_redeploy():
     web = Web(6)
     web.deploy("v2")

@@ -71,6 +71,16 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By condition: of its samples from before it was listed."""
 
 
+class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """An instance with no listed version that left while a recording rule showed it failing."""
+
+    name: str
+    fired_ts: float
+    """Only the notices can tell which version's errors these are."""
+    until: float
+    has_returned: bool = False
+
+
 class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     shown: tuple[Shown, ...] = ()
     rollouts: dict[str, Rollout] = {}
@@ -95,6 +105,8 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By slot: `Stay.passed_at`, for as long as the instance keeps that version."""
     early: dict[int, dict[str, list[Trace]]] = {}
     """By slot: `Stay.early`, for those of `joined` that have any."""
+    echoes: tuple[Echo, ...] = ()
+    """As `lingering`, for instances with no listed version."""
 
     def due_by(self, time: float) -> "Ledger":
         """With a review by that log time, or as soon after as it has rested."""

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.census import listing
 from galewatch.evidence.conditions import State
-from galewatch.evidence.ledger import BLANK, KEPT_S, NO_ROLLOUT, Ledger, Shown, Stay
+from galewatch.evidence.ledger import BLANK, KEPT_S, NO_ROLLOUT, Echo, Ledger, Shown, Stay
 from galewatch.evidence.releases import History, Notice, bounded, resets, version_at
 from galewatch.evidence.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.traces import LATE_S, Trace
@@ -30,7 +30,7 @@ DEPARTED_MIN = 64
 """A ledger keeps so many instances that have left, or twice as many as the service had."""
 RULE_WINDOW_S = 300.0
 """The longest that recording rules usually take a rate over."""
-LINGERING_MAX = 16
+LINGERING_MAX = 256
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
 
@@ -125,7 +125,7 @@ class Rollouts:
             ledger = _with_rollout(ledger, version, progress=max(before, min(rollout.progress, self._time)))
         if move.left or move.joined or reversioned:
             ledger = self._with_moves(ledger, slot, move, reversioned)
-            ledger = self._with_lingering_errors(ledger, move, reversioned)
+            ledger = self._with_lingering_errors(self._with_echoes(ledger, move), move, reversioned)
         if topology.lists_instances(slot):
             ledger = self._with_cut_short(ledger, slot, current, move.left)
             if (census := self._touched.old_census.get(slot)) is not None:
@@ -290,6 +290,27 @@ class Rollouts:
                 counts_from = max(until, ledger.rollouts.get(version, NO_ROLLOUT).counts_from)
                 ledger = _with_rollout(ledger, version, counts_from=counts_from)
         return replace(ledger, lingering=lingering[-LINGERING_MAX:])
+
+    def _with_echoes(self, ledger: Ledger, move: Move) -> Ledger:
+        """Without a listed version, a name that returns counts for any deploy since its errors began."""
+        ids, conditions = self._world.catalog.instance_ids, self._world.policy.conditions
+        new = [
+            Echo(ids[slot] or "", pod.fired_ts, self._time + RULE_WINDOW_S)
+            for slot in move.left
+            if self._topology.instance_version(slot) is None
+            for name in self._deploys.shares
+            if ids[slot] and self._fires_by_a_rule(slot, name)
+            for series in self._series(conditions[name].signal, [slot])
+            for pod in self._seen.pods(series, name)
+            if pod.state is State.FIRING
+        ]
+        joined = {ids[slot] for slot in move.joined}
+        echoes = tuple(
+            replace(one, has_returned=True) if one.name in joined else one
+            for one in (*ledger.echoes, *new)
+            if one.until + KEPT_S * one.has_returned > self._time
+        )
+        return replace(ledger, echoes=echoes[-LINGERING_MAX:])
 
     def _fires_by_a_rule(self, slot: int, condition: str) -> bool:
         series = self._series(self._world.policy.conditions[condition].signal, [slot])

@@ -158,6 +158,7 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         )
         unready_until = min(end, rollout.unready_until)
         has_crashed = unready_since + UNREADY_S <= unready_until < math.inf and end <= unready_until + LATE_S
+        echoes = [one.until for one in ledger.echoes if one.has_returned and one.fired_ts < start]
         found += [
             replace(
                 one,
@@ -166,7 +167,7 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
                 unready_since=unready_since if rollout.unready_until == math.inf else math.inf,
                 crashed_at=unready_since if has_crashed else math.inf,
                 cut_short_since=cut_short_since,
-                counts_from=rollout.counts_from,
+                counts_from=max([rollout.counts_from, *echoes]),
             )
             for one in stint
         ]
