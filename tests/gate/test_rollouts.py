@@ -185,6 +185,26 @@ def test_a_rules_errors_linger_on_pods_with_no_listed_version(steps, origin, at_
         assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
 
 
+@pytest.mark.parametrize(
+    ("failing", "origin", "at_first"),
+    [(6, Origin.RULE, None), (6, Origin.SCRAPE, ("v3", "v1")), (1, Origin.RULE, ("v3", "v2"))],
+)
+def test_a_rules_errors_linger_on_hosts_that_are_restarted_in_place(failing, origin, at_first):
+    web = Web(6, None, default_policy_text() + b"scrape_interval_s: 2\n")
+    series = variant(origin, {"job": "web"})
+    web.scrape(HOSTS, variant=series)
+    hold(web)
+    web.deploy("v2")
+    web.scrape(HOSTS[failing:], HOSTS[:failing], times=10, variant=series)
+    web.deploy("v3")
+    hold(web, False)
+    web.scrape(bad=HOSTS, times=10, variant=series)
+    assert web.proposed == at_first
+    if at_first is None:
+        web.scrape(bad=HOSTS, times=150, variant=series)
+        assert web.vote(*ROLLBACK, params={"from": "v3", "to": "v1"})[-1] == "act"
+
+
 def test_pods_that_failed_on_the_restored_version_say_nothing_of_a_redeploy():
     web = Web(6)
     web.deploy("v2")

@@ -17,11 +17,12 @@ from msgspec.structs import replace
 
 from galewatch.evidence import timeline
 from galewatch.evidence.census import NARROW_SERIES_MAX, listing
-from galewatch.evidence.ledger import BLANK, KEPT_S, Ledger, Stay
+from galewatch.evidence.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger, Stay
 from galewatch.evidence.releases import History, Notice, Verdict, bounded, failures, resets
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import LATE_S, traces_in
 from galewatch.evidence.unlisted import Unlisted
+from galewatch.evidence.variants import Origin, origin_of
 from galewatch.evidence.verdicts import Judge
 from galewatch.native.table import VARIANTS_MAX
 from galewatch.policy.schema import Policy
@@ -166,9 +167,34 @@ class Deploys:
 
     def notice(self, series: int, new: Notice, position: int) -> None:
         """Takes a notice when the log is at `position`."""
-        old = self._histories.of(self._world.subject_name(series, "service"))
+        old = self._histories.of(service := self._world.subject_name(series, "service"))
         if (history := timeline.with_notice(old, new)) is not old:
-            self.derive(series, old, history, self._histories.ledgers.get(series, BLANK), position)
+            ledger = self._histories.ledgers.get(series, BLANK)
+            if echoes := self._echoes_in_place(service, new) if new.version != old[-1].version else []:
+                ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._seen.time)
+            self.derive(series, old, history, ledger, position)
+
+    def _echoes_in_place(self, service: str, notice: Notice) -> list[Echo]:
+        """Entries of `hosts` keep their series through a deploy, unless telemetry names their pods."""
+        topology = self._world.topology
+        if not self.shares or topology.lists_instances(slot := topology.targets["service"][service]):
+            return []
+        slots = topology.instances_of("service", slot).tolist()
+        fired = [ts for one in slots if (ts := self.fired_by_a_rule(one, by_pods=False)) < notice.ts]
+        is_enough = len(fired) > min(self.shares.values()) * len(slots)
+        return [Echo("", min(fired), notice.ts + RULE_WINDOW_S, has_returned=True)] if is_enough else []
+
+    def fired_by_a_rule(self, slot: int, by_pods: bool = True) -> float:
+        """Since when a recording rule has shown an instance failing, or infinity."""
+        world, seen, since = self._world, self._seen, math.inf
+        for name in self.shares:
+            signal = world.policy.conditions[name].signal
+            if world.policy.signals[signal].of == "instance" and seen.fires(world.series[signal].item(slot)):
+                table = seen.tables.by_condition[name]
+                for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)))[slot]:
+                    if origin_of(trace.variant) == Origin.RULE and (by_pods or trace.pod <= 0):
+                        since = min(since, trace.fired_ts)
+        return since
 
     def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""

@@ -11,6 +11,9 @@ import msgspec
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import Trace
 
+RULE_WINDOW_S = 300.0
+"""The longest that recording rules usually take a rate over."""
+LINGERING_MAX = 256
 KEPT_S = 300.0
 """For so long after an instance has come or gone, or a version was replaced, late news of it counts."""
 
@@ -72,9 +75,10 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """An instance with no listed version that left while a recording rule showed it failing."""
+    """An instance with no listed version that was replaced while a recording rule showed it failing."""
 
     name: str
+    """Empty for the entries of a service's `hosts`."""
     fired_ts: float
     """Only the notices can tell which version's errors these are."""
     until: float
@@ -107,6 +111,11 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By slot: `Stay.early`, for those of `joined` that have any."""
     echoes: tuple[Echo, ...] = ()
     """As `lingering`, for instances with no listed version."""
+
+    def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
+        """One that has returned is kept until no run can still begin before its end."""
+        kept = [one for one in echoes if one.until + KEPT_S * one.has_returned > time]
+        return msgspec.structs.replace(self, echoes=tuple(kept[-LINGERING_MAX:]))
 
     def due_by(self, time: float) -> "Ledger":
         """With a review by that log time, or as soon after as it has rested."""

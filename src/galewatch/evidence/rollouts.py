@@ -15,11 +15,20 @@ from msgspec.structs import replace
 
 from galewatch.evidence.census import listing
 from galewatch.evidence.conditions import State
-from galewatch.evidence.ledger import BLANK, KEPT_S, NO_ROLLOUT, Echo, Ledger, Shown, Stay
+from galewatch.evidence.ledger import (
+    BLANK,
+    KEPT_S,
+    LINGERING_MAX,
+    NO_ROLLOUT,
+    RULE_WINDOW_S,
+    Echo,
+    Ledger,
+    Shown,
+    Stay,
+)
 from galewatch.evidence.releases import History, Notice, bounded, resets, version_at
 from galewatch.evidence.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.traces import LATE_S, Trace
-from galewatch.evidence.variants import Origin, origin_of
 from galewatch.evidence.verdicts import first_heard, stays_of
 from galewatch.policy.topology import Census, Count, Move, Touched
 
@@ -28,9 +37,6 @@ if TYPE_CHECKING:
 
 DEPARTED_MIN = 64
 """A ledger keeps so many instances that have left, or twice as many as the service had."""
-RULE_WINDOW_S = 300.0
-"""The longest that recording rules usually take a rate over."""
-LINGERING_MAX = 256
 CUT_SHORT_MIN = 6
 """Even with one healthy sample in five past the threshold, six in a row are no chance."""
 
@@ -281,7 +287,7 @@ class Rollouts:
                 self._time + RULE_WINDOW_S,
             )
             for slot in (*move.left, *reversioned)
-            if ids[slot] and any(self._fires_by_a_rule(slot, name) for name in self._deploys.shares)
+            if ids[slot] and self._deploys.fired_by_a_rule(slot) < math.inf
         ]
         lingering = tuple(one for one in (*ledger.lingering, *new) if one[2] > self._time)
         for slot in (*move.joined, *reversioned) if lingering else ():
@@ -293,29 +299,18 @@ class Rollouts:
 
     def _with_echoes(self, ledger: Ledger, move: Move) -> Ledger:
         """Without a listed version, a name that returns counts for any deploy since its errors began."""
-        ids, conditions = self._world.catalog.instance_ids, self._world.policy.conditions
+        ids = self._world.catalog.instance_ids
         new = [
-            Echo(ids[slot] or "", pod.fired_ts, self._time + RULE_WINDOW_S)
+            Echo(name, fired_ts, self._time + RULE_WINDOW_S)
             for slot in move.left
-            if self._topology.instance_version(slot) is None
-            for name in self._deploys.shares
-            if ids[slot] and self._fires_by_a_rule(slot, name)
-            for series in self._series(conditions[name].signal, [slot])
-            for pod in self._seen.pods(series, name)
-            if pod.state is State.FIRING
+            if (name := ids[slot]) and self._topology.instance_version(slot) is None
+            if (fired_ts := self._deploys.fired_by_a_rule(slot)) < math.inf
         ]
         joined = {ids[slot] for slot in move.joined}
-        echoes = tuple(
-            replace(one, has_returned=True) if one.name in joined else one
-            for one in (*ledger.echoes, *new)
-            if one.until + KEPT_S * one.has_returned > self._time
-        )
-        return replace(ledger, echoes=echoes[-LINGERING_MAX:])
-
-    def _fires_by_a_rule(self, slot: int, condition: str) -> bool:
-        series = self._series(self._world.policy.conditions[condition].signal, [slot])
-        rows = self._seen.tables.by_condition[condition].rows_of(slot) if self._seen.firing(series) else ()
-        return any(origin_of(int(row["variant"])) == Origin.RULE for row in rows)
+        echoes = [
+            replace(one, has_returned=True) if one.name in joined else one for one in (*ledger.echoes, *new)
+        ]
+        return ledger.with_echoes(echoes, self._time)
 
     # Its instances' series
 

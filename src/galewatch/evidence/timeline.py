@@ -133,7 +133,7 @@ def is_mostly_ready(census: Census, version: str | None) -> bool:
 
 def with_rollouts(history: History, ledger: Ledger, census: Census | None, window_s: float) -> History:
     """Gives each notice what became of its version's instances. `census` is None if they are not listed."""
-    if census is None and not ledger.rollouts:
+    if census is None and not (ledger.rollouts or ledger.echoes):
         return tuple(replace(one, never_ready=False) if one.never_ready else one for one in history)
     stints = [list(its) for _, its in groupby(history, attrgetter("version"))]
     newest, found = {stint[0].version: stint for stint in stints}, []
