@@ -303,3 +303,31 @@ def test_an_unknown_action_is_running_again_once_its_target_answers():
     scene = Scene().run(lambda zone, call, now: Outcome.CANNOT_SETTLE if now > 3 else Outcome.RUNNING, 6)
     assert scene.act.state == "unknown"
     assert scene.run(lambda zone, call, now: Outcome.RUNNING, 40).act.state == "claimed"
+
+
+def test_an_abort_does_not_wait_for_a_call_that_blocks():
+    scene = Scene().run(answers(None, None), 0.5)
+    assert scene.calls("execute")
+    scene.rig.record(records.Stop(True, author="ann"))
+    assert scene.run(answers(None, Outcome.FAILED), 0.5).act.state == "failed"
+
+
+@pytest.mark.parametrize(
+    ("outcome", "state"),
+    [(Outcome.DONE, "done"), (Outcome.REFUSED, "failed"), (Outcome.UNSENT, "cancelled")],
+)
+def test_an_early_abort_that_the_target_cannot_take_leaves_the_call_to_answer(outcome, state):
+    scene = Scene().run(answers(None, None), 0.5)
+    scene.rig.record(records.Stop(True, author="ann"))
+    scene.run(answers(None, Outcome.CANNOT_SETTLE), 5)
+    assert (bool(scene.calls("abort")), scene.act.state) == (True, "claimed")
+    assert scene.run(answers(outcome, Outcome.CANNOT_SETTLE), 5).act.state == state
+
+
+def test_a_note_whose_append_was_lost_is_sent_again():
+    scene = Scene().run(answers(Outcome.RUNNING, Outcome.RUNNING), 3)
+    blocked, record = answers(None, Reply(Outcome.RUNNING, "blocked: a lock")), scene.rig.record
+    scene.rig.record = lambda _: None
+    scene.run(blocked, 3)
+    scene.rig.record = record
+    assert scene.run(blocked, 5).act.note == "blocked: a lock"

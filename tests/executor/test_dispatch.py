@@ -2,9 +2,10 @@
 
 from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
+from galewatch.gate import records
 from galewatch.gate.server.dispatch import Dispatcher
-from galewatch.gate.work import WorkWanted
-from tests.gate.rig import ACTUATOR, Rig
+from galewatch.gate.work import PagesWanted, WorkWanted
+from tests.gate.rig import ACTUATOR, WORKERS, Rig
 
 
 class Dispatching(Rig):
@@ -30,3 +31,40 @@ def test_an_executor_that_hears_of_a_claim_and_its_end_together_lets_the_action_
     executor.see(later := rig.dispatcher.work(WorkWanted("n2", first.index, executor.actions)), 1)
     assert (later.whole, [told.state for told in later.acts]) == (False, ["done"])
     assert executor.step(100, {ACTUATOR}) == ([], [])
+
+
+def with_a_worker_in_each_zone():
+    rig, added = Dispatching(), [Machine(f"w{zone}", "localhost", 1, zone, False) for zone in range(5)]
+    rig.record(records.Enlist(added))
+    workers = rig.gate.memory.roster.workers
+    for _ in range(30):
+        for machine in added:
+            rig.record(records.Join(machine.name, "s"))
+            rig.report(machine.name)
+        rig.wait(1)
+    assert not any(workers[member].groups for member in WORKERS)
+    rig.dispatcher = Dispatcher(rig.gate)
+    return rig
+
+
+def test_a_member_carries_out_an_action_that_no_worker_has_claimed():
+    rig, executor = with_a_worker_in_each_zone(), Executor(Machine("n2", "localhost", 1, 1, True), "x")
+    rig.request("drain_host", "h5")
+    first = rig.dispatcher.work(WorkWanted("n2", 0, []))
+    assert first.acts == []
+    rig.wait(6)
+    executor.see(later := rig.dispatcher.work(WorkWanted("n2", first.index, [])), 0)
+    (claim,), _ = executor.step(3, {ACTUATOR})
+    rig.record(claim)
+    executor.see(rig.dispatcher.work(WorkWanted("n2", later.index, executor.actions)), 3)
+    assert [call.verb for call in executor.step(3, {ACTUATOR})[1]] == ["execute"]
+
+
+def test_a_member_stands_in_reserve_for_the_pages_of_its_workers():
+    rig = with_a_worker_in_each_zone()
+    rig.request("drain_host", "h5")
+    rig.claim(act := rig.last_act())
+    rig.result(act, "failed")
+    member, worker = (rig.dispatcher.pages(PagesWanted(name, 0)) for name in ("n2", "w1"))
+    assert "failed drain_host h5" in [page.key for page in member.own]
+    assert (member.is_reserve, worker.is_reserve) == (True, False)

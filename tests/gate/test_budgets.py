@@ -105,3 +105,23 @@ def test_room_that_an_edit_frees_goes_to_the_oldest_whoever_has_votes_first():
         rig.vote("drain_host", host)
     assert {act.target for act in rig.live.values()} == set(waiting[:2])
     assert [rig.outcomes("drain_host", host) for host in waiting[2:]] == [["few"]] * 3
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+@pytest.mark.parametrize("edits", [["cordon few"], ["cordon", "few"], ["few", "cordon"]])
+def test_new_names_for_a_kind_and_its_timed_budget_refund_nothing(edits, has_left):
+    rule = budget("fleet", 1, ", within_s: 3600").replace("drain_host", "cordon")
+    text = policy(rule, *KEEPS, actions=[CORDON])
+    rig = Rig(text, bare_hosts())
+    rig.request("cordon", "h1")
+    rig.finish()
+    if has_left:
+        rig.patch(remove={"hosts": ["h1"]})
+    for names in edits:
+        for name in names.split():
+            text = text.replace(name.encode(), f"{name}_x".encode())
+        assert rig.configure(text).error is None
+    rig.record(records.SetMode("cordon_x", "live"))
+    assert rig.request("cordon_x", "h9").rule == "few_x"
+    rig.wait(3601)
+    assert rig.request("cordon_x", "h9").action

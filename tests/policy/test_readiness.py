@@ -166,6 +166,7 @@ def test_a_host_that_left_under_a_drain_pages_when_it_returns(rig, state):
     rig.patch(hosts=[spare])
     assert ("returned drain_host" in rig.pages) == (state in ("claimed", "done"))
     if state == "done":
+        rig.wait(86_400)
         assert rig.pages["returned drain_host"].details == {"action": act.id, "target": "spare"}
         assert not rig.gate.arbiter.targets["host:spare"].in_force
         rig.record(records.Resolve(act.id, "done", author="ann"))

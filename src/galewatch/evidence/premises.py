@@ -219,6 +219,8 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     excuse: Excuse | None = None
     unheeded: tuple[str, ...] = ()
     """For one real kind of rollback: the conditions that only kinds in shadow mode rest on."""
+    half_undone: tuple[str, ...] = ()
+    """Those in force whose undo started and failed. They may be taken again."""
 
 
 class Plan(msgspec.Struct, frozen=True, gc=False):
@@ -247,7 +249,7 @@ def plan(
     kind: str, action: Action, standing: Standing, notices: Sequence[Notice], time: float
 ) -> Plan | None:
     """None if past decisions or deploys rule the action out, whatever the symptoms."""
-    if kind in standing.in_force or kind == standing.unfinished:
+    if (kind in standing.in_force and kind not in standing.half_undone) or kind == standing.unfinished:
         return None
     if action.undoes is not None and not standing.in_force.get(action.undoes):
         return None

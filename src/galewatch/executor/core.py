@@ -75,11 +75,13 @@ class Job:
     """Learnt from the target, and not yet seen to take effect."""
     note: str = ""
     """What the target last said of its progress, until that has been sent to the log."""
-    last_note: str = ""
     renewed: float = 0
     abort_heard: float = math.inf
     abort_answered: bool = False
     """The target has answered an abort from this executor."""
+
+    def awaits_answer(self, now: float) -> bool:
+        return self.executing_since is not None and now - self.executing_since < EXECUTE_PATIENCE_S
 
 
 class Executor:
@@ -125,7 +127,8 @@ class Executor:
                 # The gate also tells of an action that has not changed, and of orders about it.
                 if (act.claimant, act.reported_position) != (job.act.claimant, job.act.reported_position):
                     job.heard = now
-                job.due = now if act.abort and not job.act.abort else job.due
+                if act.abort and (not job.act.abort or act.settling > job.act.settling):
+                    job.due = now
                 job.act = act
                 job.result = None if job.result and _has_taken_effect(job.result, act) else job.result
 
@@ -170,13 +173,15 @@ class Executor:
             job.answer_lost = outcome in (Outcome.LOST, Outcome.UNSENT)
             outcome = Outcome.LOST if job.answer_lost else outcome  # `UNSENT` was only about the question.
             job.abort_answered |= call.verb == "abort" and not job.answer_lost
+            if outcome is Outcome.CANNOT_SETTLE and job.awaits_answer(now):
+                return  # The call itself may yet answer in time.
         job.due = max(job.due, now + min(reply.wait_s, TARGET_WAIT_MAX_S))
         job.started |= outcome is Outcome.RUNNING
-        if outcome is Outcome.RUNNING and not note and (job.last_note or job.act.note).startswith(BLOCKED):
+        if outcome is Outcome.RUNNING and not note and (job.note or job.act.note).startswith(BLOCKED):
             note = "it is running"  # The log takes an empty note to mean that nothing has changed.
         # Each note looks like a sign of life, so a machine that is getting no answers logs only its first.
-        if note and note != job.last_note and not (was_lost and job.answer_lost):
-            job.note = job.last_note = note
+        if note and not (was_lost and job.answer_lost):
+            job.note = "" if note == job.act.note else note
         result = self._result_of(job, outcome, note)
         if result is None or _has_taken_effect(result, job.act):
             return
@@ -198,8 +203,7 @@ class Executor:
                 return None
             job.due = now + RESEND_S
             return job.result
-        executing = job.executing_since is not None
-        awaits_answer = executing and now - (job.executing_since or 0) < EXECUTE_PATIENCE_S
+        executing, awaits_answer = job.executing_since is not None, job.awaits_answer(now)
         # A call that stays open may be hanging, so after a while only answers to questions show progress.
         at_work = ours and (awaits_answer or (usable and not job.answer_lost))
         if act.state == "claimed" and (at_work or job.note) and now - job.renewed >= RENEW_S:
@@ -211,7 +215,7 @@ class Executor:
             may_claim = act.approve_by is None and self._calling < CALLS_IN_FLIGHT_MAX
             return self._claim(job, now) if may_claim else None
         verb: Verb = "abort" if act.abort else "settle"
-        if job.asking == verb or awaits_answer:
+        if job.asking == verb or (awaits_answer and not act.abort):
             return None
         left_alone_since = job.heard if job.abort_answered else min(job.heard, job.abort_heard)
         if not ours and now - left_alone_since < ABANDONED_AFTER_S + self._turn_s(act):

@@ -81,7 +81,7 @@ class Paging:
             delivery = self._of_gate.show(
                 Page(page.key, page.summary, page.time, page.details, page.number),
                 now,
-                wait_s=TURN_S * turn(page.key),
+                wait_s=TURN_S * (turn(page.key) + ZONES * pages.is_reserve),
                 taken=page.delivered,
                 stands=not page.resolved,
             )

@@ -20,7 +20,13 @@ def overview(gate: Gate) -> Overview:
         unfinished=list(arbiter.targets.live.values()),
         in_force=[
             InForce(
-                kind, split_key(key)[1], force.by, force.action, force.shadow, force.half_done, force.actuator
+                kind,
+                split_key(key)[1],
+                force.by,
+                force.action,
+                force.shadow,
+                force.half_done or bool(force.half_undone),
+                force.actuator,
             )
             for key, state in arbiter.state.targets.items()
             for kind, force in state.in_force.items()

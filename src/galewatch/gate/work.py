@@ -43,6 +43,8 @@ class Pages(msgspec.Struct, frozen=True):
     others: list[int]
     """The numbers of the pages that stand, and that other machines of its zone look after."""
     has_pager: bool = False
+    is_reserve: bool = False
+    """It is a log member whose zone has workers, and the workers of every zone have their turns first."""
 
 
 WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)

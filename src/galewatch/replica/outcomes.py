@@ -34,7 +34,10 @@ class Outcomes:
             f"{kind} last finished on {need.target} {time - finished:.0f} s ago"
             for kind, finished in sorted(standing.finished.items())
         ]
-        lines += [f"{kind} is in force on {need.target}" for kind in sorted(standing.in_force)]
+        lines += [
+            f"{kind} is {'half undone' if kind in standing.half_undone else 'in force'} on {need.target}"
+            for kind in sorted(standing.in_force)
+        ]
         if helped := self._helped.get(need.kind):
             share = f"{sum(helped)} of the last {len(helped)} times"
             lines.append(f"On any target, the symptom had gone a minute after {need.kind} {share}")

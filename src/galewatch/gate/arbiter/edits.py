@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.expiry import Expiry
-from galewatch.gate.arbiter.targets import TargetState
+from galewatch.gate.arbiter.targets import Spent, TargetState
 from galewatch.gate.controls import Controls
 from galewatch.gate.records import SetMode
 from galewatch.policy.schema import Policy
@@ -55,6 +55,12 @@ def _lacking(one: Policy, other: Policy) -> set[str]:
     return {kind for kind, *_ in sorts(one) - sorts(other)}
 
 
+def _bequeathed(spent: tuple[Spent, ...], dropped: set[str], added: set[str]) -> tuple[Spent, ...]:
+    """Any kind that comes as another goes may be its new name, so it inherits what that one spent."""
+    inherited = (replace(one, kind=kind) for one in spent if one.kind in dropped for kind in sorted(added))
+    return tuple(dict.fromkeys([*spent, *inherited]))
+
+
 def follow_policy(
     old: Policy,
     new: Policy,
@@ -70,7 +76,7 @@ def follow_policy(
             state,
             in_force={k: force for k, force in state.in_force.items() if k not in dropped},
             rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
-            spent=expiry.spent(key, None, dropped),
+            spent=_bequeathed(expiry.spent(key, None, dropped), dropped, added),
             departures=expiry.departures(key, dropped),
         )
     for hold in [hold for hold in controls.holds.values() if hold.kind in dropped]:

@@ -18,7 +18,6 @@ from galewatch.policy.world import World, split_key
 
 BUDGET_KEPT_S = 3600.0
 """After a host has left. Otherwise an autoscaler that deletes drained hosts would refund each drain."""
-RETURN_PAGED_S = 3600.0
 RETURN_AWAITED_S = 30 * 86_400.0
 
 
@@ -101,7 +100,7 @@ class Expiry:
         if not departure.needs_undoing:
             page_s = -1.0
         elif returned:
-            page_s = clock.left_s(returned, RETURN_PAGED_S)
+            page_s = NEVER  # Until a person resolves it.
         else:
             page_s = clock.left_s(departure.left, RETURN_AWAITED_S)
         if max(budget_s, page_s) < 0:

@@ -108,7 +108,7 @@ class Lifecycle:
             ):
                 in_force[declared.undoes] = replace(undone, undo_pretended=True)
             elif effect == "some" and (undone := in_force.get(declared.undoes)):
-                in_force[declared.undoes] = replace(undone, half_undone=True)
+                in_force[declared.undoes] = replace(undone, half_undone=act.id)
         elif effect != "none" and not (is_shadow and act.kind in in_force and not in_force[act.kind].shadow):
             force = Force(act.by, act.id, clock.time, is_shadow, effect == "some", params=act.params)
             force = replace(force, actuator=address_of(act.actuator))
@@ -352,13 +352,17 @@ class Lifecycle:
             or state.in_force[news.kind].action != news.action
         ):
             return
-        in_force = {kind: force for kind, force in state.in_force.items() if kind != news.kind}
-        note = news.note[:NOTE_CHARACTERS_MAX]
-        undone = Undone(news.kind, self._clock.time, note) if state.in_force[news.kind].by == AGENT else None
+        self._end_force(key, news.kind, note := news.note[:NOTE_CHARACTERS_MAX])
+        self._vetoes.cast(need, AGENT, note)
+
+    def _end_force(self, key: str, kind: str, note: str) -> None:
+        """Someone else has undone what was in force."""
+        state = self._targets[key]
+        in_force = dict(state.in_force)
+        undone = Undone(kind, self._clock.time, note) if in_force.pop(kind).by == AGENT else None
         self._targets.put(
             key, replace(state, in_force=in_force, undone=undone, settled_at=self._clock.position)
         )
-        self._vetoes.cast(need, AGENT, note)
 
     def _learn(self, act: Act, outcome: Learnt) -> None:
         # While another executor may be having the attempt voided, what that one learns decides.
@@ -370,7 +374,10 @@ class Lifecycle:
                 self._fail(act, "some", act.note)
             case "overruled":
                 self._vetoes.cast(act.need, AGENT, "someone else changed the target", act.reverts)
-                self._fail(act, "none", act.note or "someone else changed the target")
+                self._fail(act, "none", note := act.note or "someone else changed the target")
+                earlier = self._targets[act.key].in_force.get(act.kind)
+                if earlier and not earlier.shadow and act.kind in self._world.undos:
+                    self._end_force(act.key, act.kind, note)
             case "started":
                 self._targets.put_act(replace(act, started=True))
             case "void" | "refused" | "unsent" if act.started:

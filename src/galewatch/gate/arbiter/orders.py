@@ -161,10 +161,15 @@ class Orders:
         for key, state in () if act else self._targets.states.items():
             for kind, force in state.in_force.items():
                 lasts = kind in self._world.undos
-                if force.action == order.action and (force.half_done or not lasts):
+                is_of_undo = bool(force.half_undone) and force.half_undone == order.action
+                is_open = force.half_done or force.half_undone or not lasts
+                if is_of_undo or (force.action == order.action and is_open):
                     in_force = {other: kept for other, kept in state.in_force.items() if other != kind}
-                    if lasts and order.state == "done":
-                        in_force[kind] = replace(force, half_done=False, over=None)
+                    if is_of_undo:
+                        if order.state == "failed":
+                            in_force[kind] = replace(force, half_undone="")
+                    elif lasts and order.state == "done":
+                        in_force[kind] = replace(force, half_done=False, half_undone="", over=None)
                     elif force.over:
                         in_force[kind] = force.over
                     if (rollback := force.rollback) and order.state == "done":

@@ -43,8 +43,8 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """It started and failed, so nobody knows how much of it took effect."""
     undo_pretended: bool = False
     """Its undo has been decided in shadow mode, which undoes nothing real, and is not decided again."""
-    half_undone: bool = False
-    """Its undo started and failed. It still counts, but may no longer have its effect."""
+    half_undone: str = ""
+    """The id of an undo that started and failed. It still counts, but may no longer have its effect."""
     rollback: Rollback | None = None
     """If it is a half-done one: what it becomes once a person has finished it."""
     params: Params = {}
@@ -251,6 +251,8 @@ class Targets:
             finished,
             tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
             excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
+            # A shadow cannot make it whole, and so would be decided again and again.
+            half_undone=() if with_shadows else tuple(k for k, f in forces.items() if f.half_undone),
         )
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:

@@ -4,6 +4,9 @@ An action or a page is offered to one executor in each zone: that of the machine
 hash. So executors grow and heal with the placement of groups. An executor also hears of the actions that it
 names, so one that is under way stays with its claimant when the groups move. Which executors hear of an
 action never affects safety: the first claim in the log wins.
+
+A log member that holds no group is in reserve, since the workers may all be unable to use the actuator or the
+pager. It hears of each action that has lasted a while, and of every page.
 """
 
 from collections import deque
@@ -17,6 +20,8 @@ from galewatch.gate.output import Output
 from galewatch.gate.work import Pages, PagesWanted, Work, WorkWanted
 
 ACT_CHANGES_KEPT = 20_000
+RESERVE_AFTER_S = 5.0
+"""Every zone's worker has had its turn by then."""
 
 
 class Dispatcher:
@@ -54,6 +59,11 @@ class Dispatcher:
                 break
             if group in groups or act.id in held:
                 acts.setdefault(act.id, act)  # The newest change comes first, and may be the action's end.
+        if self._is_reserve(wanted.machine):
+            for act in gate.arbiter.targets.live.values():
+                has_lasted = gate.clock.time - act.waiting_since >= RESERVE_AFTER_S
+                if has_lasted and act.approve_by is None and act.id not in held:
+                    acts[act.id] = act
         return Work(
             index=gate.clock.index,
             position=gate.clock.position,
@@ -67,13 +77,18 @@ class Dispatcher:
 
     def pages(self, wanted: PagesWanted) -> Pages:
         has_pager = bool(self._gate.memory.controls.setting("pager"))
-        pages, groups = Pages(self._gate.clock.index, [], [], has_pager), self._groups_of(wanted.machine)
+        groups, is_reserve = self._groups_of(wanted.machine), self._is_reserve(wanted.machine)
+        pages = Pages(self._gate.clock.index, [], [], has_pager, is_reserve)
         for page in self._gate.memory.pages.listed.values():
-            if groups and self._group_of(page.key) in groups:
+            if is_reserve or (groups and self._group_of(page.key) in groups):
                 pages.own.append(page)
             elif not page.resolved:
                 pages.others.append(page.number)
         return pages
+
+    def _is_reserve(self, machine: str) -> bool:
+        worker = self._gate.memory.roster.workers.get(machine)
+        return worker is not None and worker.machine.holds_log and not worker.groups
 
     def _groups_of(self, machine: str) -> Collection[str]:
         worker = self._gate.memory.roster.workers.get(machine)

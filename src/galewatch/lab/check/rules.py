@@ -34,8 +34,8 @@ class Taken:
     """It started and failed, and nobody has resolved it."""
     refused: bool = False
     """Its target declined it."""
-    half_undone: bool = False
-    """Its undo started and failed."""
+    half_undone: str = ""
+    """The id of an undo that started and failed."""
     left_rack: str | None = None
     """Where its host was when it left."""
 

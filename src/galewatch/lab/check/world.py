@@ -69,9 +69,12 @@ class World:
         ):
             del ledger.holding[kind][subject.id]
         if holder := outcome in ("done", "failed") and ledger.holding[kind].get(subject.id):
-            holder.failed, holder.half_undone = outcome == "failed", False
+            holder.by_operator = taken.by_operator if holder.half_undone else holder.by_operator
+            holder.failed, holder.half_undone = outcome == "failed", ""
+        if outcome == "overruled" and self.policy.undo_of(kind):  # The person undid any earlier one too.
+            ledger.holding[kind].pop(subject.id, None)
         if outcome == "failed" and (undone := ledger.holding[declared.undoes or ""].get(subject.id)):
-            undone.half_undone = True
+            undone.half_undone = taken.action.id
         if outcome == "done" and declared.undoes:
             ledger.holding[declared.undoes].pop(subject.id, None)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
@@ -102,8 +105,13 @@ class World:
                 return taken.subject
         for holders in self.ledger.holding.values():
             for taken in holders.values():
-                if taken.action.id == action and taken.failed:
-                    taken.failed = False
+                if taken.half_undone == action:
+                    taken.half_undone = ""
+                    if state == "done":
+                        del holders[taken.subject.id]
+                    return taken.subject
+                if taken.action.id == action and (taken.failed or taken.half_undone):
+                    taken.failed, taken.half_undone = False, ""
                     if state == "failed":
                         del holders[taken.subject.id]
                     return taken.subject
@@ -162,7 +170,7 @@ class World:
         if (
             holder
             and self.policy.undo_of(name)
-            and not ((holder.failed or holder.half_undone) and by_operator)
+            and not (holder.half_undone or (holder.failed and by_operator))
         ):
             return "it is already in force"
         return None
