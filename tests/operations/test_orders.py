@@ -1,9 +1,11 @@
 """People stay in charge."""
 
+import asyncio
 import json
 
 import pytest
 
+from galewatch.client import Client
 from tests.cluster import samples
 from tests.operations.stage import faulty, galewatch, ok
 from tests.programs import eventually
@@ -187,7 +189,9 @@ def test_an_abandoned_resume_does_not_lift_a_later_stop(cluster):
     cluster.json("POST", "/v1/stop", on="n2")
     with cluster.paused("gateway", "n1"):
         assert cluster.http("POST", "/v1/resume", on="n1", timeout=0.5)[0] != 200
-        cluster.json("POST", "/v1/resume", on="n2")
+        cluster.json(
+            "POST", "/v1/resume", {"prefix": cluster.json("GET", "/v1/head", on="n2")["position"]}, on="n2"
+        )
         cluster.json("POST", "/v1/stop", {"reason": "later"}, on="n2")
     for _ in range(5):
         assert cluster.json("GET", "/v1/controls", on="n1")["stop"]["reason"] == "later"
@@ -227,10 +231,38 @@ def test_a_lift_that_names_no_position_cannot_choose_between_two_orders(cluster,
     cluster.json("POST", loosen, body | {"prefix": cluster.json("GET", "/v1/head")["position"]})
 
 
+@pytest.mark.parametrize(
+    ("tighten", "loosen"),
+    [
+        (("/v1/stop", {}), ("/v1/resume", {})),
+        (("/v1/hold", {"target": "h296"}), ("/v1/release", {"target": "h296"})),
+        (
+            ("/v1/mode", {"kind": "drain_host", "mode": "shadow"}),
+            ("/v1/mode", {"kind": "drain_host", "mode": "live"}),
+        ),
+    ],
+)
+def test_a_late_lift_spares_the_order_that_followed_its_retry_and_the_client_lifts_it(
+    cluster, tighten, loosen
+):
+    async def lift():
+        async with Client(cluster.client) as client:
+            await client.call("POST", *loosen, repeatable=True)
+
+    path, body = tighten
+    cluster.json("POST", path, body | {"reason": "first"})
+    asyncio.run(lift())
+    cluster.json("POST", path, body | {"reason": "second"})
+    status, answer = cluster.ask("POST", *loosen)
+    asyncio.run(lift())
+    assert (status, b"`prefix`" in answer) == (409, True)
+
+
 def test_an_order_that_is_sent_again_under_its_key_takes_effect_once(cluster):
     orders = [("/v1/stop", {"key": "s"}), ("/v1/hold", {"target": "h298", "key": "h"})]
     first = [cluster.json("POST", *order, on="n1") for order in orders]
-    lifts = [("/v1/resume", {"key": "r"}), ("/v1/release", {"target": "h298", "key": "l"})]
+    seen = {"prefix": cluster.json("GET", "/v1/head")["position"]}
+    lifts = [("/v1/resume", seen | {"key": "r"}), ("/v1/release", seen | {"target": "h298", "key": "l"})]
     for lift in lifts * 2:
         cluster.json("POST", *lift)
     assert [cluster.json("POST", *order, on="n2") for order in orders] == first

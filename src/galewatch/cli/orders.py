@@ -44,12 +44,6 @@ def ask(cluster: Path, token: str | None, method: str, path: str, json: object =
     return asyncio.run(call())
 
 
-def _loosen(cluster: Path, token: str | None, path: str, order: dict[str, object]) -> Any:
-    """An order that lets the agent do more names the head, so that a late copy cannot lift a later order."""
-    head = ask(cluster, token, "GET", "/v1/head")["position"]
-    return ask(cluster, token, "POST", path, order | {"prefix": head})
-
-
 def stop(
     reason: Reason = "",
     local: Annotated[
@@ -73,7 +67,7 @@ def stop(
 
 def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
     """Lift the stop."""
-    _loosen(cluster, token, "/v1/resume", {"reason": reason})
+    ask(cluster, token, "POST", "/v1/resume", {"reason": reason})
     say("Resumed. Whatever still needs an action is decided again.")
 
 
@@ -103,7 +97,7 @@ def release(
     """Lift a hold. A veto is a hold on one kind."""
     try:
         order: dict[str, object] = {"target": target, "of": of, "kind": kind, "reason": reason}
-        held = _loosen(cluster, token, "/v1/release", order)
+        held = ask(cluster, token, "POST", "/v1/release", order)
     except InvalidInput as error:
         raise InvalidInput(f"{error}{_other_holds(cluster, token, target)}") from None
     say(
@@ -130,10 +124,7 @@ def mode(
 ) -> None:
     """Set how one kind of action is carried out."""
     order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
-    if mode == "shadow":
-        in_force = ask(cluster, token, "POST", "/v1/mode", order)["mode"]
-    else:
-        in_force = _loosen(cluster, token, "/v1/mode", order)["mode"]
+    in_force = ask(cluster, token, "POST", "/v1/mode", order)["mode"]
     say(
         f"{kind} is in {in_force} mode",
         "." if in_force == mode else f", and in {mode} mode once there is an actuator.",

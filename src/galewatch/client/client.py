@@ -26,6 +26,7 @@ PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
 GENERATION_HEADER = "Galewatch-Generation"
 _IN_DOUBT = "The request may or may not have taken effect"
+_LIFTS = "/v1/resume", "/v1/release", "/v1/mode"
 _IDENTITY = "number", "position", "time"
 """What tells a decision from one that took its number after a restore."""
 
@@ -215,7 +216,13 @@ class Client:
         return numbers
 
     async def call(self, method: str, path: str, json: object = None, **options: Any) -> Any:
-        """`request`, with JSON both ways."""
+        """`request`, with JSON both ways.
+
+        An order that lets the agent do more names the head, so that a late copy cannot lift a later order.
+        """
+        order = json or {} if method == "POST" and path in _LIFTS else None
+        if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
+            json = order | {"prefix": (await self.call("GET", "/v1/head"))["position"]}
         body = None if json is None else msgspec.json.encode(json)
         return msgspec.json.decode(await self.request(method, path, body=body, **options))
 

@@ -23,6 +23,19 @@ from galewatch.gate.records import (
 )
 from galewatch.policy.schema import Target
 
+DELAY_S_MAX = 60.0
+"""How long a request with no prefix is taken to be on its way at most."""
+
+
+class Lifted(msgspec.Struct, frozen=True):
+    """A person's order for which a late request to lift it may still come."""
+
+    author: str
+    reason: str
+    until: float
+    doubt_until: float = 0
+    """Set once a different order has followed, which such a request would lift in its place."""
+
 
 class Controls(msgspec.Struct):
     generation: int = 0
@@ -47,6 +60,8 @@ class Controls(msgspec.Struct):
     founded_with: dict[SettingName, str] = {}
     renewed: dict[str, None] = {}
     """The stop and the holds that one person's order set on top of a different one."""
+    lifted: dict[str, Lifted] = {}
+    """By the names in `set_at`."""
     vetoed_at: dict[str, float] = {}
     """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
     set_aside_at: tuple[float, ...] = ()
@@ -103,8 +118,23 @@ class Controls(msgspec.Struct):
             del self.holds[order.name]
 
     def set_mode(self, order: SetMode, position: int) -> None:
-        self._admit(f"mode {order.kind}", order, True, position)
+        self._admit(mode_name(order.kind), order, True, position)
         self.modes[order.kind] = order
+
+    def note_lift(self, name: str, old: Switch | None, time: float) -> None:
+        self.lifted = {other: one for other, one in self.lifted.items() if time < one.until}
+        if old and old.author != AGENT:
+            doubt_until = self.lifted[name].doubt_until if name in self.lifted else 0
+            self.lifted[name] = Lifted(old.author, old.reason, time + DELAY_S_MAX, doubt_until)
+
+    def note_successor(self, name: str, new: Switch) -> None:
+        old = self.lifted.get(name)
+        if old and new.author != AGENT and (old.author, old.reason) != (new.author, new.reason):
+            self.lifted[name] = msgspec.structs.replace(old, doubt_until=old.until)
+
+    def needs_prefix(self, name: str, time: float) -> bool:
+        """Whether a request to lift this may have been meant for a different order than the one in force."""
+        return name in self.renewed or (name in self.lifted and time < self.lifted[name].doubt_until)
 
     def _note_renewal(self, name: str, old: Switch | None, new: Switch | None) -> None:
         if not (old and new) or new.author == AGENT:
@@ -116,11 +146,16 @@ class Controls(msgspec.Struct):
         """Refuses an order that was overtaken on its way."""
         if order.prefix is not None and order.prefix < self.set_at.get(name, 0):
             cause = f"someone set this after position {order.prefix}"
+            cause = cause if order.prefix else "this may have been meant for an earlier order"
             raise Refusal("stale", f"{cause}: look, and order again with the head as your `prefix`")
         if stays:
             self.set_at[name] = position
         else:
             self.set_at.pop(name, None)
+
+
+def mode_name(kind: str) -> str:
+    return f"mode {kind}"
 
 
 def check_tenants(actuator: str | None, source: str | None, has_tenants_by_label: bool = False) -> None:

@@ -13,6 +13,7 @@ import contextlib
 import hmac
 import logging
 import secrets
+import time
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
@@ -25,6 +26,7 @@ from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
+from galewatch.gate.controls import mode_name
 from galewatch.gate.memory import Answer
 from galewatch.gateway import settings
 from galewatch.gateway.backend import Backend
@@ -205,14 +207,15 @@ def _prefix(request: web.Request, given: SwitchOrder) -> int:
 
 
 async def _prefix_to_lift(request: web.Request, given: SwitchOrder, name: str) -> int:
-    """If two different orders stand behind a switch, a request with no prefix may have known only the first.
+    """If one order has followed a different one, a request with no prefix may have known only the first.
 
     The gate still judges it, since it may be a repeat that has its answer.
     """
-    is_unclear = (
-        given.prefix is None and name in (await settings_at_head(request.app[BACKEND])).controls.renewed
-    )
-    return 0 if is_unclear else _prefix(request, given)
+    if given.prefix is None:
+        controls = (await settings_at_head(request.app[BACKEND])).controls
+        if controls.needs_prefix(name, time.time()):
+            return 0
+    return _prefix(request, given)
 
 
 # The stop switch, holds and modes
@@ -264,7 +267,7 @@ async def _likely_type(target: str, backend: Backend) -> Target:
 @routes.post("/v1/mode")
 async def post_mode(request: web.Request) -> web.Response:
     given = await _read(request, ModeOrder)
-    prefix = None if given.mode == "shadow" else _prefix(request, given)
+    prefix = None if given.mode == "shadow" else await _prefix_to_lift(request, given, mode_name(given.kind))
     order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
     controls = (await settings_at_head(request.app[BACKEND])).controls

@@ -115,7 +115,14 @@ class RecordingClient:
         """400 is an answer like any other here: the order came too late, or had already taken effect."""
         path, fields = _as_request(order)
         url = self._urls[machine].joinpath(*path)
-        call, _ = await self._call(machine, url, fields | {"reason": order.reason}, may_refuse=True)
+        fields |= {"reason": order.reason}
+        call, _ = await self._call(machine, url, fields, may_refuse=True)
+        if call.status == 409 and isinstance(order, Stop | Hold | SetMode):  # It is told to give a prefix.
+            self.seen.append(OrderSent(**msgspec.structs.asdict(call), order=order))
+            call, head = await self._call(machine, self._urls[machine] / "head")
+            if head:
+                fields |= {"prefix": msgspec.json.decode(head)["position"]}
+                call, _ = await self._call(machine, url, fields, may_refuse=True)
         self.seen.append(sent := OrderSent(**msgspec.structs.asdict(call), order=order))
         return sent
 
