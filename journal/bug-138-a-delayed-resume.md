@@ -4,15 +4,18 @@
 
 **Cause.** A request with no `prefix` does not say which stop its sender saw, so it gets the head at which it arrives.
 
-**Fix.** If a person's stop or hold was ordered on top of a different one, a lift with no `prefix` gets 409, and is told to give one.
+**Fix.** The CLI, the console and the Python client's `call` always send a `prefix`. A lift with none gets 409, and is told to give one, if:
 
-**What is left.** If the first stop was lifted meanwhile, as by a retry, the late request is byte for byte a proper resume of the second. So is
-a late `mode`. Only requiring `prefix` would end that, and would break every program that lifts a stop with an empty body, as the manual allows.
-The CLI and the console always send one.
+- a person's stop or hold was ordered on top of a different one, by author or reason; or
+- their stop, hold or mode followed a different one that was lifted less than 60 s ago.
 
-No narrower rule exists. *Stop, resume, stop, resume* from a program that sends no `prefix` reaches the gateway as the same four requests as *stop, retry, stop, late resume*.
-The first must lift the second stop and the other must not. A redirect that supplies the `prefix` would tell a live sender from a dead one, but curl and urllib follow none for a POST.
+**What is left.** A bare request that is more than 60 s late, or that comes between two orders with the same author and reason.
+*Stop, resume, stop, resume* from a program that sends no `prefix` reaches the gateway as the same four requests as *stop, retry, stop, late resume*.
+The first must lift the second stop and the other must not. So every rule refuses some proper requests, and only requiring `prefix` would refuse every late one.
+A redirect that supplies the `prefix` would tell a live sender from a dead one, but curl and urllib follow none for a POST.
 
-**Tests.** `test_a_lift_that_names_no_position_cannot_choose_between_two_orders`, and the case passes. `tests/known_bugs/test_orders.py` shows the rest.
+**Tests.** `test_a_lift_that_names_no_position_cannot_choose_between_two_orders`, `test_a_late_lift_spares_the_order_that_followed_its_retry_and_the_client_lifts_it`
+and `tests/gate/test_late_lifts.py`. `tests/known_bugs/test_orders.py` shows the rest.
 
-**Cost.** A lift with no `prefix` reads the controls first. Not timed.
+**Cost.** A program that sends no `prefix`, and lifts two different orders on one switch within a minute, gets 409 for the second until that minute is over.
+The chaos run's operator was one, and now answers a 409 with a `prefix`. A lift with no `prefix` reads the controls first, and the Python client reads the head. Not timed.

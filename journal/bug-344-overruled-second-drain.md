@@ -13,11 +13,13 @@ Tending skipped an object that had a later action's mark, though an overruled ac
 ## Fix
 
 Tending looks past an overruled mark as it does past a void one, and so reports the first drain as undone.
+A webhook cannot be tended. So the gate itself ends the first action when a second of its kind is overruled, and the checker follows.
 
 ## Test
 
-`test_an_uncordon_during_a_second_drain_undoes_the_first_too` in `tests/actuators/kubernetes/test_tending.py`.
+`test_an_uncordon_during_a_second_drain_undoes_the_first_too` in `tests/actuators/kubernetes/test_tending.py`, and
+`test_a_person_who_overrules_a_second_drain_has_undone_the_first` in `tests/gate/test_second_action.py`.
 
 ## Cost
 
-None in formats. A webhook cannot be tended, so there the first action stays in force until its undo. Time was not measured.
+None in formats. Time was not measured.

@@ -137,6 +137,18 @@ def test_a_stop_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch):
     assert machine.confirm()[-1] == 9
 
 
+def test_a_hold_that_comes_during_a_long_wait_for_the_gate_is_seen(monkeypatch):
+    def creep():
+        machine.applied, machine.now, machine.head = machine.applied + 1, machine.now + 1, Head(10, 10)
+
+    def begin():
+        machine.head, machine.at_poll = Head(9, 9), creep
+
+    machine = Machine(monkeypatch)
+    machine.begin = begin
+    assert machine.confirm()[-1] == 10
+
+
 @pytest.mark.parametrize("barriers_before", [0, 1])
 def test_a_check_that_was_interrupted_by_a_pause_allows_nothing_by_itself(monkeypatch, barriers_before):
     def pause():

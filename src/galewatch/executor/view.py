@@ -23,6 +23,8 @@ STALL_S = 3.0
 """A gate that lags is waited for while it advances this often. A pause of this process is a stall too."""
 CHECK_LIFETIME_S = 1.0
 CHECK_TRIES = 3
+LAG_S_MAX = 2.0
+"""The log's head names no hold, so one that comes during a wait this short can be missed."""
 
 
 class View:
@@ -57,16 +59,18 @@ class View:
         """Raises `Withheld`, unless `objection` finds nothing once the view includes every order so far.
 
         Waiting for the gate takes time, and a stop is acknowledged without any gate. So the last step asks
-        the log for its newest stop.
+        the log for its newest stop. A long wait is followed by another, for any hold that came during it.
         """
         try:
             for _ in range(CHECK_TRIES):
+                began = time.monotonic()
                 await self._catch_up()
                 seen, asked = self.index, time.monotonic()
                 if reason := await objection():
                     raise Withheld(reason)
                 head = await self._log.barrier()
-                if head.stop_index <= seen and time.monotonic() - asked < CHECK_LIFETIME_S:
+                needed = head.stop_index if asked - began <= LAG_S_MAX else head.index
+                if needed <= seen and time.monotonic() - asked < CHECK_LIFETIME_S:
                     return
         except Unavailable as error:
             raise Withheld(str(error)) from error
