@@ -33,7 +33,7 @@ class Lifted(msgspec.Struct, frozen=True):
     author: str
     reason: str
     until: float
-    doubt_until: float = 0
+    doubt_until: float = 0.0
     """Set once a different order has followed, which such a request would lift in its place."""
 
 
@@ -124,7 +124,7 @@ class Controls(msgspec.Struct):
     def note_lift(self, name: str, old: Switch | None, time: float) -> None:
         self.lifted = {other: one for other, one in self.lifted.items() if time < one.until}
         if old and old.author != AGENT:
-            doubt_until = self.lifted[name].doubt_until if name in self.lifted else 0
+            doubt_until = self.lifted[name].doubt_until if name in self.lifted else 0.0
             self.lifted[name] = Lifted(old.author, old.reason, time + DELAY_S_MAX, doubt_until)
 
     def note_successor(self, name: str, new: Switch) -> None:
