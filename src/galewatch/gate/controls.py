@@ -122,7 +122,8 @@ class Controls(msgspec.Struct):
         self.modes[order.kind] = order
 
     def note_lift(self, name: str, old: Switch | None, time: float) -> None:
-        self.lifted = {other: one for other, one in self.lifted.items() if time < one.until}
+        for other in [other for other, one in self.lifted.items() if one.until <= time]:
+            del self.lifted[other]
         if old and old.author != AGENT:
             doubt_until = self.lifted[name].doubt_until if name in self.lifted else 0.0
             self.lifted[name] = Lifted(old.author, old.reason, time + DELAY_S_MAX, doubt_until)
