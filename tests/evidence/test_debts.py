@@ -260,8 +260,17 @@ def test_a_plain_series_that_fired_under_0_6_0_recovers_by_its_labelled_samples(
     """0.6.0 may have stored more of its samples after the last that it confirmed."""
     stage = Stage()
     stage.hardware(50, 50, 50)
-    await_labels(stage.seen.tables, stage.time)
+    await_labels(stage.seen, stage.time)
     stage.restart()
     stage.hardware(*[50] * stored_later, gap_s=10)
     last = "clear" if is_its_sender else "firing"
     assert [labelled(stage, sda=0) for _ in range(3)] == ["firing", "firing", last]
+
+
+def test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0():
+    """sda is then between the thresholds, so it has not recovered."""
+    stage = Stage()
+    stage.hardware(50, 50, 50)  # These are sda's, whose labels 0.6.0 ignored.
+    await_labels(stage.seen, stage.time)
+    stage.restart()
+    assert "clear" not in [labelled(stage, sdb=0, sda=5) for _ in range(5)]

@@ -141,3 +141,13 @@ def test_an_early_fact_reaches_each_host_whose_name_is_its_own_with_a_port(hosts
     rig.patch(hosts=[{"id": host, "rack": "r0", "aliases": its} for host, its in hosts.items()])
     rig.fail(*hosts)
     assert all(level(rig, "drain_host", host).look_alike for host in hosts)
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails(resumes):
+    stage, (busy, idle) = Stage(), (under("any", address=one) for one in "ab")
+    for value, one in [(1, busy), (1, busy), (0, idle), (None, busy | ENDED)]:
+        state(stage, value, one)
+    assert all(state(stage, 0, idle, after_s=10) for _ in range(11))
+    assert not resumes or state(stage, 1, busy)
+    assert state(stage, 0, idle, after_s=10) == resumes

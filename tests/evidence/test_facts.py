@@ -1,5 +1,7 @@
 """Facts that labels tell apart."""
 
+import random
+
 import pytest
 
 from galewatch.evidence.event import Event
@@ -43,7 +45,7 @@ def test_the_two_servers_of_a_pair_state_one_fact():
 
 
 @pytest.mark.parametrize(
-    ("ends", "after_s", "holds"), [(True, 1, False), (False, 121, False), (False, 1, True)]
+    ("ends", "after_s", "holds"), [(True, 1, True), (True, 121, False), (False, 121, False), (False, 1, True)]
 )
 def test_an_exporter_that_has_moved_speaks_for_its_ended_series(ends, after_s, holds):
     stage = Stage()
@@ -66,3 +68,28 @@ def test_facts_that_came_before_their_host_keep_their_labels():
         state(stage, value, under(test), host="h4")
     stage.edit(inventory=fleet(hosts=5))
     assert stage.seen.fact_says(stage.series("burn_in", "h4"), 1)
+
+
+def test_an_exporter_that_moves_during_a_test_ends_it_at_once():
+    stage, old, new = Stage(), under("memory"), under("memory", address="10.0.0.2")
+    said = [(1, old), (None, old | ENDED), (1, new), (0, new)]
+    assert [state(stage, value, one) for value, one in said] == [True, True, True, False]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_lagging_copy_changes_no_fact_however_fast_its_senders_clock(seed):
+    stage, draw, sent, value = Stage(), random.Random(seed), [], 0
+    ahead_s, lag, flips = draw.choice([0, 5, 30, 3600]), draw.randint(1, 40), draw.choice([0.05, 0.5])
+    for number in range(100):
+        value ^= draw.random() < flips
+        sent.append((value, under("memory"), stage.time + 1 + ahead_s))
+        assert state(stage, *sent[-1]) == value
+        assert number < lag or state(stage, *sent[number - lag], after_s=0.01) == value
+
+
+@pytest.mark.parametrize(("ahead_s", "unheard_s"), [(10**7, 0), (60, 60)])
+def test_a_fact_is_heard_after_its_senders_clock_is_put_back(ahead_s, unheard_s):
+    stage = Stage()
+    for value in [0] * 50 + [1] * 20:
+        state(stage, value, under("memory"), stage.time + ahead_s)
+    assert not state(stage, 0, under("memory"), after_s=1 + unheard_s)

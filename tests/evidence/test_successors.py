@@ -105,3 +105,30 @@ def test_a_sender_of_plain_events_may_move(label, state):
         stage.time += 10
         stage.append([Event(stage.time, "hw_errors", host="h0", value=value, labels={label: name})])
     assert stage.state() == state
+
+
+def test_after_a_reboot_a_younger_exporter_does_not_pay_for_another():
+    stage = Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    scrape(stage, {BAD: 50, GOOD: 0}, times=20)
+    stage.expire(after_s=1000)
+    stage.restart()
+    assert "clear" not in [scrape(stage, {GOOD: 0}) for _ in range(10)]
+
+
+def test_a_twin_that_was_clear_all_along_does_not_pay_with_copies_of_one_reading():
+    """Every reading is sent five times, a second apart, and the policy declares no interval."""
+    stage, old, twin = Stage(), disk(replica="a"), disk(replica="b")
+    for number in range(4):
+        scrape(stage, {old: 50 + number, twin: 5 + number / 10}, times=5)
+    for number in range(26):
+        scrape(stage, {twin: 6 + number / 10}, times=5)
+    assert "clear" not in [scrape(stage, {twin: 0}) for _ in range(5)]
+
+
+def test_an_exporter_that_read_bad_too_while_the_old_one_ran_is_its_successor():
+    stage, moved = Stage(), disk(address="moved")
+    scrape(stage, {BAD: 50}, times=5)
+    scrape(stage, {BAD: 50, moved: 50}, times=5)
+    scrape(stage, {BAD | ENDED: None, moved: 50})
+    assert scrape(stage, {moved: 0}, times=3) == "clear"

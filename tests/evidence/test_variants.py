@@ -1,5 +1,7 @@
 """Several series of one subject, senders that repeat readings, and alerts."""
 
+import itertools
+
 import msgspec
 import pytest
 
@@ -237,10 +239,33 @@ def test_a_resolved_alert_proves_recovery_only_once_it_has_lasted_and_the_host_i
         return [stage.seen.recovery_is_unproven(stage.series(host=h), stage.time) for h in ("h0", "h1")]
 
     stage.errors(0, hosts=["h0", "h1"])
-    stage.errors(0, gap_s=290, hosts=["h0"])
+    stage.errors(*[0] * 29, gap_s=10, hosts=["h0"])
     assert unproven() == [True, True]
     stage.errors(0, gap_s=20, hosts=["h0"])
     assert unproven() == [False, True]
+
+
+@pytest.mark.parametrize("boots", [1, 2])
+@pytest.mark.parametrize("off_s", [50, 100, 400])
+@pytest.mark.parametrize("gaps_s", [[1], [15], [0.4, 14.6], [0.4, 0.4, 14.2]])
+def test_the_wait_for_a_resolved_alert_starts_again_when_its_host_comes_back(gaps_s, off_s, boots):
+    stage, gaps = alerting(), itertools.cycle(gaps_s)
+
+    def proven_while_alive(for_s):
+        began, proven = stage.time, []
+        while stage.time < began + for_s:
+            stage.errors(0, gap_s=next(gaps), hosts=["h0"])
+            proven.append(not stage.seen.recovery_is_unproven(stage.series(), stage.time))
+        return proven
+
+    stage.hardware(1, variant=FAN)
+    proven_while_alive(400)
+    stage.hardware(0, variant=FAN)
+    for alive_s in [60] * (boots - 1) + [280]:
+        stage.expire(after_s=off_s)
+        assert not any(proven_while_alive(alive_s))
+        stage.restart()
+    assert proven_while_alive(50)[-1]
 
 
 def test_a_fleet_of_alerts_alone_is_called_blind_in_minutes_though_the_policy_allows_a_day():

@@ -114,3 +114,26 @@ def test_the_actuators_label_leaves_a_series_in_its_family(reader, mark):
         return int.from_bytes(traits[:8], "little") >> 48
 
     assert family({}) == family({mark: "1.7.1"}) != family({"disk": "b"})
+
+
+@pytest.mark.parametrize("route", [scraped, point, record])
+@pytest.mark.parametrize("own", [{"namespace": "shop", "pod": "web-0"}, {"instance": "10.8.0.6:80"}])
+@pytest.mark.parametrize("place", [{"host": "box0"}, {"node": "box0"}, {"instance": "box0:9400"}])
+def test_a_hosts_signal_goes_to_the_host_of_the_instance_that_it_names(reader, route, own, place):
+    rng = random.Random(0)
+    for _ in range(50):
+        sender = dict(rng.choice(list(role.items())) for role in SENDERS_LABELS if rng.random() < 0.5)
+        assert subject(route(reader, "hw_errors", sender | place, own)) == {"host": "box6"}, sender
+
+
+@pytest.mark.parametrize("route", [scraped, point])
+def test_a_hosts_signal_stays_with_its_sender_only_if_its_pod_was_never_listed(reader, route):
+    def host_for(pod):
+        event = route(reader, "hw_errors", {"node": "box0"}, {"namespace": "shop", "pod": pod})
+        return event.host
+
+    assert [host_for("web-0"), host_for("job-1")] == ["box6", "box0"]
+    reader._directory.update(
+        {}, {"shop/web": {"shop/web-1": "box7"}}, {"shop/web": {"shop/web-1": "shop/web-1"}}
+    )
+    assert [host_for("web-0"), host_for("web-1")] == [None, "box7"]

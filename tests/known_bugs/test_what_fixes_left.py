@@ -5,9 +5,8 @@ import random
 import pytest
 
 from galewatch.evidence.upgrade_debts import await_labels
-from galewatch.evidence.variants import ENDED
 from tests.evidence.stage import Stage
-from tests.evidence.test_debts import SDA, disk, labelled, scrape
+from tests.evidence.test_debts import SDA, labelled, scrape
 from tests.evidence.test_fact_successors import is_held
 from tests.evidence.test_facts import state, under
 from tests.evidence.test_successors import BAD, GOOD
@@ -17,16 +16,6 @@ from tests.gate.test_version_cohorts import once_settled
 
 def still_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@still_open("bug 363: an exporter that first reported after the fault began is taken for a successor")
-def test_363_after_a_reboot_a_younger_exporter_does_not_pay_for_another():
-    stage = Stage()
-    scrape(stage, {BAD: 50}, times=5)
-    scrape(stage, {BAD: 50, GOOD: 0}, times=20)
-    stage.expire(after_s=1000)
-    stage.restart()
-    assert "clear" not in [scrape(stage, {GOOD: 0}) for _ in range(10)]
 
 
 @still_open("bug 365: servers are told from one sender only by samples that are whole seconds apart")
@@ -39,25 +28,6 @@ def test_365_servers_off_the_whole_second_make_no_run_of_two_scrapes(interval_s,
             stage.time = began + interval_s * number + 0.4 * server + jitter_s * (number % 2)
             states.append(scrape(stage, {SDA: value + draw.random()}, gap_s=0))
     assert "firing" not in states
-
-
-@still_open("bug 359: an exporter that starts just as another's scrape fails looks like a move")
-def test_359_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails():
-    stage, (busy, idle) = Stage(), (under("any", address=one) for one in "ab")
-    for value, one in [(1, busy), (1, busy), (0, idle), (None, busy | ENDED), (0, idle)]:
-        state(stage, value, one)
-    assert is_held(stage)
-
-
-@still_open("bug 362: a clear series measures no gaps, so its copies pass for readings")
-def test_362_a_twin_that_was_clear_all_along_does_not_pay_with_copies_of_one_reading():
-    """Every reading is sent five times, a second apart, and the policy declares no interval."""
-    stage, old, twin = Stage(), disk(replica="a"), disk(replica="b")
-    for number in range(4):
-        scrape(stage, {old: 50 + number, twin: 5 + number / 10}, times=5)
-    for number in range(26):
-        scrape(stage, {twin: 6 + number / 10}, times=5)
-    assert "clear" not in [scrape(stage, {twin: 0}) for _ in range(5)]
 
 
 @still_open("bug 355: late samples that name only a host that the service has left are lost")
@@ -78,11 +48,25 @@ def test_355_a_version_whose_bad_samples_come_after_it_left_its_hosts_is_passed_
     assert once_settled(web, elsewhere) in [("v3", "v1"), None]
 
 
+@still_open("bug 363: an exporter that was never heard beside a silent one has the log of a move")
+def test_363_an_exporter_that_starts_after_another_has_died_does_not_pay_for_it():
+    stage = Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    stage.expire(after_s=1000)
+    assert "clear" not in [scrape(stage, {GOOD: 0}) for _ in range(10)]
+
+
+@still_open("bug 359: an exporter that was never heard beside a silent one has the log of a move")
+def test_359_a_new_exporter_does_not_end_the_fact_of_one_that_is_away_for_minutes():
+    stage, (busy, idle) = Stage(), (under("any", address=one) for one in "ab")
+    state(stage, 1, busy)
+    state(stage, 0, idle, after_s=200)
+    assert is_held(stage)
+
+
 @still_open("bug 372: the first labelled series to report takes the state of the row that they shared")
-def test_372_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0():
-    """sda is then between the thresholds, so it has not recovered."""
+def test_372_a_healthy_disk_does_not_pay_for_a_silent_one_that_shared_its_row_under_0_6_0():
     stage = Stage()
     stage.hardware(50, 50, 50)  # These are sda's, whose labels 0.6.0 ignored.
-    await_labels(stage.seen.tables, stage.time)
-    stage.restart()
-    assert "clear" not in [labelled(stage, sdb=0, sda=5) for _ in range(5)]
+    await_labels(stage.seen, stage.time)
+    assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]

@@ -5,17 +5,20 @@ variant, and a look-alike holds while any of them says so.
 """
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
+from itertools import pairwise
 from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.evidence.variants import ENDED, MARKS, Origin, is_unlabelled, labels_of, origin_of
+from galewatch.evidence.variants import ENDED, MARKS, Origin, family_of, is_unlabelled, labels_of, origin_of
 
 VARIANTS_MAX = 64
 STATEMENTS_MAX = 8
 """The earlier ones are kept to tell repeats, and so that a retraction can bring one back."""
+COPIES_LAG_S = 120.0
+"""For so long a fast clock that has been put back can be mistaken for a lagging copy."""
 
 _ANY_LABELS, _OVERFLOW = -1, -2
 
@@ -53,6 +56,8 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An edit of `labels.signals` may have changed the hash of its labels, and it has not spoken since."""
     senders: tuple[int, ...] = ()
     """Of one that `is_pooled`: the hashes of the labels under which its value was stated, if known."""
+    unscoped_until: float = 0.0
+    """If it was last heard by then, a release that ignored OTLP's scopes may have stored it."""
 
     @property
     def is_pooled(self) -> bool:
@@ -79,15 +84,12 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
             self, statements=(), forgotten=rests_on, has_ended=False, doubted_at=time, replaced=0.0
         )
 
-    def is_over(self, silent_before: float) -> bool:
-        return bool(self.statements) and (self.has_ended or self.heard < silent_before)
-
-    def replaces(self, old: "Fact", silent_before: float) -> bool:
+    def replaces(self, old: "Fact", is_over: Callable[["Fact"], bool]) -> bool:
         """Whether it is the same exporter at a new address: it began only after the old one last spoke. Two
         that were heard side by side measure different things."""
         is_kin = self.family != 0 and self.family == old.family
         began_later = self.forgotten is None and self.statements[0].ts > old.heard
-        return is_kin and began_later and old.is_over(silent_before)
+        return is_kin and began_later and is_over(old)
 
     def stated(self, new: Statement) -> "Fact":
         kept = [*self.statements, new]
@@ -124,7 +126,28 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
         compared = self.statements[-1:] if is_alert and new.value else self.statements
         if (new.sent_ts, new.value) in map(_as_sent, compared):
             return True
-        return is_alert and not new.value and any(old.sent_ts > new.sent_ts for old in self.statements)
+        if is_alert:
+            return not new.value and any(old.sent_ts > new.sent_ts for old in self.statements)
+        return self._is_old_as_sent(new)
+
+    def _is_old_as_sent(self, new: Statement) -> bool:
+        """A statement from a fast clock is dated at its arrival, and so is a copy of it. The sender's own
+        dates tell whether it is one of those that are no longer kept."""
+        kept = self.statements
+        if not kept or new.sent_ts >= kept[-1].sent_ts or not 0 <= new.ts - kept[-1].ts <= COPIES_LAG_S:
+            return False
+        if self.forgotten and 0 < kept[0].sent_ts - new.sent_ts <= COPIES_LAG_S:
+            return True
+        return any(
+            one.echoes and one.value == new.value and one.sent_ts < new.sent_ts < following.sent_ts
+            for one, following in pairwise(kept)
+        )
+
+    def is_unscoped(self, variant: int) -> bool:
+        """Whether an earlier release would have stored this variant here. See `variants.scoped`."""
+        mixed = self.labels ^ labels_of(variant)
+        scope = self.family ^ family_of(variant) if self.family else mixed & 0x1FFF
+        return 0 < self.heard <= self.unscoped_until and 0 != mixed == scope
 
 
 Facts = tuple[Fact, ...]
@@ -138,28 +161,36 @@ def gist(facts: Facts) -> tuple[tuple[float, ...], bool]:
 
 
 def heard(
-    facts: Facts, new: Statement, variant: int, holding: Container[float], moved_after_s: float
+    facts: Facts, new: Statement, variant: int, holding: Container[float], silence_s: float, of_host: bool
 ) -> tuple[Facts, bool]:
     """The facts with one more statement, and whether their `gist` may have changed.
 
-    `holding` has the values that hold an action back. A scraped variant that has been silent for
-    `moved_after_s` counts as ended.
+    `holding` has the values that hold an action back. A host's scraped variant that has been silent for
+    `silence_s` counts as ended.
     """
-    labels, family = labels_of(variant), variant >> 48 & 0x1FFF
+    labels, family = labels_of(variant), family_of(variant)
     is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
     at = known.index(labels) if labels in known else None
-    silent_before = -math.inf if is_alert else new.ts - moved_after_s
+
+    def is_over(old: Fact) -> bool:
+        """A stale marker may be one failed scrape, so it lets no other series end what `old` holds."""
+        if not old.statements or is_alert:
+            return False
+        if old.heard < new.ts - silence_s:
+            return of_host or old.has_ended
+        return old.has_ended and (old.value == new.value or old.value not in holding)
+
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:
             return facts, False
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
-        return heard(parted, new, variant, holding, moved_after_s)[0], True
+        return heard(parted, new, variant, holding, silence_s, of_host)[0], True
     if at is None and any(one.family == family and new.ts <= one.replaced for one in facts):
         return facts, False
     if at is None:
-        at = _heir_to(facts, variant, new.value, silent_before)
+        at = _heir_to(facts, variant, new.value, is_over)
     if at is None and len(facts) >= VARIANTS_MAX:
         if new.value not in holding:
             return facts, False
@@ -176,7 +207,9 @@ def heard(
         fact = replace(fact, replaced=old.heard)
     if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled or fact.senders:
         fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False, senders=())
-    if gone := [one for one in others if fact.replaces(one, silent_before)]:
+    if fact.unscoped_until and old.labels != labels:
+        fact = replace(fact, unscoped_until=0.0)
+    if gone := [one for one in others if fact.replaces(one, is_over)]:
         fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
         return (*(one for one in others if one not in gone), fact), True
     return (*others, fact), fact.value != old.value
@@ -235,14 +268,14 @@ def _out_of_pool(facts: Facts, labels: int) -> Facts:
     return *others, *([replace(pool, senders=rest)] if rest else []), max(own, key=attrgetter("heard"))
 
 
-def _heir_to(facts: Facts, variant: int, value: float, silent_before: float) -> int | None:
+def _heir_to(facts: Facts, variant: int, value: float, is_over: Callable[[Fact], bool]) -> int | None:
     """Which fact a variant takes over as it first speaks."""
-    family, is_plain = variant >> 48 & 0x1FFF, origin_of(variant) == Origin.PLAIN
+    family, is_plain = family_of(variant), origin_of(variant) == Origin.PLAIN
     for at, one in enumerate(facts):
-        if one.labels == _ANY_LABELS or (one.is_relabelled and not is_plain):
+        if one.labels == _ANY_LABELS or (one.is_relabelled and not is_plain) or one.is_unscoped(variant):
             return at
     kin = [at for at, one in enumerate(facts) if family and one.family == family]
-    over = (at for at in kin if facts[at].is_over(silent_before))
+    over = (at for at in kin if is_over(facts[at]))
     return min(over, key=lambda at: facts[at].value != value, default=None)
 
 

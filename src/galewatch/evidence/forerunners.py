@@ -15,7 +15,7 @@ from galewatch.evidence.facts import Facts, inherited
 from galewatch.evidence.silence import LONG_AGO
 from galewatch.evidence.tables import Tables, new_table
 from galewatch.evidence.variants import PLAIN, UNLABELLED, identity_of, origin_of
-from galewatch.native.layouts import ENDED, FIRING, GUESSED, OWES, UNKNOWN, Records, blank_rows
+from galewatch.native.layouts import ENDED, FIRING, GUESSED, OWES, POOLED, UNKNOWN, Records, blank_rows
 from galewatch.native.table import Table
 from galewatch.policy.schema import Action, Policy
 from galewatch.policy.world import World
@@ -114,7 +114,7 @@ def _emptied(owing: Records, source: Table, table: Table, position: int) -> Reco
     rows["heard"] = rows["born"] = rows["base_dated"] = owing["heard"]
     rows["state"] = rows["base_state"] = UNKNOWN
     rows["since"] = rows["began"] = position
-    rows["flags"] = OWES | GUESSED
+    rows["flags"] = OWES | GUESSED | owing["flags"] & POOLED
     return rows[rows["heard"] > -math.inf]  # The rest stand in for instances that have left.
 
 

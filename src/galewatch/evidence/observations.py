@@ -351,8 +351,9 @@ class Observations:
         elif declared.role == "fact":
             old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
             statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)
-            moved_after_s = policy.unknown_after_s if declared.of == "host" else math.inf
-            new, may_differ = facts.heard(old, statement, event.variant, holding, moved_after_s)
+            new, may_differ = facts.heard(
+                old, statement, event.variant, holding, policy.unknown_after_s, declared.of == "host"
+            )
             if may_differ:
                 self.set_facts(series, new, position)
             elif new:

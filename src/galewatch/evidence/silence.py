@@ -79,9 +79,10 @@ def recovery_is_unproven(tables: Tables, series: int, reading: Reading, time: fl
 
 
 def _last_sign_of_life(tables: Tables, of: Target, target: str) -> float:
-    """The newest `ts` among a target's own series and its instances', alerts aside."""
-    newest = -math.inf
+    """The newest `ts` among a target's own series and its instances', alerts aside. A series counts once it
+    has reported for `resolved_for_s` without a pause: no alert can fire again while its subject is away."""
+    newest, lasted_s = -math.inf, tables.world.policy.resolved_for_s
     for signal in tables.by_signal:
         slots = tables.slots_of(tables.world.series_about(signal, of, target))
-        newest = tables.any_of(signal).sampled(slots, LONG_AGO).max(initial=newest)
+        newest = tables.any_of(signal).sampled(slots, LONG_AGO, lasted_s).max(initial=newest)
     return float(newest)

@@ -10,9 +10,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from galewatch.evidence.tables import StoredTable, Tables
-from galewatch.evidence.variants import PLAIN
-from galewatch.native.layouts import CLEAR, FIRES, OWES
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.tables import StoredTable
+from galewatch.evidence.variants import PLAIN, Origin, origin_of
+from galewatch.native.layouts import CLEAR, FIRES, OWES, POOLED
 from galewatch.policy.world import Need, World
 
 HANDOVER_S = 900.0
@@ -39,10 +40,15 @@ def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[
     observed["records"] = bytes(records)
 
 
-def await_labels(tables: Tables, time: float) -> None:
-    """Up to 0.6.0 all plain events had one variant, so a row's sender may come under another from now on. The
-    first labelled one takes the row, unless it has gone on being heard without labels after the hand-over."""
-    for _, _, table in tables:
+def await_labels(seen: Observations, time: float) -> None:
+    """Up to 0.6.0 all plain events had one variant, and so had all OTLP scopes. So a row's sender may come
+    under another from now on. The first takes the row, unless that is still heard after the hand-over."""
+    until = time + HANDOVER_S
+    for _, _, table in seen.tables:
         rows = table.rows[: table.native.used]
-        is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0) & (rows["heard"] > 0)
-        rows["until"][is_plain] = time + HANDOVER_S
+        is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0)
+        may_be_pooled = (is_plain | (origin_of(rows["variant"]) == Origin.SCRAPE)) & (rows["heard"] > 0)
+        rows["flags"][may_be_pooled] |= POOLED
+        rows["until"][may_be_pooled & (rows["pod"] == 0)] = until
+    for series, its in seen.facts.items():
+        seen.facts[series] = tuple(msgspec.structs.replace(one, unscoped_until=until) for one in its)

@@ -64,6 +64,15 @@ def variant(
     return which | (xxhash.xxh32_intdigest(replica.encode()) & 0x3FFF or 1) << 2 if replica else which
 
 
+def scoped(which: int, scope: bytes) -> int:
+    """Of a series in this OTLP scope. One number is mixed into both hashes, so the variant under which 0.6.0
+    stored the series can be recognised."""
+    mixed = xxhash.xxh32_intdigest(scope) & 0x1FFF or 1
+    if mixed == family_of(which):  # No family is 0.
+        mixed = mixed % 0x1FFF + 1
+    return which ^ (mixed << 48 | mixed << 16)
+
+
 def mark_early(variants: _Variants) -> _Variants:
     """For facts and deploys whose subject the gateway did not know. It may join the inventory soon. And for
     an alert with no subject, which may say that its rule has failed."""
@@ -82,6 +91,10 @@ def identity_of(variant: _Variants) -> _Variants:
 def labels_of(variant: int) -> int:
     """The hash of all but the replica label."""
     return variant >> 16 & 0xFFFFFFFF
+
+
+def family_of(variant: int) -> int:
+    return variant >> 48 & 0x1FFF
 
 
 def are_twins(one: int, other: int) -> bool:

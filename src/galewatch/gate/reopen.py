@@ -145,7 +145,7 @@ class Reopening:
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
         if self._ignored_labels:
-            await_labels(self._shard.seen.tables, self.clock.time)
+            await_labels(self._shard.seen, self.clock.time)
         shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))

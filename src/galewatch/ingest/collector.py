@@ -74,6 +74,7 @@ class Collector:
         text: str | None = None,
         is_total: bool = False,
         of_point: tuple[str, ...] = (),
+        scope: bytes = b"",
     ) -> Series:
         """A running total gets another name. One that rests at 11 would be over 10 for ever."""
         # Counting characters reads none of them.
@@ -88,7 +89,7 @@ class Collector:
                 " reads it. Send a gauge, a recording rule's rate, or an OTLP delta counter"
             )
             name += ":total"
-        series = self._reader.read(name, labels, origin, text, not is_noticed, of_point)
+        series = self._reader.read(name, labels, origin, text, not is_noticed, of_point, scope)
         # Each has its own copy of what records share, so this limit cannot wait for `collect`.
         if series.labels:
             if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:

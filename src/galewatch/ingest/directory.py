@@ -79,6 +79,12 @@ class Directory:
         owners = self.owners.get(instance)
         return owners if isinstance(owners, str) else None
 
+    def hosts_of(self, instance: str) -> set[str]:
+        """Where the instances that have this name run."""
+        owners = self.owners.get(instance, ())
+        services = [owners] if isinstance(owners, str) else list(owners)
+        return {host for one in services if (host := self.services.get(one, _NONE).get(instance))}
+
     def is_leaving(self, instance: str | None) -> bool:
         """Whether a service listed it until lately, as an id or an alias."""
         left_at = self._left_at.get(instance or "")

@@ -4,12 +4,13 @@ import base64
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache, partial
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 import msgspec
 import numpy as np
+import xxhash
 from google.protobuf import message
-from opentelemetry.proto.common.v1.common_pb2 import AnyValue, KeyValue
+from opentelemetry.proto.common.v1.common_pb2 import AnyValue, InstrumentationScope, KeyValue
 from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 from opentelemetry.proto.metrics.v1 import metrics_pb2
 from opentelemetry.proto.metrics.v1.metrics_pb2 import Metric, MetricsData
@@ -58,9 +59,10 @@ _JSON_FIELDS = (
     "is_monotonic",
 )
 
+T = TypeVar("T")
 Attributes = dict[str, str]
-Description = tuple[str, Attributes | None, Attributes | None]
-"""A point's metric's name, its resource's attributes, and its own. None stands for unreadable ones."""
+Description = tuple[str, Attributes | None, bytes | None, Attributes | None]
+"""A point's metric's name, its resource's attributes, its `_scope`, and its own. None if unreadable."""
 Describe = Callable[[Integers], Iterator[Description]]
 """Describes the points that have these numbers."""
 
@@ -72,12 +74,12 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
 
     def read(rows: Integers) -> Iterator[Series]:
         columns = describe(numbers[rows]), suffixes[rows].tolist(), is_level[rows].tolist()
-        for (name, shared, own), suffix, level in zip(*columns, strict=True):
+        for (name, shared, scope, own), suffix, level in zip(*columns, strict=True):
             name = name and suffixed(name, suffix)
-            if shared is None or own is None:
+            if shared is None or scope is None or own is None:
                 yield wrong(name, UNREADABLE)
             else:
-                yield collector.read(name, shared | own, scrape, None, not level, _news(shared, own))
+                yield collector.read(name, shared | own, scrape, None, not level, _news(shared, own), scope)
 
     check_size(len(body), OTLP_BYTES_MAX)
     with _refusing(MetricsData):
@@ -110,27 +112,30 @@ def _points_in_protobuf(body: bytes) -> tuple[Points, Describe]:
     if (points := scan(body, EVENTS_MAX, is_otlp=True)) is None:
         raise too_many_events()
 
-    def attributes(shape: Any, start: int, stop: int) -> Attributes | None:
+    def parsed(read: Callable[[Any], T], shape: Any, start: int, stop: int) -> T | None:
         check_structure(part := body[start:stop], as_json=False)
         try:
-            return _attributes(parse_protobuf(shape, part).attributes)
+            return read(parse_protobuf(shape, part))
         except message.DecodeError:
             return None
 
-    # Neighbours share these two.
+    attributes = partial(parsed, lambda one: _attributes(one.attributes))
+    # Neighbours share these.
+    scope_at = lru_cache(1)(partial(parsed, _scope, InstrumentationScope))
     name_at = lru_cache(1)(lambda start, stop: body[start:stop].decode(errors="replace"))
     resource_at = lru_cache(1)(partial(attributes, Resource))
 
     def describe(numbers: Integers) -> Iterator[Description]:
         wanted = points[numbers]
-        names, resources = (
+        names, resources, scopes = (
             map(name_at, *wanted["name"].T.tolist()),
             map(resource_at, *wanted["resource"].T.tolist()),
+            map(scope_at, *wanted["scope"].T.tolist()),
         )
         for at, own in enumerate(labels_of(body, wanted, LABELS_MAX)):
             if own is None:
                 own = attributes(_POINT_CLASSES[wanted["kind"].item(at)], *wanted["message"][at].tolist())
-            yield next(names), next(resources), own
+            yield next(names), next(resources), next(scopes), own
 
     return points, describe
 
@@ -141,7 +146,7 @@ def _points_in_json(body: bytes, collector: Collector) -> tuple[Points, Describe
     for resource in from_json(MetricsData, body, partial(collector.reject, "")).resource_metrics:
         shared = _attributes_or_cause(resource.resource.attributes)
         shared_key = 0 if isinstance(shared, str) else hash(tuple(shared.items()))
-        for metric in (metric for scope in resource.scope_metrics for metric in scope.metrics):
+        for scope, metric in _metrics_in(resource):
             try:
                 kind = metric.WhichOneof("data")
             except InvalidInput as error:
@@ -168,17 +173,35 @@ def _points_in_json(body: bytes, collector: Collector) -> tuple[Points, Describe
                     value, has_sum = getattr(point, field) if field else np.nan, False
                 else:
                     value, has_sum = point.count, kind == "summary" or point.HasField("sum")
-                key = hash((shared_key, metric.name, *own.items()))
+                key = hash((shared_key, scope, metric.name, *own.items()))
                 ts, start = point.time_unix_nano / 1e9, point.start_time_unix_nano / 1e9
                 has_ended = point.flags & metrics_pb2.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK
                 found += key, ts, start, value, has_sum and point.sum, has_sum, has_ended
                 found += sort
-                described.append((metric.name, shared, own))
+                described.append((metric.name, shared, scope, own))
     collector.check_readable(len(described))
     points = np.zeros(len(described), POINT)
     for at, field in enumerate(_JSON_FIELDS):
         points[field] = found[at :: len(_JSON_FIELDS)]
     return points, lambda numbers: map(described.__getitem__, numbers.tolist())
+
+
+def _metrics_in(resource: metrics_pb2.ResourceMetrics) -> Iterator[tuple[bytes | None, Metric]]:
+    for group in resource.scope_metrics:
+        try:
+            scope = _scope(group.scope)
+        except _WRONG_RECORD:
+            scope = None
+        yield from ((scope, metric) for metric in group.metrics)
+
+
+def _scope(scope: InstrumentationScope) -> bytes:
+    """A hash of what tells it from others. Its version changes with each upgrade of the sender."""
+    if not scope.name and not scope.attributes:
+        return b""
+    return xxhash.xxh64_digest(
+        msgspec.msgpack.encode((scope.name, sorted(_attributes(scope.attributes).items())))
+    )
 
 
 def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float) -> Collected:

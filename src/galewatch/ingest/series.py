@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import Origin, variant
+from galewatch.evidence.variants import Origin, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.subjects import Subjects, first
@@ -120,6 +120,7 @@ class SeriesReader:
         text: str | None = None,
         keep: bool = True,
         of_point: tuple[str, ...] = (),
+        scope: bytes = b"",
     ) -> Series:
         """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's."""
         if not name or len(labels) > limits.LABELS_MAX:
@@ -135,6 +136,7 @@ class SeriesReader:
                 labels["__name__"] = name
             scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
             which = variant(origin, labels, replica, scraper)
+            which = scoped(which, scope) if scope else which
             service, host, tenant, instance = named
             series = Series(
                 0,

@@ -122,15 +122,14 @@ class Reading:
             return None, None, labels.pop(roles.tenant) if is_named else self._value(roles.namespace), None
 
         prefix = f"{labels[roles.namespace]}/" if roles.namespace else ""
-        if roles.nearness:
-            self._forget_outranked(of, prefix)
-            roles = self.roles
+        own = self._forget_outranked(of, prefix) if roles.nearness else []
+        roles = self.roles
         pod, host_key = self._value(roles.pod), roles.host
         # An SDK in a pod gives the pod's hostname as `host.name`.
         if pod and host_key and labels[host_key] == pod[:_HOSTNAME_MAX].rstrip("-."):
             host_key = host_key if self._is_host(labels[host_key]) else ""
         if of == "host":
-            return None, self._take_host(host_key or roles.node or roles.address), None, None
+            return None, self._own_host(host_key or roles.node or roles.address, own), None, None
 
         if host_key == "host.name" and self._is_no_host(labels[host_key], prefix, pod):
             pod, host_key = pod or labels[host_key], ""
@@ -144,8 +143,9 @@ class Reading:
             del labels[service_key]
         return named
 
-    def _forget_outranked(self, of: Subject, prefix: str) -> None:
-        """Takes the roles from those labels that describe the sender, where a nearer one names another."""
+    def _forget_outranked(self, of: Subject, prefix: str) -> list[str]:
+        """Takes the roles from those labels that describe the sender, where a nearer one names another.
+        Returns what the instance that the series itself names may be called."""
         roles, directory = self.roles, self._directory
         pod, address = self._value(roles.pod), self._value(roles.address)
         self._forget_beyond(roles.nearness.get(roles.node, 0), ["host"])
@@ -167,6 +167,7 @@ class Reading:
             self.consulted += names
             if not self._may_run(self._labels[roles.service], prefix, names):
                 self._forget_beyond(level, ["service"])
+        return names
 
     def _forget_beyond(self, level: int, roles: Iterable[str]) -> None:
         nearness = self.roles.nearness
@@ -184,6 +185,19 @@ class Reading:
             workload = _POD_SUFFIX.sub("", names[-1])
             return f"-{workload}".endswith(f"-{service.rpartition('/')[2]}")
         return "endpoint" not in self._labels
+
+    def _own_host(self, key: str, own: list[str]) -> str | None:
+        """Of a host's signal. A listed instance that the series itself names outranks its sender's host."""
+        directory, is_address = self._directory, own == [self._value(key)]
+        is_outranked = not key or self.roles.nearness.get(key, 0) < self._nearness(self.roles.pod)
+        host = self._take_host(key)
+        if not (is_outranked or (is_address and host not in directory.hosts)):
+            return host
+        self.consulted += own
+        for name in own:
+            if hosts := directory.hosts_of(name):
+                return hosts.pop() if len(hosts) == 1 else host if host in hosts else None
+        return None if any(map(directory.is_leaving, own)) else host
 
     def _take_host(self, key: str) -> str | None:
         if not key:

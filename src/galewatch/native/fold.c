@@ -20,6 +20,7 @@ enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(
 #define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
 #define ALERT_DOUBTED_S 5.0  // Copies of one notification come closer together than this.
 #define FASTEST_SCRAPE_S 0.25
+#define PAUSE_MIN_S 5.0
 
 struct sample {
     int64_t position, variant;
@@ -63,19 +64,31 @@ static inline bool another_owes(const struct table *t, const struct row *row) {
     return has_company(t, row) && t->owing[row->slot] > !!(row->flags & OWES);
 }
 
-// Whether its samples are plain events whose labels an earlier release ignored. See evidence/upgrade_debts.py.
-static inline bool awaits_labels(const struct row *row) { return !row->variant && !row->pod && row->until && row->heard <= row->until; }
+// Whether its sender may yet come under another variant, after an upgrade.
+static inline bool awaits_labels(const struct row *row) { return row->flags & POOLED && (row->pod || row->heard <= row->until); }
+
+// Whether an earlier release would have filed a sample in this row: it ignored the labels of plain events, and
+// OTLP's scopes. See `scoped` in evidence/variants.py.
+static inline bool was_pooled_in(const struct row *row, const struct sample *s) {
+    if (row->pod != s->pod || is_alert(s->variant)) return false;
+    if (ORIGIN(row->variant) == PLAIN) return ORIGIN(s->variant) == PLAIN && (!row->variant || row->flags & HEIR);
+    const int64_t difference = row->variant ^ s->variant;
+    const int64_t scope = FAMILY(row->variant) ? FAMILY(difference) : LABELS(difference) & 0x1FFF;  // 0.5.0 knew no families.
+    return scope && LABELS(difference) == scope && !REPLICA(difference);
+}
 
 // Whether a new variant carries on from this row, with its state and a run towards firing.
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
-    if (awaits_labels(row)) return ORIGIN(s->variant) == PLAIN && !s->pod;
+    if (awaits_labels(row) && was_pooled_in(row, s)) return true;
     const bool is_kin = are_kin(t, row->variant, s->variant) && REPLICA(row->variant) == REPLICA(s->variant);
     return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time);
 }
 
-// Whether a row's debt may really be that of a sample's variant, from another server or at another address.
+// Whether a row's debt may really be that of a sample's variant: from another server, at another address, or
+// from when they shared a row.
 static bool may_owe_for(const struct table *t, const struct row *row, const struct sample *s) {
+    if (row->flags & HEIR && was_pooled_in(row, s)) return true;
     const bool is_twin = LABELS(row->variant) && LABELS(row->variant) == LABELS(s->variant);
     return row->flags & OWES && row->pod == s->pod && (is_twin || are_kin(t, row->variant, s->variant));
 }
@@ -125,8 +138,11 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         if (!row && takes_its_place(t, other, s) && (!left || stood_beside_a_debtor(t, other))) left = other;
     }
     if (left) row = left;
-    if (left && LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
-    const double born = row && stood_beside_a_debtor(t, row) ? row->born : s->ts;
+    if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR;
+    else if (left && LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
+    const bool is_second = row && stood_beside_a_debtor(t, row);
+    const double born = is_second ? row->born : s->ts;
+    const uint32_t apart = is_second ? row->flags & APART : 0;
     int state = is_watched && !may_owe ? CLEAR : UNKNOWN;
     if (row) {
         *news |= CHANGED;
@@ -152,9 +168,9 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         row = add_row(t, slot);
         row->variant = s->variant, row->pod = s->pod;
     }
-    const double until = awaits_labels(row) ? row->until : 0;
+    const double until = awaits_labels(row) && !row->pod ? row->until : 0;
     restart(t, row, state, s->ts);
-    row->until = until;
+    row->until = until, row->flags |= apart;
     row->born = is_alert(s->variant) ? smaller(s->sent_ts, s->ts) : born;
     if (state == UNKNOWN) row->since = row->began = s->position;
     if (state == UNKNOWN || s->pod) *news |= CHANGED;
@@ -238,10 +254,23 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
 
 // Filing
 
+// Whether a row has paused before a sample that is dated `ts`. Its usual gap is the second longest of those that
+// it keeps: the longest may have been a pause too, and the shortest may lie between two servers' copies.
+static bool has_paused(const struct table *t, const struct row *row, double ts) {
+    const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
+    double longest_s = 0, usual_s = 0;
+    for (int back = 0; back < 2 * DEPTH - 1 && newest[-back - 1] > -INFINITY; back++) {
+        const double gap_s = gap_before(newest - back);
+        usual_s = larger(usual_s, smaller(gap_s, longest_s)), longest_s = larger(longest_s, gap_s);
+    }
+    return ts - row->heard > PAUSE_GAPS * (usual_s ? usual_s : USUAL_SCRAPE_S);
+}
+
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
 __attribute__((always_inline)) static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
     trace_place(&row->base, row->trace, t, row, 0);
     t->runs[0]++;
+    if (!isnan(value) && s->ts > row->heard + PAUSE_MIN_S && has_paused(t, row, s->ts)) row->resumed = s->ts;
     double *ts = BUFFER_TS(t, row);
     if (t->rule.earlier == DEPTH) memmove(row->ts, row->ts + 1, DEPTH * sizeof *ts);  // Which needs no call.
     else memmove(row->ts, row->ts + 1, t->rule.earlier * sizeof *ts);
@@ -290,6 +319,17 @@ static bool has_run_since(const struct table *t, const struct row *row, const st
     if (m.state == FIRING || m.proof_last > old->position[DEPTH - 1]) return true;
     if (!m.count) return true;  // A very long run is counted afresh once it is whole.
     return m.leads == CLEAR && is_whole(&m, &t->rule, row->variant, BUFFER_TS(t, row)[DEPTH - 1]);
+}
+
+// Whether one of a row's family has read bad since the row last read healthy.
+static bool is_contradicted(const struct table *t, const struct row *row) {
+    if (leads_to(&t->rule, row->value[DEPTH - 1]) != CLEAR) return false;
+    FOR_ROWS(debtor, t, row->slot) {
+        const bool is_kin = are_kin(t, row->variant, debtor->variant) && LABELS(row->variant) != LABELS(debtor->variant);
+        const bool is_bad = debtor->flags & OWES && leads_to(&t->rule, debtor->value[DEPTH - 1]) == FIRING;
+        if (is_kin && is_bad && debtor->pod == row->pod && debtor->heard >= row->heard) return true;
+    }
+    return false;
 }
 
 // Drops the rows that owe and have ended or fallen silent, and whose place this one has taken. It must first
@@ -348,6 +388,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         row->born = s->ts;
     }
 
+    if (another_owes(t, row) && is_contradicted(t, row)) row->flags |= APART;
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
         const bool starts_afresh = row->flags & MOVED && leads_to(&t->rule, s->value) == CLEAR;
@@ -429,7 +470,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
 static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(&t->rule, s->value);
-    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED)) && !row->base.resets_owed && !row->base.stands_in;
+    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (row->variant != s->variant || is_alert(s->variant) || row->pod != s->pod) return false;
     if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;

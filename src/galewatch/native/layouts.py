@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
-FIRES, ENDED, DOUBTED, GUESSED, OWES = 1, 2, 4, 8, 32
+FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED = 1, 2, 4, 8, 32, 256
 DEPTH = 4
 """How many samples a row's buffer holds."""
 STRETCHES = 5
@@ -43,7 +43,7 @@ def row_type(earlier: int) -> np.dtype[Any]:
     """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`."""
     return _record(
         next="<u4", slot="<u4", variant="<i8", pod="<u4", anchor="<u4", run="<u2", state="u1", toward="u1",
-        flags="<u4", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8",
+        flags="<u4", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8", resumed="<f8",
         since="<i8", began="<i8",
         **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
         trace=("<u8", STRETCHES * _STRETCH_WORDS),

@@ -135,7 +135,7 @@ static inline void learn_copies(struct machine *m, int leads, double value, doub
         m->copies += m->copies < UINT8_MAX;
         return;
     }
-    if (leads == m->leads && leads != NEITHER) {  // How long an incident lasted says nothing of the sender.
+    if (leads == m->leads && !isnan(value)) {  // How long an incident lasted says nothing of the sender.
         const int most = m->copies > m->copies_before ? m->copies : m->copies_before;
         const int difference = 2 * most - m->copies - m->copies_before;
         const bool agrees = most > 1 && difference <= (most > 3) && most * gap_s <= 1.1 * SLOWEST_SCRAPE_S;

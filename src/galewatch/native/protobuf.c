@@ -20,7 +20,7 @@ typedef struct {
 typedef struct {
     uint64_t key;
     double ts, value, start, sum;
-    Span message, name, resource;
+    Span message, name, resource, scope;
     uint8_t kind, is_delta, is_monotonic, has_sum, has_ended;
 } Point;
 
@@ -179,14 +179,18 @@ static void scan_metric(Scan *scan, Span metric, Point point) {
 
 static void scan_metrics_data(Scan *scan, Span request) {
     enum { RESOURCE_METRICS = TAG(1, BYTES), RESOURCE = TAG(1, BYTES), SCOPE = TAG(2, BYTES), METRIC = TAG(2, BYTES) };
+    enum { ITS_SCOPE = TAG(1, BYTES) };
     Field group, field, metric;
     FOR_FIELDS(group, request) {
         if (group.tag != RESOURCE_METRICS) continue;
         Point point = {0};
         FOR_FIELDS(field, group.bytes) if (field.tag == RESOURCE) point.resource = field.bytes;
-        point.key = hash_more(scan, 1, point.resource);
+        const uint64_t key = hash_more(scan, 1, point.resource);
         FOR_FIELDS(field, group.bytes) {
             if (field.tag != SCOPE) continue;
+            point.scope = (Span){0};
+            FOR_FIELDS(metric, field.bytes) if (metric.tag == ITS_SCOPE) point.scope = metric.bytes;
+            point.key = hash_more(scan, key, point.scope);
             FOR_FIELDS(metric, field.bytes) if (metric.tag == METRIC) scan_metric(scan, metric.bytes, point);
         }
     }

@@ -25,6 +25,7 @@ POINT = np.dtype(
         ("message", *_SPAN),  # Where in the body its `TimeSeries` or data point starts and stops.
         ("name", *_SPAN),  # The same, for its OTLP metric's name.
         ("resource", *_SPAN),
+        ("scope", *_SPAN),
         ("kind", np.uint8),  # The number of the field of OTLP's `Metric` that holds it.
         ("is_delta", np.bool_),
         ("is_monotonic", np.bool_),

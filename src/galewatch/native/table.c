@@ -123,12 +123,14 @@ int64_t read_pods(const struct table *t, int64_t slot, double time, struct readi
 }
 
 // The newest `ts` of each series, alerts aside, or -infinity. An ended row counts as dated `ended_ts` at most.
-int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count, double ended_ts, double *out) {
+// A row counts only if it has reported for `lasted_s` without a pause.
+int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count, double ended_ts, double lasted_s, double *out) {
     for (int64_t at = 0; at < count; at++) {
         if (at + 8 < count) __builtin_prefetch(row_at(t, t->first[slots[at + 8]]));
-        out[at] = t->series[slots[at]].sampled ? t->series[slots[at]].sampled : -INFINITY;
+        out[at] = t->series[slots[at]].sampled && !lasted_s ? t->series[slots[at]].sampled : -INFINITY;
         FOR_ROWS(row, t, slots[at])
-            if (ORIGIN(row->variant) != ALERT) out[at] = larger(out[at], row->flags & ENDED ? smaller(row->heard, ended_ts) : row->heard);
+            if (ORIGIN(row->variant) != ALERT && (!lasted_s || row->heard >= row->resumed + lasted_s))
+                out[at] = larger(out[at], row->flags & ENDED ? smaller(row->heard, ended_ts) : row->heard);
     }
     return count;
 }

@@ -29,6 +29,9 @@ enum {
     AHEAD = 16,  // Its newest sample was dated ahead of log time.
     OWES = 32,  // It fires, or has been unknown ever since it did.
     MOVED = 64,  // Another variant has taken it over, and has yet to file a sample.
+    APART = 128,  // It read healthy while one of its family read bad, so it measures something else.
+    POOLED = 256,  // An earlier release may have filed several series in it. See evidence/upgrade_debts.py.
+    HEIR = 512,  // One of those has taken it over with a debt, which may be another's.
 };
 
 struct row {
@@ -43,6 +46,7 @@ struct row {
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
     double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`.
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
+    double resumed;  // The `ts` of its first sample, or of the first since it last paused.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
     struct stretch trace[STRETCHES];  // Of the samples that `base` has taken, or by `trace_alert`. It outlasts a `restart`.
@@ -243,7 +247,7 @@ static inline bool stood_beside_a_debtor(const struct table *t, const struct row
         if (!(debtor->flags & OWES) || debtor->pod || !are_kin(t, row->variant, debtor->variant)) continue;
         if (LABELS(row->variant) == LABELS(debtor->variant) || row->heard < debtor->born) continue;
         const struct machine now = replay(t, debtor, THE_END);
-        if (row->born <= owes_since(debtor, &now)) return true;
+        if (row->flags & APART || row->born <= owes_since(debtor, &now)) return true;
     }
     return false;
 }
@@ -254,7 +258,7 @@ static inline bool succeeds(const struct table *t, const struct row *other, cons
     if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
     if (LABELS(other->variant) == LABELS(row->variant)) return true;
     const struct machine now = replay(t, row, THE_END);
-    return are_kin(t, row->variant, other->variant) && other->born > owes_since(row, &now);
+    return are_kin(t, row->variant, other->variant) && !(other->flags & APART) && other->born > owes_since(row, &now);
 }
 
 // An alert counts from its arrival, but it says itself when it began.
@@ -288,6 +292,7 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires;
     const int owes = now.state == UNKNOWN ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
     if (owes) row->flags ^= OWES, t->owing[row->slot] += owes;
+    if (!(row->flags & OWES)) row->flags &= ~HEIR;
     // A run may have enough samples, and not yet span enough time.
     const int run = now.count < t->rule.samples ? now.count : t->rule.samples - 1;
     if (run && now.leads != NEITHER && now.leads != now.state) set_run(t, row, now.leads, run);
@@ -318,8 +323,8 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     row->base = new_machine(state, ts);
     if (row->flags & OWES) row->base.proof_first = was.proof_first, row->base.proof_last = was.proof_last;
     row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
-    row->flags = GUESSED | (row->flags & OWES), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
-    row->heard = row->born = ts;
+    row->flags = GUESSED | (row->flags & (OWES | POOLED | HEIR)), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
+    row->heard = row->born = row->resumed = ts;
     row->ended = row->until = row->ahead_from = row->since = row->began = 0;
     empty_buffer(t, row);
 }

@@ -93,7 +93,7 @@ _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_doub
 _expire = _of_table("expire", c_double, c_void_p)
 _unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
-_read_sampled = _of_slots("read_sampled", c_double, c_void_p)
+_read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
 _read_near = _of_slots("read_near", c_int64, c_int64, c_void_p)
 _read_dates = _of_slots("read_dates", c_void_p, c_double, c_void_p)
@@ -189,8 +189,8 @@ class Table:
         _read_next_change(self.address, self._checked(slot), time, ctypes.byref(out := c_double()))
         return out.value
 
-    def sampled(self, slots: Integers, ended_ts: float = math.inf) -> Floats:
-        return self._column(_read_sampled, slots, np.float64, ended_ts)
+    def sampled(self, slots: Integers, ended_ts: float = math.inf, lasted_s: float = 0.0) -> Floats:
+        return self._column(_read_sampled, slots, np.float64, ended_ts, lasted_s)
 
     def dates(self, slots: Integers, pods: Integers, time: float) -> Floats:
         return self._column(_read_dates, slots, np.float64, address(pods, np.int64, len(slots)), time)

@@ -106,10 +106,11 @@ class Recollection:
         if not stated.keys() >= set(cited) or (fact.in_doubt and start > 1):
             return (fact,)
         found: facts.Facts = ()
+        silence_s = self._seen.world.policy.unknown_after_s
         for position in sorted(at for at in stated if at >= min(cited, default=0)):
             one = stated[position]
             statement = facts.Statement(one.stated_ts, position, one.sent_ts, one.value)
-            found, _ = facts.heard(found, statement, one.variant, [fact.value or 0], math.inf)
+            found, _ = facts.heard(found, statement, one.variant, [fact.value or 0], silence_s, False)
         return found if fact.in_doubt or len(found) > 1 else (fact,)
 
     def _with_earlier_notices(self, series: int, start: int) -> History:
