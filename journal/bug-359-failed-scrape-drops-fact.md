@@ -9,5 +9,13 @@ host was drained. The fix of bug 171 brought it.
 
 **Tests.** A seeded test of exporters side by side, and one of a move, in `tests/evidence/test_fact_successors.py`. `failed_scrape_drops_fact` passes.
 
-**Cost.** A move in which the old exporter is still scraped after the new one looks like two exporters. Its fact then holds, and pages `outlived`. The reverse
-remains too: a second exporter whose first sample falls between the first's last sample and a failed scrape looks like a move, until the first speaks again. Not timed.
+**Cost.** A move in which the old exporter is still scraped after the new one looks like two exporters. Its fact then holds, and pages `outlived`.
+Not timed.
+
+## A new exporter that starts as a scrape fails
+
+That still looked like a move. Now a successor whose value would end a hold waits until the old series has been silent for `unknown_after_s`
+(`test_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails`). So a test that ends just as its exporter moves holds its host for that much longer.
+
+**What is left.** A says 1 and is silent past the limit, and only then B says 0. A move after the test's end has the same log as a second exporter beside a dead one.
+It is read as a move, as for samples. The other history is in `tests/known_bugs/test_what_fixes_left.py`.

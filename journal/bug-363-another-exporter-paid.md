@@ -9,5 +9,13 @@ last. A new row starts unknown while its twin or one of its family owes.
 
 **Test.** `test_after_a_reboot_a_healthy_exporter_does_not_pay_for_another`, in 16 orders. The tester's script passes.
 
-**Cost.** If the bad exporter moves and the healthy one never returns, the debt stays and a person is paged. An exporter that first reported after the fault
-began is still taken for a successor. None in formats. Not timed.
+**Cost.** If the bad exporter moves and the healthy one never returns, the debt stays and a person is paged.
+None in formats. Not timed.
+
+## A younger exporter
+
+One that first reported after the fault began still passed for a successor. Now a row that reads healthy while one of its family reads bad is marked `APART`, and pays for no other
+(`test_after_a_reboot_a_younger_exporter_does_not_pay_for_another`). A move whose new exporter reads healthy while the old one still reads bad now pages.
+
+**What no fix can reach.** Address A reads bad and stops, and only then address B begins, healthy. If the exporter moved after a repair, the undo is promised. If A died and B is
+another exporter with all the same labels, it is wrong. The two logs are the same. The second history is in `tests/known_bugs/test_what_fixes_left.py`.

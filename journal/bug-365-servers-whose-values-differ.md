@@ -11,3 +11,14 @@ A first attempt also refused the exemption to every series with a label such as 
 
 **Cost.** A lone sender whose very uneven gaps happen to add up to whole seconds waits for a further sample, as in 0.6.0. Servers whose timestamps
 stray by over 0.1 s, or whose interval is no whole number of seconds, need `scrape_interval_s`. Not timed.
+
+## Why no fix exists for the rest
+
+Both of these send `50.1 50.7 50.3 50.9`, at 0, 0.4, 6.3 and 6.7 s, under the same labels.
+
+| History | Bad readings | Promised |
+|---|---|---|
+| One sender reads a moving gauge in bursts (bug 170) | Four | The condition fires |
+| Two servers with no replica label scrape every 6.3 s | Two | It does not |
+
+The logs are the same. The whole-second test only chooses the likelier history, and a wider one would bring bug 170 back for the senders that it takes in.

@@ -11,4 +11,10 @@ such a row. The mark lapses if the row is still heard with no labels 15 minutes 
 **Tests.** `tests/gate/test_labels_after_an_upgrade.py`, whose second case shows the debt left without the mark, and one in `tests/evidence/test_debts.py`.
 The tester's script passes with the real 0.6.0.
 
-**Cost.** If several labelled series shared the row, the first to report takes its state. None in formats. Not timed.
+**Cost.** None in formats. Not timed.
+
+## Several series in one row
+
+While the first to report still owes the row's debt, each other that may have shared the row starts unknown, and must show a healthy run of its own
+(`test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0`). **Still open:** one that stays silent until the first has paid is not waited for, as in 0.6.0.
+Its labels are in the log, but the hand-over does not read samples' labels. The test is in `tests/known_bugs/test_what_fixes_left.py`.

@@ -118,7 +118,9 @@ def test_the_actuators_label_leaves_a_series_in_its_family(reader, mark):
 
 @pytest.mark.parametrize("route", [scraped, point, record])
 @pytest.mark.parametrize("own", [{"namespace": "shop", "pod": "web-0"}, {"instance": "10.8.0.6:80"}])
-@pytest.mark.parametrize("place", [{"host": "box0"}, {"node": "box0"}, {"instance": "box0:9400"}])
+@pytest.mark.parametrize(
+    "place", [{"host": "box0"}, {"node": "box0"}, {"instance": "box0:9400", "pod": "probe-0"}]
+)
 def test_a_hosts_signal_goes_to_the_host_of_the_instance_that_it_names(reader, route, own, place):
     rng = random.Random(0)
     for _ in range(50):
