@@ -11,3 +11,4 @@ every scrape of an HA pair a pause. Reading it off the row's trace was rejected,
 **Test.** `test_the_wait_for_a_resolved_alert_starts_again_when_its_host_comes_back`. An older test took two samples after a silence of 290 s for proof, and now sends throughout.
 
 **Cost.** A row has 520 bytes, not 512. A host that comes back late in the wait can be paged as blind before its undo.
+`benchmarks/fold.py` with no spikes took 185 and 61 ns an event before, and 79 and 104 after, at a load average of 70: no difference shows through the noise.

@@ -139,3 +139,20 @@ def test_a_hosts_signal_stays_with_its_sender_only_if_its_pod_was_never_listed(r
         {}, {"shop/web": {"shop/web-1": "box7"}}, {"shop/web": {"shop/web-1": "shop/web-1"}}
     )
     assert [host_for("web-0"), host_for("web-1")] == [None, "box7"]
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_kept_reading_notices_that_its_service_has_begun_to_list_addresses(is_renamed):
+    directory = Directory()
+    directory.update({"box6": []}, {"web": {"web-0": "box6"}}, {"web": {"web-0": "web-0"}})
+    reader, sender = (
+        SeriesReader(POLICY, directory),
+        {"service": "web", "node": "box6", "instance": "10.8.0.9:80"},
+    )
+    assert point(reader, "error_rate", sender, {}).instance is None
+    if is_renamed:
+        directory.update({}, {}, renamed=[("web", "10.8.0.6:80", "box6", "web-0")])
+    else:
+        names = "web-0", "10.8.0.6:80"
+        directory.update({}, {"web": dict.fromkeys(names, "box6")}, {"web": dict.fromkeys(names, "web-0")})
+    assert point(reader, "error_rate", sender, {}).instance == "10.8.0.9:80"

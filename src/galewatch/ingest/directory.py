@@ -49,10 +49,13 @@ class Directory:
 
         `renamed` changes single names of a service's instances: a service, a name, its host and its id.
         """
+        renamed = list(renamed)
+        had_addresses = {one: self.lists_addresses(one) for one in {*services, *(one[0] for one in renamed)}}
         changed = [name for host, aliases in hosts.items() for name in self._update_host(host, aliases)]
         for service, placed in services.items():
             changed += self._update_service(service, placed, instances.get(service) or _NONE)
         changed += [name for one in renamed for name in self._rename(*one)]
+        changed += [one for one, had in had_addresses.items() if had != self.lists_addresses(one)]
         # In this order, a reader on another thread never keeps an old answer under the new version.
         self.changed_at[list(buckets_of(changed))] = self.version + 1
         self.version += 1
