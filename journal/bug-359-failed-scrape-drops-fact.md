@@ -14,7 +14,7 @@ Not timed.
 
 ## A new exporter that starts as a scrape fails
 
-That still looked like a move. Now a successor whose value would end a hold waits until the old series has been silent for `unknown_after_s`
+That still looked like a move. Now a successor that never said what the old series holds waits until the old series has been silent for `unknown_after_s`
 (`test_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails`). So a test that ends just as its exporter moves holds its host for that much longer.
 
 **What is left.** A says 1 and is silent past the limit, and only then B says 0. A move after the test's end has the same log as a second exporter beside a dead one.

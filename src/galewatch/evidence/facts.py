@@ -173,12 +173,13 @@ def heard(
     at = known.index(labels) if labels in known else None
 
     def is_over(old: Fact) -> bool:
-        """A stale marker may be one failed scrape, so it lets no other series end what `old` holds."""
+        """A stale marker may be one failed scrape, so it passes a hold only to one that shared it."""
         if not old.statements or is_alert:
             return False
         if old.heard < new.ts - silence_s:
             return of_host or old.has_ended
-        return old.has_ended and (old.value == new.value or old.value not in holding)
+        said = (new, *(one for fact in facts if fact.labels == labels for one in fact.statements))
+        return old.has_ended and (old.value not in holding or any(one.value == old.value for one in said))
 
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:
