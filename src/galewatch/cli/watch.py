@@ -52,12 +52,15 @@ async def _machine(client: Client, name: str) -> Json:
 
 
 async def _overview(client: Client, limit: int) -> Json | None:
-    """Replicas are silent for a moment after a new setting, which is no outage. So that is asked again."""
+    """Replicas are silent for a moment after a new setting, which is no outage. So that is asked again.
+
+    A machine that has not been upgraded yet does not say whether it can decide.
+    """
     deadline = time.monotonic() + STATUS_PATIENCE_S
     with contextlib.suppress(Unavailable):
         while True:
             overview: Json = await client.call("GET", "/v1/overview", query={"limit": limit})
-            if not overview["cannot_decide"] or time.monotonic() > deadline:
+            if not overview.setdefault("cannot_decide", None) or time.monotonic() > deadline:
                 return overview
             await asyncio.sleep(ASK_AGAIN_S)
     return None

@@ -60,7 +60,9 @@ def _explain(found: Json) -> Tree:
         tree.add(_text(f"Action {found['action']['id']}: ", "bold") + fate(found["action"]))
     for evidence in found["evidence"]:
         _add_evidence(tree, evidence)
-    caveat = "  (worded by today's policy: that of its time is not known)" * (found["policy"] == "today's")
+    caveat = "  (worded by today's policy: that of its time is not known)" * (
+        found.get("policy") == "today's"
+    )
     checks = tree.add(_text("Checks", "bold") + _text(caveat, "dim"))
     for check in found["checks"]:
         verdict = _text("passed ", "green") if check["passed"] else _text("failed ", "red")
@@ -85,7 +87,7 @@ def _add_evidence(tree: Tree, evidence: Json) -> None:
     for series in shown:
         before = [sample for sample in series["samples"] if sample["position"] <= premise["since"]]
         samples = before[-VALUES_SHOWN:]
-        labels = "".join(f" {name}={value}" for name, value in (series["labels"] or {}).items())
+        labels = "".join(f" {name}={value}" for name, value in (series.get("labels") or {}).items())
         subject = series["host"] or series["tenant"] or series["service"]
         line = _text(f"{evidence['signal']} on {subject}{labels}:")
         for sample in samples:
