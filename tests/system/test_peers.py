@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
@@ -12,7 +13,7 @@ from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, 
 from galewatch.cluster.roster import Roster
 from galewatch.gateway import machines
 from galewatch.lab.bench.ports import free_ports
-from galewatch.node.peers import ANSWER_S, Peers
+from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, Peers
 from galewatch.wire import machine
 from galewatch.wire.rpc import Server
 
@@ -32,33 +33,46 @@ class Scene:
         }
         cluster = Cluster(1, "c", self.listing(*FOUNDERS, "n6").machines, "token", "secret", False)
         self.sites = {name: Site(folder, cluster, one, folder) for name, one in self.machines.items()}
+        roster.write(self.sites["n1"], self.listing(*FOUNDERS, "n6"))
 
     def listing(self, *names, index=1):
         return Roster(index, [self.machines[name] for name in names])
 
-    def answer(self, tasks, name, generation=0, listed=None):
-        server = Server(self.sites[name])
+    def answer(self, tasks, name, generation=0, listed=None, sighting=None, called=None):
+        site = self.sites[name]
+        server = Server(replace(site, machine=msgspec.structs.replace(site.machine, name=called or name)))
         server.generation = generation
-        server.on(machine.STATUS, lambda _: asyncio.sleep(0, machine.MachineStatus(roster=listed)))
+        server.on(
+            machine.STATUS,
+            lambda _: asyncio.sleep(0, machine.MachineStatus(roster=listed, sighting=sighting)),
+        )
         tasks.append(asyncio.create_task(server.serve(Port.SUPERVISOR)))
 
-    def hears(self, *, recovered, others=(), listed=None, meanwhile=None, within_s):
+    def hears(self, *, recovered, others=(), listed=None, meanwhile=None, called=None, within_s):
         """The generation for which n1 stands down, or None."""
 
         async def run():
             tasks = []
             for name in others:
                 self.answer(tasks, name, listed=listed)
-            asking = asyncio.create_task(Peers(self.sites["n1"]).newer_generation())
+            peers = Peers(self.sites["n1"])
+            tasks.append(asyncio.create_task(peers.watch()))
             if meanwhile:
                 await asyncio.sleep(0.3)
                 roster.write(self.sites["n1"], meanwhile)
                 await asyncio.sleep(0.3)
-            self.answer(tasks, recovered, RECOVERED)
+            self.answer(tasks, recovered, RECOVERED, called=called)
             with contextlib.suppress(TimeoutError):
-                return await asyncio.wait_for(asking, within_s)
+                await until(lambda: peers.superseded_by, within_s)
+            return peers.superseded_by or None
 
         return asyncio.run(run())
+
+
+async def until(holds, within_s=60):
+    async with asyncio.timeout(within_s):
+        while not holds():
+            await asyncio.sleep(0.02)
 
 
 @pytest.fixture
@@ -72,20 +86,62 @@ def test_a_recovery_onto_a_worker_is_noticed(scene, others):
 
 
 def test_a_recovery_onto_a_machine_that_joined_after_the_start_is_noticed(scene):
-    later = scene.listing(*AFTER_REPLACING_N2)
+    later = scene.listing(*AFTER_REPLACING_N2, index=2)
     assert scene.hears(recovered="n7", others=["n3", "n4"], meanwhile=later, within_s=60) == RECOVERED
 
 
 @pytest.mark.parametrize("retired", ["n2", "n6"])
 def test_a_copy_at_a_retired_address_is_not_believed(scene, retired):
-    later = scene.listing(*AFTER_REPLACING_N2)
+    later = scene.listing(*AFTER_REPLACING_N2, index=2)
     assert scene.hears(recovered=retired, others=["n3", "n4"], meanwhile=later, within_s=3) is None
 
 
 def test_nor_by_a_member_that_was_away_when_it_was_retired(scene):
-    roster.write(scene.sites["n1"], scene.listing(*FOUNDERS))
     later = scene.listing(*AFTER_REPLACING_N2, index=2)
-    assert scene.hears(recovered="n2", others=["n3", "n4"], listed=later, within_s=ANSWER_S + 2) is None
+    heard = scene.hears(recovered="n2", called="d0", others=["n3", "n4"], listed=later, within_s=ANSWER_S + 2)
+    assert heard is None
+
+
+def test_nor_on_the_folders_list_which_is_all_that_an_upgraded_member_has(scene):
+    scene.sites["n1"].roster.unlink()
+    assert scene.hears(recovered="n6", others=["n3", "n4"], within_s=ANSWER_S + 1) is None
+
+
+def test_another_name_at_a_listed_address_counts_once_a_majority_lists_it_too(scene):
+    assert scene.hears(recovered="n6", called="d0", within_s=ANSWER_S + 1) is None
+    listed = scene.listing(*FOUNDERS, "n6")
+    heard = scene.hears(recovered="n6", called="d0", others=["n3", "n4"], listed=listed, within_s=60)
+    assert heard == RECOVERED
+
+
+def test_standing_down_outlasts_a_restart_and_ends_only_when_a_newer_list_refutes_it(scene):
+    assert scene.hears(recovered="n6", within_s=60) == RECOVERED
+    peers = Peers(scene.sites["n1"])
+    assert peers.superseded_by == RECOVERED
+
+    async def run():
+        tasks = [asyncio.create_task(peers.watch())]
+        scene.answer(tasks, "n3", listed=scene.listing(*FOUNDERS, index=2))
+        await until(lambda: not peers.superseded_by)
+
+    asyncio.run(run())
+    assert Peers(scene.sites["n1"]).sighting is None
+
+
+@pytest.mark.parametrize(("own", "wanted"), [(FOUNDERS, 0), ((*FOUNDERS, "n6"), RECOVERED)])
+def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
+    roster.write(scene.sites["n1"], scene.listing(*own, index=2))
+    peers = Peers(scene.sites["n1"])
+    seen = machine.Sighting(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
+
+    async def run():
+        tasks = [asyncio.create_task(peers.watch())]
+        scene.answer(tasks, "n5", listed=scene.listing(*FOUNDERS, "n6"), sighting=seen)
+        await until(lambda: peers._members_heard)
+        await asyncio.sleep(3 * REVIEW_EVERY_S)
+
+    asyncio.run(run())
+    assert peers.superseded_by == wanted
 
 
 def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clusters(scene, monkeypatch):
@@ -93,6 +149,7 @@ def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clust
     added = msgspec.structs.replace(scene.machines["n7"], holds_log=False)
     backend = SimpleNamespace(site=site, settings=SimpleNamespace(index=5, machines=[*listed, added]))
     monkeypatch.setattr(machines, "ROSTER_EVERY_S", 0.05)
+    monkeypatch.setattr(machines, "settings_at_head", lambda _: asyncio.sleep(0, backend.settings))
 
     async def unmet_while_n7_is_in(generation, wanted):
         tasks = [asyncio.create_task(machines.keep_roster(backend))]

@@ -119,7 +119,10 @@ async def keep_roster(backend: Backend) -> NoReturn:
     while True:
         await asyncio.sleep(ROSTER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
-            index, machines = backend.settings.index, backend.settings.machines
+            if written.index and not written.unmet and backend.settings.machines == written.machines:
+                continue
+            settings = await settings_at_head(backend)  # A gate that is catching up lists retired machines.
+            index, machines = settings.index, settings.machines
             # A member is listed only once it has copied the log.
             new = [one for one in machines if one in written.unmet or one not in written.machines]
             workers = [one for one in new if not one.holds_log]

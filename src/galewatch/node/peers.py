@@ -2,18 +2,28 @@
 
 A log member asks every machine, since a recovery may have kept any of them. The others ask only the members.
 The list is the log's and not the folder's, because a retired machine's address may by now be a copy's.
+
+Any list may be stale. So no sighting of a later generation is taken on trust, not even our own:
+it is passed on with the age of the list that it rests on, and it counts only while no newer list refutes it.
 """
 
 import asyncio
 import contextlib
+import logging
 from typing import NoReturn
+
+import msgspec
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, Machine, Port, Site
+from galewatch.cluster.folder import write_json
 from galewatch.errors import Unavailable
 from galewatch.trouble import Trouble
 from galewatch.wire import machine
+from galewatch.wire.machine import Sighting
 from galewatch.wire.rpc import Link
+
+log = logging.getLogger(__name__)
 
 ASK_EVERY_S = 1.0
 ANSWER_S = 4.0
@@ -27,6 +37,17 @@ class Peers:
         """This machine's own, which its gateway keeps."""
         self._links: dict[Machine, Link] = {}
         self._statuses: dict[Machine, machine.MachineStatus] = {}
+        self._file = site.witness.with_name(f"{site.machine.name}.sighting")
+        self.sighting: Sighting | None = None
+        """The weightiest that still stands."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            kept = msgspec.json.decode(self._file.read_bytes(), type=Sighting | None)
+            self.sighting = kept if kept and self._stands(kept, self.roster) else None
+
+    @property
+    def superseded_by(self) -> int:
+        """The generation for which this machine must stand down, or 0."""
+        return self.sighting.generation if self.sighting and self.sighting.is_borne_out else 0
 
     @property
     def trouble(self) -> Trouble | None:
@@ -37,6 +58,13 @@ class Peers:
                 "twin",
                 f"This process at {self._site.machine.host}:{self._site.machine.port} is a second {name}: "
                 f"{', '.join(refusers)} reach another at {name}'s address. It takes no part. Stop it.",
+            )
+        if self.sighting and not self.sighting.is_borne_out:
+            seen = self.sighting.machine
+            return Trouble(
+                "sighting",
+                f"A recovered machine of another name answered at {seen.name}'s address. Too few members are "
+                f"in reach to tell whether it replaces this cluster, or {seen.name} has been retired.",
             )
         return None
 
@@ -49,55 +77,69 @@ class Peers:
             if not status.pages
         ]
 
-    async def newer_generation(self) -> int:
-        """Keeps asking, and returns only if a peer knows of a later recovery than this machine does.
-
-        This machine may have been away while that peer was retired. So it first hears the lists of a majority
-        of the members, if they answer.
-        """
-        loop, askers = asyncio.get_running_loop(), dict[Machine, asyncio.Task[None]]()
-        unchallenged_at = loop.time()
+    async def watch(self) -> None:
+        """Keeps asking, and never returns."""
+        askers = dict[Machine, asyncio.Task[None]]()
         async with asyncio.TaskGroup() as group:
             while True:
                 self.roster = roster.read(self._site)
-                wanted = self._wanted()
+                told = (status.roster for status in self._members_heard.values())
+                lists = [one for one in (self.roster, *told) if one]
+                newest = max(lists, key=lambda one: (one.index, -len(one.unmet)))
+                wanted = self._wanted(newest)
                 for peer in [peer for peer in wanted if peer not in askers]:
-                    self._links[peer] = Link(self._site, peer, Port.SUPERVISOR)
-                    askers[peer] = group.create_task(self._keep_asking(self._links[peer]))
+                    self._links[peer] = Link(self._site, self._site.locate(peer), Port.SUPERVISOR)
+                    askers[peer] = group.create_task(self._keep_asking(peer, self._links[peer]))
                 for peer in [peer for peer in askers if peer not in wanted]:
                     askers.pop(peer).cancel()
                     del self._links[peer]
                     self._statuses.pop(peer, None)
-                known = (link.welcome.generation for link in self._links.values() if link.welcome)
-                if (generation := max(known, default=0)) <= self._site.cluster.generation:
-                    unchallenged_at = loop.time()
-                elif self._has_heard_a_majority or loop.time() > unchallenged_at + ANSWER_S:
-                    break
+                self._review(newest)
                 await asyncio.sleep(REVIEW_EVERY_S)
-            for asker in askers.values():
-                asker.cancel()
-        return generation
+
+    def _review(self, newest: roster.Roster) -> None:
+        heard = self._members_heard.values()
+        seen = [self.sighting, *(status.sighting for status in heard)]
+        if newest.index:  # The folder's list has no known age, so nothing could ever refute it.
+            seen += [
+                Sighting(link.welcome.generation, peer, newest.index, link.welcome.name == peer.name)
+                for peer, link in self._links.items()
+                if link.welcome
+            ]
+        standing = (one for one in seen if one and self._stands(one, newest))
+        found = max(standing, key=lambda one: (one.is_borne_out, one.generation, one.index), default=None)
+        lists = [status.roster for status in heard] + [self.roster] * self._site.machine.holds_log
+        if found and sum(bool(one and one.index) for one in lists) > ZONES // 2:
+            found = msgspec.structs.replace(found, is_borne_out=True)
+        if found != self.sighting:
+            self.sighting = found
+            try:
+                self._file.parent.mkdir(exist_ok=True)
+                write_json(self._file, found)
+            except OSError as error:
+                log.error("a restart of this machine would forget what it knows of a recovery: %s", error)
+
+    def _stands(self, sighting: Sighting, newest: roster.Roster) -> bool:
+        """One that is listed and answers as this cluster's was retired, and has been added again since."""
+        seen = sighting.machine
+        is_retired = seen not in newest.machines or seen in newest.unmet or seen in self._statuses
+        is_refuted = is_retired and newest.index > sighting.index
+        return sighting.generation > self._site.cluster.generation and not is_refuted
 
     @property
     def _members_heard(self) -> dict[Machine, machine.MachineStatus]:
         return {peer: status for peer, status in self._statuses.items() if peer.holds_log}
 
-    @property
-    def _has_heard_a_majority(self) -> bool:
-        return len(self._members_heard) + self._site.machine.holds_log > ZONES // 2
-
-    def _wanted(self) -> dict[Machine, None]:
+    def _wanted(self, newest: roster.Roster) -> dict[Machine, None]:
         """In order, unlike a set, so that a simulated run repeats."""
-        own, lists = self._site.machine, [status.roster for status in self._members_heard.values()]
-        newest = max([self.roster, *filter(None, lists)], key=lambda one: (one.index, -len(one.unmet)))
-        listed = (self._site.locate(one) for one in newest.machines if one not in newest.unmet)
+        own, listed = self._site.machine, (one for one in newest.machines if one not in newest.unmet)
         return {one: None for one in listed if one.name != own.name and (one.holds_log or own.holds_log)}
 
-    async def _keep_asking(self, link: Link) -> NoReturn:
+    async def _keep_asking(self, peer: Machine, link: Link) -> NoReturn:
         with contextlib.closing(link):
             while True:
                 try:
-                    self._statuses[link.machine] = await link.call(machine.STATUS, None, ANSWER_S)
+                    self._statuses[peer] = await link.call(machine.STATUS, None, ANSWER_S)
                 except Unavailable:
-                    self._statuses.pop(link.machine, None)
+                    self._statuses.pop(peer, None)
                 await asyncio.sleep(ASK_EVERY_S)

@@ -18,12 +18,11 @@ from typing import NoReturn
 
 from galewatch.cluster import certificates
 from galewatch.cluster.config import STARTED_WITH, Port, Site
-from galewatch.cluster.folder import write_file
 from galewatch.gate.released import old_folder, old_settings
 from galewatch.node import children
 from galewatch.node.children import Child
 from galewatch.node.lookout import until_new_generation
-from galewatch.node.peers import Peers
+from galewatch.node.peers import REVIEW_EVERY_S, Peers
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
@@ -70,6 +69,7 @@ class Supervisor:
         self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
         self._expiry = certificates.expiry(site) if site.cluster.tls else None
         self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
+        """Where earlier releases noted that they stood down."""
 
     async def run(self) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -77,20 +77,39 @@ class Supervisor:
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
         old_settings.serve(self._site, self._server)
-        await _first(self._server.serve(Port.SUPERVISOR), self._take_part())
+        await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
+
+    @property
+    def _is_superseded(self) -> bool:
+        return self._newest_generation > self._site.cluster.generation
+
+    @property
+    def _newest_generation(self) -> int:
+        return max(self._server.generation, self._peers.superseded_by)
 
     async def _take_part(self) -> NoReturn:
-        site = self._site
-        if self._server.generation == site.cluster.generation:
+        while True:
+            if self._is_superseded:
+                # The port stays open, so that other old members learn of the recovery from this one.
+                await _first(self._say_why_down(), self._until_superseded_is(False))
+                log.warning(
+                    "%s takes part again: that was a copy, at a retired address", self._site.machine.name
+                )
+                self._switch = StopSwitch(self._site)
             running = self._clear_old_files(), self._discover_if_wanted(), self._run_children()
-            await _first(self._watch_peers(), self._switch.serve(), *running)
-        # The port stays open, so that other old members learn of the recovery from this one.
+            await _first(self._until_superseded_is(True), self._switch.serve(), *running)
+
+    async def _until_superseded_is(self, wanted: bool) -> None:
+        while self._is_superseded != wanted:
+            await asyncio.sleep(REVIEW_EVERY_S)
+
+    async def _say_why_down(self) -> NoReturn:
         while True:
             log.error(
                 "%s stands down: the cluster was recovered without it, as generation %d. "
                 "To take part again, start it from the recovered folder.",
-                site.machine.name,
-                self._server.generation,
+                self._site.machine.name,
+                self._newest_generation,
             )
             await asyncio.sleep(REMIND_EVERY_S)
 
@@ -105,14 +124,6 @@ class Supervisor:
     async def _clear_old_files(self) -> None:
         await old_folder.clear_once_converted(self._site)
         await asyncio.Event().wait()  # A job that returns would end the machine.
-
-    async def _watch_peers(self) -> None:
-        self._server.generation = await self._peers.newer_generation()
-        try:
-            self._superseded.parent.mkdir(exist_ok=True)
-            write_file(self._superseded, str(self._server.generation).encode())
-        except OSError as error:
-            log.error("a restart of this machine would forget that it stood down: %s", error)
 
     async def _execute_unless_halted(self) -> NoReturn:
         while True:
@@ -136,7 +147,7 @@ class Supervisor:
             troubles.append(certificates.warning(self._site.machine.name, self._expiry, datetime.now(UTC)))
         pages = self._switch.clear.is_set() and self._executor.trouble is None
         return machine.MachineStatus(
-            list(filter(None, troubles)), pages, self._peers.unpaged, self._peers.roster
+            list(filter(None, troubles)), pages, self._peers.unpaged, self._peers.roster, self._peers.sighting
         )
 
 

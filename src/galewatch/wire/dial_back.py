@@ -39,7 +39,7 @@ class DialBack:
         for machine in dict.fromkeys(await self._addresses(caller)):
             with contextlib.closing(Link(self._site, machine, Port.SUPERVISOR)) as link:
                 welcome = await link.greet()
-            if welcome is not None and welcome.name == caller.name:
+            if welcome is not None and welcome.refusal is None and welcome.name == caller.name:
                 return welcome.instance
         return None
 

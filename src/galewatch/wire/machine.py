@@ -4,7 +4,7 @@ import contextlib
 
 import msgspec
 
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import Machine, Port, Site
 from galewatch.cluster.roster import Roster
 from galewatch.errors import Unavailable
 from galewatch.trouble import Trouble
@@ -14,6 +14,17 @@ from galewatch.wire.methods import Method
 PATIENCE_S = 0.5
 
 
+class Sighting(msgspec.Struct, frozen=True):
+    """A later generation answered at the address of a machine that the log listed."""
+
+    generation: int
+    machine: Machine
+    index: int
+    """Of the list that had it."""
+    is_borne_out: bool
+    """By more than one list of addresses: it gave that machine's name, or a majority's lists agree."""
+
+
 class MachineStatus(msgspec.Struct, frozen=True):
     troubles: list[Trouble] = []
     pages: bool = True
@@ -21,6 +32,7 @@ class MachineStatus(msgspec.Struct, frozen=True):
     unpaged: list[Trouble] = []
     """The troubles of peers that cannot page for themselves."""
     roster: Roster | None = None
+    sighting: Sighting | None = None
 
 
 STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)

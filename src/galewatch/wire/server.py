@@ -110,7 +110,8 @@ class _Accepted(Connection):
         ):
             self._refuse(Welcome("it belongs to another cluster, or has another secret"))
         elif hello.generation != generation:
-            self._refuse(Welcome(f"it is in generation {generation}, not {hello.generation}", generation))
+            cause = f"it is in generation {generation}, not {hello.generation}"
+            self._refuse(Welcome(cause, generation, site.machine.name))
         elif caller is None or hello.instance in ("", site.instance):
             self._admit()
         elif instances.live(caller.name) == hello.instance:
