@@ -159,7 +159,7 @@ def _say_overview(overview: Json) -> None:
     say_table(
         "Left the inventory under an action (resolve it to free its budget)",
         ["id", "action", "target"],
-        ([one["action"], one["kind"], one["target"]] for one in overview["departed"]),
+        ([one["action"], one["kind"], one["target"]] for one in overview.get("departed", ())),
     )
     say_table(
         "Fullest budgets",
