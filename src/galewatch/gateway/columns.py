@@ -13,12 +13,12 @@ Both tags are 0 in the first generation. A number that was never reused can do w
 from collections.abc import Sequence
 
 import numpy as np
-import xxhash
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import FINER_THAN_SECONDS, NO_HOST, NO_INSTANCE
 from galewatch.evidence.frame import Rows
 from galewatch.evidence.index import SeriesIndex
+from galewatch.log.generation import drawn, tag
 from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY, Key
 
@@ -31,8 +31,7 @@ def _tags(generation: int, bits: int) -> int:
     """Below 2^53, so that a client which reads JSON's numbers as doubles loses nothing."""
     if not generation:
         return 0
-    drawn = xxhash.xxh3_64_intdigest(str(generation).encode())
-    return ((drawn >> 43) << 32 if bits == 64 else 0) | (1 + drawn % 127) << _SERIES_BITS
+    return ((drawn(generation) >> 43) << 32 if bits == 64 else 0) | tag(generation) << _SERIES_BITS
 
 
 def numbers_of(

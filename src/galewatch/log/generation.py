@@ -6,10 +6,14 @@ and a leader that fails sooner leaves its successor the same reasons to do the s
 can see begins one later: see `sightings.py`.
 
 A generation's number is the Unix second at which it began. Counting would give the same number twice to a
-backup that is restored twice.
+backup that is restored twice. A second is passed over if its `tag` is that of a recent generation.
 """
 
+import itertools
+from collections.abc import Iterable
+
 import msgspec
+import xxhash
 
 from galewatch.cluster.config import Machine
 from galewatch.log.entries import Entry, Kind
@@ -18,6 +22,9 @@ from galewatch.log.orders import pack_record as pack_record
 
 RESTORED = "most of the log's members have lost their witnesses, as after a restore from backups"
 MOVED = "most of the log's members are not at the addresses that it knew, as in a copy of the cluster"
+TAGS = 127
+FOREBEARS_KEPT = 32
+"""Each one leaves a tag fewer to draw from, and only the draw tells two restores of one backup apart."""
 
 
 class _NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
@@ -29,8 +36,22 @@ class _NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
     author: str = "the log"
 
 
-def next_generation(previous: int, now: float) -> int:
-    return max(previous + 1, int(now))
+def drawn(generation: int) -> int:
+    return xxhash.xxh3_64_intdigest(str(generation).encode())
+
+
+def tag(generation: int) -> int:
+    """All that a series' 32-bit number has room for. Only the first generation's is 0."""
+    return 1 + drawn(generation) % TAGS if generation else 0
+
+
+def successor(members: Members, earlier: Iterable[int], now: float) -> Members:
+    """The same members in a new generation, whose number is above all that they or `earlier` know of."""
+    forebears = sorted({*members.forebears, members.generation, *earlier})[-FOREBEARS_KEPT:]
+    taken = set(map(tag, forebears))
+    seconds = itertools.count(max(forebears[-1] + 1, int(now)))
+    generation = next(second for second in seconds if tag(second) not in taken)
+    return msgspec.structs.replace(members, generation=generation, forebears=forebears)
 
 
 def opening_entries(
@@ -52,7 +73,7 @@ def opening_entries(
 
 
 def beginning(members: Members, cause: str, now: float, moved_to: list[Machine]) -> list[tuple[Kind, bytes]]:
-    members = msgspec.structs.replace(members, generation=next_generation(members.generation, now))
+    members = successor(members, (), now)
     return [
         (Kind.STOP, pack_record(_NewGeneration(members.generation, cause, moved_to))),
         (Kind.MEMBERS, msgspec.msgpack.encode(members)),

@@ -411,6 +411,7 @@ class Leader:
             )
 
     def _change_members(self, members: Members) -> None:
-        members = msgspec.structs.replace(members, generation=self._state.members.generation)
+        now = self._state.members
+        members = msgspec.structs.replace(members, generation=now.generation, forebears=now.forebears)
         self._open_streams(members)
         self._append(Kind.MEMBERS, msgspec.msgpack.encode(members))

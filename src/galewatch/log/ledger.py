@@ -41,6 +41,8 @@ class Members(msgspec.Struct, frozen=True):
     leaving: str | None = None
     """The voter to remove once the learner has become one."""
     generation: int = 0
+    forebears: list[int] = []
+    """The latest generations before this one."""
 
     @property
     def machines(self) -> list[Machine]:

@@ -20,7 +20,7 @@ from galewatch.gate.history import files
 from galewatch.gate.records import Grant, NewGeneration, Record, Role, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.generation import next_generation
+from galewatch.log.generation import successor
 from galewatch.log.ledger import Members
 from galewatch.log.settings import Settings
 from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
@@ -35,13 +35,18 @@ _ROLES: list[Role] = list(get_args(Role))
 def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> Cluster:
     """`token` works afterwards. It must be new, or one that `operators_grant` finds."""
     terms = [entry.term for remains in found.sources for entry in remains.unsealed.values()]
-    previous = max(found.generation, cluster.generation, found.last.term, *terms)
-    cluster = msgspec.structs.replace(cluster, generation=next_generation(previous, time.time()))
+    known = found.generation, cluster.generation, *(found.members.forebears if found.members else ())
+    members = successor(
+        Members(cluster.log_machines), known, max(time.time(), max(found.last.term, *terms, 0) + 1)
+    )
+    cluster = msgspec.structs.replace(cluster, generation=members.generation)
     recovered = cluster.recovered_in(folder)
     shutil.rmtree(recovered, ignore_errors=True)
     for part in "data/log", "pending":
         (recovered / part).mkdir(parents=True)
-    _write_log(recovered / "data" / "log", cluster, found, _orders(cluster, found, token, revoke_tokens))
+    _write_log(
+        recovered / "data" / "log", cluster, members, found, _orders(cluster, found, token, revoke_tokens)
+    )
     _copy_derived(recovered / "data", found)
     for machine in cluster.machines:
         (recovered / "pending" / machine.name).touch()
@@ -77,7 +82,9 @@ def operators_grant(token: str, cluster: Cluster, found: Salvage) -> Grant | Non
     return next((one for one in grants if "operate" in one.roles), None)
 
 
-def _write_log(target: Path, cluster: Cluster, found: Salvage, orders: list[Record]) -> None:
+def _write_log(
+    target: Path, cluster: Cluster, members: Members, found: Salvage, orders: list[Record]
+) -> None:
     """The new entries' term is the generation's number, which is above any term of the lost history."""
     for sealed, path in found.sealed.items():
         copy_tree(path, target / sealed.name)
@@ -86,7 +93,6 @@ def _write_log(target: Path, cluster: Cluster, found: Salvage, orders: list[Reco
     tail = Tail(found.ledger.last, Settings())
     for entry in found.tail:
         tail.append(entry)
-    members = Members(cluster.log_machines, generation=cluster.generation)
     payloads = [(Kind.RECORD if number else Kind.STOP, pack_record(one)) for number, one in enumerate(orders)]
     for kind, payload in (*payloads, (Kind.MEMBERS, msgspec.msgpack.encode(members))):
         last = tail.last
