@@ -13,9 +13,18 @@ those of later generations already were. Markers with plain names still work.
 
 No archive is begun under a mount point that `/etc/fstab` lists and that is not mounted (`tests/log/test_mount_points.py`).
 
+**Backups.** Sealing renames a file that `cp` has listed, so a copy could lack entries that were acknowledged before it began.
+The manual's backup is now `galewatch backup`. It opens the snapshot and the open segments together, tries again if the
+snapshot changed meanwhile, and then lists sealed segments until nothing is new. The result appears only when it is whole.
+`tests/recovery/test_backup.py` seals and archives between its steps, and all 8 seeds fail with a plain copy in its place.
+At a load average of 73, one run each, it took 1.4 s for 372 KB and 2.8 s for 1.1 GB. `cp` and `sync` took 0.03 and 1.6 s.
+
+Neither a hard link for the former name nor one name for life would do, and neither was built. A slow `cp` still reads a snapshot that is
+newer than its listing, and still misses a segment that is archived meanwhile. Links would also double what it copies.
+
 Two parts stay open. For five members on one host, a mount point that fstab does not list is an empty folder like any other, which is a
-lawful archive. And backups that all missed a segment leave a hole: the bytes are then nowhere. `cp` fails when that happens, and the
-manual says to copy again. Keeping a sealed segment's former name as a link would not end it, since a slow copy can miss two seals.
+lawful archive. And a plain `cp` of a running member can still miss a segment. It fails when that happens
+(`tests/known_bugs/test_leftovers.py`).
 
 **Tests.**
 `tests/log/test_starting.py::test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write` and

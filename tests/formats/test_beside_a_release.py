@@ -172,3 +172,16 @@ def test_after_an_upgrade_that_cannot_finish_the_old_release_serves_again(
         assert later in cluster.decisions() and cluster.ended(later) == "done"
         drain(cluster, "h35")
     check_that_no_action_ran_twice(folder, target)
+
+
+def test_this_releases_commands_read_a_cluster_that_the_old_one_still_serves(
+    release, folder, target, tmp_path
+):
+    with on(release, folder) as cluster:
+        acts = [one["number"] for one in cluster.decisions() if one["outcome"] == "act"]
+        for words in ("status",), ("status", "--json"), ("decisions",), ("why", acts[0]):
+            ran = galewatch(*words, "-c", folder)
+            assert (ran.returncode, ran.stderr) == (0, ""), words
+        assert galewatch("backup", folder / "data" / "n1", tmp_path / "backup").returncode == 0
+    ran = galewatch("recover", folder, "--data", tmp_path / "backup", "--yes")
+    assert ran.returncode == 0 and "Lost:" not in ran.stdout

@@ -19,6 +19,7 @@ COMMANDS = {
         "up": ("machines:up", "Run every machine of a cluster on this one."),
         "node": ("machines:node", "Run one machine's processes."),
         "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),
+        "backup": ("recover:backup", "Copy a log member's data as it is at one moment."),
         "recover": ("recover:recover", "Make a working cluster from the disks that are left."),
         "machine": ("grow:app", "Add, remove and replace machines, and bundle or renew their keys."),
     },

@@ -1,4 +1,4 @@
-"""`galewatch recover`: a working cluster from the data folders that are left."""
+"""`galewatch backup`, and `galewatch recover`: a working cluster from the data folders that are left."""
 
 import contextlib
 import secrets
@@ -15,6 +15,7 @@ from galewatch.cluster.config import ZONES, Cluster, Machine, load_cluster
 from galewatch.cluster.folder import check_machines, client_token, parse_machines, prepare_certificates
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
+from galewatch.recovery.backup import back_up
 from galewatch.recovery.lock import locked
 from galewatch.recovery.logged import Logged, logged_in
 from galewatch.recovery.rebuild import operators_grant, rebuild
@@ -27,6 +28,15 @@ May be lost: whatever the cluster acknowledged after that.
   - The record of actions that ran. The fleet may have drains and throttles that nobody will undo.
   - Holds, modes, settings, policies, inventories, and new or revoked tokens.
 If these are the last disks of three members or more, and not backups, nothing was acknowledged after that."""
+
+
+def backup(
+    data: Annotated[Path, Argument(metavar="DATA", help="A log member's data folder. It may be running.")],
+    target: Annotated[Path, Argument(metavar="BACKUP", help="A folder that does not exist yet.")],
+) -> None:
+    """Copy a log member's data as it is at one moment, for `recover`."""
+    back_up(data, target.resolve())
+    typer.echo(f"Wrote {target}. Copy the machine's secrets/ into it, if it has one.")
 
 
 def recover(

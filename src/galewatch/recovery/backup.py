@@ -1,0 +1,101 @@
+"""Copies a running member's data as it was at one moment, however long the copying takes.
+
+A member renames a segment when it seals it, and leaves only a marker when it archives it. So a plain copy can
+miss a file that it has listed. Here the files that change are opened together, and the rest are looked for
+until a listing shows nothing new.
+"""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import BinaryIO
+
+from galewatch.cluster.folder import sync
+from galewatch.errors import InvalidInput, Malformed
+from galewatch.gate.history import files
+from galewatch.log.disk import PARTIAL
+from galewatch.log.ledger import Ledger
+from galewatch.log.segment import Segment
+from galewatch.log.settings import Settings
+from galewatch.log.survey import IDENTITY, PROMISES, SNAPSHOT
+
+
+def back_up(data: Path, backup: Path) -> None:
+    """`backup` appears only once it is whole and on disk."""
+    log, draft = data / "log", backup.with_name(backup.name + PARTIAL)
+    if not (log / PROMISES).exists():
+        raise InvalidInput(f"{data} is no log member's data folder: it has no log/{PROMISES}")
+    for path in backup, draft:
+        if path.exists():
+            raise InvalidInput(f"{path} exists: remove it, or name another folder")
+    draft.mkdir(mode=0o700)
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, draft, ignore_errors=True)
+        (log_copy := draft / "log").mkdir()
+        (seals_copy := draft / files.FOLDER).mkdir()
+
+        def copy_seals() -> None:
+            _copy_all(data / files.FOLDER, seals_copy, lambda name: not name.endswith(PARTIAL))
+
+        copy_seals()  # The bulk, so that the next pass is over before a seal that the log names is removed.
+        held = _hold_changing_files(log, stack)
+        copy_seals()
+        for name, file in held.items():
+            _write(file, log_copy / name)
+        end = _sealed_index(log_copy)
+        _copy_all(
+            log, log_copy, lambda name: (one := Segment.named(name)) is not None and one.last_index <= end
+        )
+        for path in log_copy, seals_copy, draft:
+            sync(path)
+        draft.rename(backup)
+    sync(backup.parent)
+
+
+def _hold_changing_files(log: Path, stack: contextlib.ExitStack) -> dict[str, BinaryIO]:
+    """A seal replaces the snapshot before it renames its segment. So while the snapshot stays, every open
+    segment after it keeps its name."""
+    while True:
+        with contextlib.ExitStack() as attempt:
+            held = _open(log, [SNAPSHOT], attempt)
+            held |= _open(log, [path.name for path in log.glob("*.open")] + [PROMISES, IDENTITY], attempt)
+            before = os.fstat(held[SNAPSHOT].fileno()).st_ino if SNAPSHOT in held else None
+            if before == ((log / SNAPSHOT).stat().st_ino if (log / SNAPSHOT).exists() else None):
+                stack.enter_context(attempt.pop_all())
+                return held
+
+
+def _open(folder: Path, names: list[str], stack: contextlib.ExitStack) -> dict[str, BinaryIO]:
+    opened: dict[str, BinaryIO] = {}
+    for name in names:
+        with contextlib.suppress(FileNotFoundError):
+            opened[name] = stack.enter_context((folder / name).open("rb"))
+    return opened
+
+
+def _copy_all(source: Path, target: Path, is_wanted: Callable[[str], bool]) -> None:
+    """For files that never change. One that vanishes is obsolete, or is next listed by another name."""
+    tried = set(os.listdir(target))
+    while source.exists() and (names := sorted(filter(is_wanted, set(os.listdir(source)) - tried))):
+        tried.update(names)
+        for name in names:
+            with contextlib.ExitStack() as stack:
+                for file in _open(source, [name], stack).values():
+                    _write(file, target / name)
+
+
+def _write(file: BinaryIO, path: Path) -> None:
+    with path.open("wb") as copy:
+        shutil.copyfileobj(file, copy)
+    sync(path)
+
+
+def _sealed_index(log: Path) -> int:
+    try:
+        return Ledger.restore((log / SNAPSHOT).read_bytes(), Settings().producers_max).last.index
+    except FileNotFoundError:
+        return 0
+    except Malformed as error:
+        raise InvalidInput(f"this member's {SNAPSHOT} is damaged, so back up another: {error}") from None
