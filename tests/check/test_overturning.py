@@ -1,4 +1,4 @@
-"""When the checker lets fewer than four fifths overturn a dismissal."""
+"""Which votes the checker counts, and when it lets fewer than four fifths overturn a dismissal."""
 
 import pytest
 
@@ -22,4 +22,14 @@ def test_zones_that_live_must_have_had_their_time_to_answer(ayes, noes, waits_s,
     for machine in MACHINES:
         scene.append("report", worker=machine, session="s", seq=scene.head, prefix=scene.head)
     scene.act("drain_host", "h0", supporters=backers)
+    assert ("MAJORITY" not in scene.judge().broken) == is_kept
+
+
+@pytest.mark.parametrize(("removed", "is_kept"), [([], False), (MACHINES[:1], True)])
+def test_the_no_of_a_machine_that_was_removed_no_longer_stands(removed, is_kept):
+    scene = Scene()
+    scene.fail("h0")
+    votes = [scene.vote(name, "drain_host", "h0", act=n > 1) for n, name in enumerate(MACHINES[:4])]
+    scene.append("enlist", machines=[], without=list(removed))
+    scene.act("drain_host", "h0", supporters=votes[2:])
     assert ("MAJORITY" not in scene.judge().broken) == is_kept

@@ -63,6 +63,9 @@ class _Ballots:
         if isinstance(note, Enlist):
             staying = {name: zone for name, zone in self._enlisted.items() if name not in note.without}
             self._enlisted = staying | {machine.name: machine.zone for machine in note.machines}
+            for name in note.without:  # Its session ends, and its votes with that.
+                self._sessions.pop(name, None)
+                self._joined_at[name] = position
         elif isinstance(note, Join):
             if note.session != self._sessions.get(note.worker):  # One that was resent begins nothing.
                 self._sessions[note.worker], self._joined_at[note.worker] = note.session, position
