@@ -297,7 +297,7 @@ BUGS = [
         "majority_is_lost",
         "an outsider acted|no progress: .*stand down",
         "node/peers.py",
-        {"if (generation := max(known, default=0)) <=": "if (generation := 0) <="},
+        {"return self.sighting.generation if": "return 0 if"},
     ),
     Bug(
         "show a decision before two marks cover it",
