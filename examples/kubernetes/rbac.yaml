@@ -51,7 +51,7 @@ spec:
     - message: "exceeded quota: galewatch-throttle, whose spare room is lent to a rollout"
       reason: Forbidden
       expression: >-
-        quantity(params.status.used.pods).isLessThan(quantity(variables.notes['galewatch.io/throttled-at']))
+        quantity(params.status.used.pods).isLessThan(quantity(variables.notes['galewatch.io/open-to']))
         || object.metadata.?ownerReferences.orValue([]).exists(
           owner, owner.uid in variables.notes['galewatch.io/lent-to'].split(' '))
 ---

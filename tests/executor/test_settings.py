@@ -1,6 +1,7 @@
 """What a setting may be, and where its credentials go."""
 
 import asyncio
+import re
 from types import SimpleNamespace
 
 import msgspec
@@ -68,7 +69,7 @@ def test_a_kind_that_the_actuator_cannot_do_is_refused():
 def test_credentials_go_to_a_private_file_that_is_read_at_each_call(tmp_path):
     setting = settings.prepare(tmp_path, "actuator", SECRET_URL, POLICY)
     (file,) = (tmp_path / "secrets").iterdir()
-    assert setting == f"https://target.example/hook#credentials={file.name}"
+    assert re.fullmatch(rf"https://target\.example/~[0-9a-f]{{8}}#credentials={file.name}", setting)
     assert (str(credentials.resolve(tmp_path, setting)), file.stat().st_mode & 0o777) == (SECRET_URL, 0o600)
     file.write_text(SECRET_URL.replace("hunter2", "hunter3"))
     assert credentials.resolve(tmp_path, setting).password == "hunter3"

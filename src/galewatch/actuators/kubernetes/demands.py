@@ -35,6 +35,10 @@ class Demand:
             surge = math.ceil(surge * size / self.desired)
         return int(max(0, min(self.wants, size + surge) - self.has))
 
+    def borrowed(self, size: float) -> int:
+        """The pods that its rollout has beyond that size."""
+        return int(max(0, self.has - min(size, self.desired))) if self.revisions > 1 else 0
+
     def add(self, collection: str, found: Object, has: int, wants: int, revision: object = "") -> None:
         self.has, self.wants = self.has + has, self.wants + wants
         if wants > has:

@@ -36,12 +36,15 @@ LIMIT_ANNOTATION = "galewatch.io/throttled-at"  # The limit to go back to. Prese
 RAISED_ANNOTATION = "galewatch.io/raised-to"  # Any other limit is then a person's.
 LOANS_ANNOTATION = "galewatch.io/loans"  # Such as "web=5c0ffee5,2,1799100004": the fields of `_Loans`.
 LENT_ANNOTATION = "galewatch.io/lent-to"  # The UIDs of the controllers whose pods may use the loans.
+OPEN_ANNOTATION = "galewatch.io/open-to"  # Other pods get in while the namespace has fewer than this.
 WOKEN_ANNOTATION = "galewatch.io/woken"
 SIZES_ANNOTATION = "galewatch.io/sizes"  # Such as "web=3 db=1".
 SIZES_CHARACTERS_MAX = 200_000  # An object's annotations may hold 256 KiB.
 PROMPT_LOANS = 3
 LOAN_BACKOFF_S = 120.0
 """The wait before the next loan after those, which then doubles."""
+STALLED_S = 30.0
+"""After so long with no loan, the pods that a rollout has borrowed no longer count against others."""
 ENFORCED_WITHIN_S = 2.0
 ENFORCED_POLL_S = 0.02
 
@@ -82,6 +85,7 @@ class Throttle(_QuotaChange):
             await headroom.lend(demands, sizes)
         elif all(demand.revisions < 2 for demand in demands.values()):
             await headroom.take_back()
+        await headroom.make_way(sum(one.borrowed(sizes.get(name, 0)) for name, one in demands.items()))
         return None
 
     def _sizes(
@@ -122,7 +126,7 @@ class _Loans(NamedTuple):
 class Headroom:
     """Lends room under a throttle to pods that replace others.
 
-    Both writes are conditional, so neither can bring back a throttle that was lifted meanwhile.
+    Its writes are conditional, so none can bring back a throttle that was lifted meanwhile.
     """
 
     def __init__(self, api: Api, namespace: str, quota: Object) -> None:
@@ -142,7 +146,7 @@ class Headroom:
             return
         limit = max(_count(used) + sum(owed.values()), _count(limits["pods"]))
         loans |= {name: _Loans(loans[name].state, loans[name].number + 1, int(time.time())) for name in owed}
-        notes[LIMIT_ANNOTATION] = self._limit_without_loans()
+        notes[LIMIT_ANNOTATION] = notes[OPEN_ANNOTATION] = self._limit_without_loans()
         notes[RAISED_ANNOTATION] = limits["pods"] = str(limit)
         notes[LOANS_ANNOTATION] = " ".join(
             f"{name}={','.join(map(str, past))}" for name, past in loans.items() if past.number
@@ -164,6 +168,15 @@ class Headroom:
             _forget_loans(self._quota)
             await self._api.write(_quotas(self._namespace), self._quota)
 
+    async def make_way(self, borrowed: int) -> None:
+        """A rollout that moves would leave others the room of its old pods, so only a stalled one does."""
+        notes, times = annotations(self._quota), [past.last for past in self._recorded_loans().values()]
+        if OPEN_ANNOTATION not in notes or time.time() < max(times, default=0) + STALLED_S:
+            return
+        if (bound := str(_count(notes[LIMIT_ANNOTATION]) + borrowed)) != notes[OPEN_ANNOTATION]:
+            notes[OPEN_ANNOTATION] = bound
+            await self._api.write(_quotas(self._namespace), self._quota)
+
     def _limit_without_loans(self) -> str:
         """A limit that a person has set since the last loan replaces the throttle's own."""
         notes, limit = annotations(self._quota), str(self._quota["spec"]["hard"]["pods"])
@@ -177,11 +190,18 @@ class Headroom:
             for name, one in demands.items()
             if one.lacking
         }
+        recorded = self._recorded_loans()
+        return {
+            name: old if (old := recorded.get(name, new)).state == new.state else new
+            for name, new in loans.items()
+        }
+
+    def _recorded_loans(self) -> dict[str, _Loans]:
+        loans = {}
         for name, text in _pairs(self._quota, LOANS_ANNOTATION).items():
             with contextlib.suppress(ValueError):
                 state, number, last = text.split(",")
-                if name in loans and loans[name].state == state:
-                    loans[name] = _Loans(state, int(number), int(last))
+                loans[name] = _Loans(state, int(number), int(last))
         return loans
 
     async def _until_enforced(self, limit: int) -> None:
@@ -234,7 +254,7 @@ def _set_limit(quota: Object, pods: str | None) -> None:
 
 
 def _forget_loans(quota: Object) -> None:
-    for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION, LENT_ANNOTATION:
+    for name in LIMIT_ANNOTATION, RAISED_ANNOTATION, LOANS_ANNOTATION, LENT_ANNOTATION, OPEN_ANNOTATION:
         annotations(quota).pop(name, None)
 
 
