@@ -393,7 +393,9 @@ Redesigns and checks that came of them:
 | [388](bug-388-limit-with-a-binary-suffix.md) | a limit such as `1Ki` ended a round of tending |
 | [389](bug-389-controller-not-woken.md) | a controller that changed while room was lent was not woken |
 | [390](bug-390-heirs-kept-an-old-version.md) | the heirs of failing pods kept their predecessors' version |
+| [391](bug-391-commands-in-mid-upgrade.md) | `status` and `why` died while an earlier release still served |
 | [392](bug-392-undo-lost-in-a-restore.md) | an action that was undone after a backup stayed in force after the recovery |
+| [393](bug-393-drill-and-a-stale-list.md) | A restore drill at a removed worker's address stood all of production down for good |
 | [394](bug-394-two-retractions.md) | A state outlasted two retractions that took all of its samples |
 | [395](bug-395-stale-running-label.md) | a rollback's stale label exempted its workload from later throttles |
 | [396](bug-396-old-quota-deleted.md) | after the upgrade, nobody noticed when a quota that 0.6.0 had set was deleted |
@@ -403,4 +405,25 @@ Redesigns and checks that came of them:
 | [400](bug-400-worker-that-never-votes.md) | a worker that joined and never voted kept its zone's groups |
 | [401](bug-401-one-sample-cleared-a-version.md) | one healthy sample of each successor cleared a failing version |
 | [402](bug-402-a-moment-cleared-a-version.md) | a version that had failed passed for well when it came back for a moment |
+| [403](bug-403-undrain-at-first-sign-of-life.md) | a faulty host was undrained as it booted |
+| [404](bug-404-probe-keeps-dead-instance-ready.md) | a probe kept a dead instance ready |
+| [405](bug-405-partial-list-forgets-a-host.md) | a partial list forgot a host, and its `burn_in` |
+| [406](bug-406-rule-lingers-on-unversioned-pods.md) | a recording rule's lingering errors rolled back a healthy hotfix |
+| [407](bug-407-members-never-step-in.md) | members never stepped in for workers that could not use the actuator |
+| [408](bug-408-faulty-after-half-an-undrain.md) | a host that failed again after half an undrain got no decision |
+| [409](bug-409-stop-misses-a-blocking-call.md) | a stop sent no abort in a blocking call's first 10 s |
+| [410](bug-410-partial-list-makes-a-majority.md) | a partial list made two of five a majority |
+| [411](bug-411-own-pod-and-host.md) | a host's signal that named a pod drained the exporter's host |
+| [412](bug-412-otlp-scopes.md) | OTLP scopes were one series |
+| [413](bug-413-fast-clock-copy.md) | a lagging copy from a fast clock ended a fact |
+| [414](bug-414-resumed-producer-drops-everything.md) | a producer that resumed from far back dropped every batch |
 | [415](bug-415-sibling-cleared-a-version.md) | a healthy series spoke for a failing sibling whose past had blurred |
+| [417](bug-417-a-full-link-of-50-mbit.md) | a leader whose link of 50 Mbit/s is full keeps leading (open) |
+| [419](bug-419-loan-starves-a-job.md) | a stalled rollout's loan shut a Job out of its own room |
+| [420](bug-420-kept-reading-and-addresses.md) | a kept reading missed that a service had begun to list addresses |
+| [421](bug-421-a-lost-note-is-never-sent-again.md) | a `blocked:` note whose append was lost never reached the log |
+| [422](bug-422-two-renames-refund-a-budget.md) | renaming both a kind and its timed budget refunded the budget |
+| [423](bug-423-returned-resolves-by-itself.md) | `returned KIND` resolved by itself after an hour |
+| [424](bug-424-a-hold-during-a-catch-up.md) | a hold that came while an executor waited for its gate was missed |
+| [425](bug-425-a-new-need-takes-freed-room.md) | a new need takes freed room ahead of older ones |
+| [430](bug-430-a-rollback-to-an-older-version.md) | In one simulated run, the checker wants another version for a rollback |
