@@ -92,3 +92,14 @@ def test_a_need_that_has_escalated_is_owed_its_action_and_no_other_decision_afte
     scene.order(Stop(False))
     scene.wait(20)
     assert outcome(scene) == ({"NEED_MET": 1}, {})
+
+
+@pytest.mark.parametrize(("escalations", "waits_s", "is_overdue"), [(1, 30, 1), (2, 50, 0), (2, 60, 1)])
+def test_an_escalation_stands_for_a_decision_only_until_its_review_is_due(escalations, waits_s, is_overdue):
+    scene = escalated()
+    for _ in range(escalations - 1):
+        scene.decide("drain_host", "h0", outcome="escalated")
+    scene.order(Stop(True))
+    scene.order(Stop(False))
+    scene.wait(waits_s)
+    assert scene.judge().broken.get("NEED_DECIDED", 0) == is_overdue

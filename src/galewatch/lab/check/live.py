@@ -1,7 +1,7 @@
 """P5 and P6: a connected majority makes progress, a minority refuses, and a machine comes back."""
 
 from collections import defaultdict
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from math import inf
 
 from galewatch.lab.check.api import Decision
@@ -27,6 +27,8 @@ REFUSE_S = 3.0
 ACTION_END_S = 45.0
 """Time to notice that an executor is gone, settle its attempt and make another."""
 REJOIN_S = 60.0
+REVIEW_FIRST_S, REVIEW_GROWTH = 10.0, 4
+"""Of an escalation, and of each further one in a row."""
 LONG_GAP_S = 0.25
 UNSERVED = (0, 503)
 
@@ -72,7 +74,7 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
             findings.expect(
                 Check.NEED_DECIDED,
                 need.declined
-                or _rests_after_escalating(need, about[need.target])
+                or _rests_after_escalating(need, about[need.target], outages)
                 or any(
                     decision.position >= need.position
                     and decision.time <= start + DECIDE_S + LOG_TIME_ERROR_S
@@ -82,12 +84,17 @@ def _check_needs(log: Log, history: History, needs: list[Need], outages: Outages
             )
 
 
-def _rests_after_escalating(need: Need, decisions: list[Decision]) -> bool:
-    """That is reviewed in its own time, though something has blocked it for a moment since."""
-    earlier = [
-        one for one in decisions if one.kind == need.kind and need.onset < one.position < need.position
-    ]
-    return bool(earlier) and earlier[-1].outcome == "escalated"
+def _rests_after_escalating(need: Need, decisions: list[Decision], outages: Outages) -> bool:
+    """Though something has blocked it for a moment since, it is owed a decision only at its review."""
+    own = [one for one in decisions if one.kind == need.kind]
+    earlier = [one for one in own if one.position < need.position]
+    in_a_row = list(takewhile(lambda one: one.outcome == "escalated", reversed(earlier)))
+    if not in_a_row or in_a_row[0].position <= need.onset:
+        return False
+    review = in_a_row[0].time + REVIEW_FIRST_S * REVIEW_GROWTH ** (len(in_a_row) - 1)
+    deadline = outages.deadline(review, DECIDE_S) + LOG_TIME_ERROR_S
+    decided = min((one.time for one in own if one.position >= need.position), default=inf)
+    return min(decided, need.ended, outages.log_time_right_until) <= deadline
 
 
 def _check_writes(record: Record, outages: Outages, findings: Findings) -> None:
