@@ -81,3 +81,44 @@ The reviewer wrote these storms and the checker's tightening, and nobody else ha
 
 A missed or late action still fails neither `check` nor `bench`. The record cannot tell a slow reasoner from a starved process, so that
 rule would fail runs at random on a busy host. `tests/known_bugs/test_checks.py` shows this and the other gaps.
+
+## The second review: 8d92fd6 to db63571
+
+A model-run reviewer that wrote none of them read every change to the tests and to `lab`, declared or not. Where a row gives no run or count, it was only read.
+
+| change | verdict |
+|---|---|
+| `NEED_DECIDED` takes an earlier escalation for a need's decision | **Not justified as written.** An escalation of any age excused it for good, and tests on real processes forgive `NEED_MET`, so nothing failed them. It now stands only until 15 s after its review is due. A new test failed before that. Nobody else has reviewed this |
+| `MAJORITY`: three zones overturn a dismissal after 8 s (bug 384) | Looser, and justified: models of three zones must be able to decide. Two machines and a majority of those heard are still needed, and one no still stops it. The old expected failure still fails, but its story passes once the second group votes |
+| `MAJORITY`: a removed machine's votes end | Justified: its old votes are promised not to count. Its ayes go too |
+| A veto, a budget's place and an excuse end only on samples | Justified: only a healthy reading is a recovery, and an excuse takes a well minute. Between a deploy's reset and those samples either answer passes |
+| A notice supersedes a rollback by its date; a returned service is new | Another single answer, which the promises give |
+| Pods of doubtful version, two instances with a small share, a silent labelled series after a reset, samples awaited at a deploy | Looser. No promise settles these, so either answer passes, and the checker is no independent witness there |
+| A half-undone action is taken again; an overruled one ends an earlier one | It follows the gate. Both can now require an action, and no doctored record tests them |
+| The demo and tests on real processes forgive `NEED_MET`; chaos tests also `MISS_PAGES` and `SCRIPTED` | As strict as before, since all three are new. But no chaos test fails on an action against the script, and the demo says "kept" above a line that counts late actions |
+| The simulator ignores no check; hunts need the named failure; `NEED_MET`, labels, retractions | Stricter. The widened patterns still accept less than "any failure" did |
+| `tests/evidence/histories.py` passes unlisted names, and retracts their samples | As strict. On today's gate, in seeds 0 to 650, the old harness gives 640 right and 11 paged, and the new one 651 right. Neither gives a wrong or a silent one |
+| Expected failures removed for 146, 157, 158, 199, 231, 368, 371 and 375 | Fixed as far as they went: the old tests pass unchanged |
+| That for 383 | It still fails. It wanted a cause named with no past to name it from. Its successor requires no vote, no rollback and a standing page. Justified |
+| That for 190 | It still fails, and its successor asks something else: a slot for each rollback. That an unrelated need waits behind 1,500 others, as it still does, now has no expected failure |
+| That for 350 | Stricter, with 8 s for 15 |
+| A fact outlasts its stale marker by two minutes; a resolved alert needs a host that was heard throughout | Other answers, on the side of not acting. The backlog test can still fail: a fact that is 124 s old counts |
+| `test_rollback` no longer asserts that tending finds nothing | Justified by bug 392. A test of the gate now drops news of the agent's own undo, though only of a drain |
+| The gateway's pauses lose their tests; secrets must be absent; events are stored with no gate; lifts give a prefix; `test_peers` | They follow a fix, and are as strict |
+| Not declared: `bench` waits 3 s for a status; `free_port` holds its number; a chaos test names `RUNS_ONCE` | No check of the product is looser |
+
+### The claims that no fix is possible
+
+| bug | verdict |
+|---|---|
+| 232 | It holds. The dependency may have failed with no other sign, and the slot closes and pages in time. Its test passes on the old code too, so it shows a limit and no fix |
+| 229 | **Not shown.** No answer is right in both stories, but not acting and paging is safe in both. That would not cost "every rollback": in both stories the hosts change after the notice. Paging only then was never tried |
+| 109 | It holds for what members alone can read. **Not shown with Kubernetes:** its objects outlive the snapshots, and their label holds a fence and an action's hash, which could be compared with the log before a write. Nor is it fixed "wherever something outlives" them, since an action can start before the check ends |
+
+### Failing and fragile tests
+
+Of 16 fresh seeds of `simulate system` one failed, which is [bug 432](bug-432-disputed-heir.md). No test was seen to fail now and then. These could, on a starved host:
+
+- `tests/demo/test_demo.py` now fails on `SCRIPTED`, which the chaos tests forgive because late samples can break it.
+- `tests/bench/test_commands.py` forgives a late action, but still requires that none is escalated.
+- `test_a_late_lift_spares...` needs three requests within 60 s. Two new Kubernetes tests wait 30 s where others wait 120.
