@@ -427,3 +427,4 @@ Redesigns and checks that came of them:
 | [424](bug-424-a-hold-during-a-catch-up.md) | a hold that came while an executor waited for its gate was missed |
 | [425](bug-425-a-new-need-takes-freed-room.md) | a new need takes freed room ahead of older ones |
 | [430](bug-430-a-rollback-to-an-older-version.md) | In one simulated run, the checker wants another version for a rollback |
+| [432](bug-432-disputed-heir.md) | The gate and the checker disagree on the heir of a failing pod |

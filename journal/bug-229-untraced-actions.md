@@ -14,4 +14,6 @@ stories that go wrong gives the very same log as one in which the present action
 Waiting does not part them, since a rollout may pause for any time. To page whenever both fit is to give up every rollback of a service that
 lists only hosts, which the brief requires. The remedy is more evidence: list the instances, or name pods in the telemetry.
 
+An independent review did not accept this as a proof. In both stories the service's hosts change after the notice, so paging only then would keep its other rollbacks. That has not been tried.
+
 **Test.** `tests/known_bugs/test_checks.py`, expected to fail.

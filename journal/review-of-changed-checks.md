@@ -122,3 +122,6 @@ Of 16 fresh seeds of `simulate system` one failed, which is [bug 432](bug-432-di
 - `tests/demo/test_demo.py` now fails on `SCRIPTED`, which the chaos tests forgive because late samples can break it.
 - `tests/bench/test_commands.py` forgives a late action, but still requires that none is escalated.
 - `test_a_late_lift_spares...` needs three requests within 60 s. Two new Kubernetes tests wait 30 s where others wait 120.
+
+The reviewer's own change to `NEED_DECIDED` was read by someone else. It only narrows an excuse, and its test has a case on each side of the bound.
+The expected failure of bug 190 that had been replaced is back, in `tests/known_bugs/test_unrelated_needs.py`.

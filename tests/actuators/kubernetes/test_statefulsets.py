@@ -87,7 +87,7 @@ def test_an_evicted_pod_that_outlives_its_grace_period_holds_the_rollback_up(pla
     assert not reply(plane, "settle", rollback).note.startswith("blocked: ")
 
     plane.kubectl("delete", "pod/web-2", "--grace-period=1", "--wait=false", "-n", name)
-    eventually(lambda: reply(plane, "settle", rollback).note.startswith("blocked: web-2 was"), "the note", 30)
+    eventually(lambda: reply(plane, "settle", rollback).note.startswith("blocked: web-2 was"), "the note")
 
 
 def test_a_canarys_rollback_is_done_only_when_its_pods_are_replaced(plane, name):

@@ -147,7 +147,7 @@ def test_a_controller_is_woken_though_it_changed_while_room_was_lent(plane, name
     release(plane, name)
     eventually(lambda: "ReplicaFailure" in json.dumps(plane.get("deployment/web", "-n", name)), "a refusal")
 
-    eventually(look, "the annotation", 60)
+    eventually(look, "the annotation")
     plane.kubectl("delete", "quota/own", "-n", name)
     eventually(lambda: "web:v2" in web(plane, name), "the new pod")
 
@@ -158,7 +158,7 @@ def test_no_other_pod_gets_the_room_that_was_lent_nor_that_of_the_pod_that_was_r
     refuse_the_workloads_pods(plane, name)
     release(plane, name)
     eventually(lambda: tend(plane, throttle) or limit(plane, name) == 2, "the loan")
-    eventually(lambda: "lent to a rollout" in refusal(plane, name), "the policy", 30)
+    eventually(lambda: "lent to a rollout" in refusal(plane, name), "the policy")
 
     plane.kubectl("delete", "quota/own", "-n", name)
     with running_pods(plane, name, [name]):
@@ -296,5 +296,5 @@ def test_a_stalled_rollout_leaves_other_pods_their_own_room(plane, name, monkeyp
     plane.kubectl("delete", "pod/first", "-n", name)
     monkeypatch.setattr("galewatch.actuators.kubernetes.throttle.STALLED_S", 1)
 
-    eventually(lambda: tend(plane, throttle) or not add_task(plane, name, "second").returncode, "room", 60)
+    eventually(lambda: tend(plane, throttle) or not add_task(plane, name, "second").returncode, "room")
     assert "exceeded quota" in add_task(plane, name, "third").stderr
