@@ -1,5 +1,7 @@
 """A leader takes no more than it can commit, and one that is slow gives way."""
 
+import math
+
 import pytest
 
 from galewatch.log import api
@@ -28,6 +30,7 @@ def seconds_to_store(stage, *arguments, **options):
 def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
     stage = with_links(100)
     leader, requests = stage.leader, []
+    stage.members[leader].state.on_trial_until = math.inf  # The next test has the change of leader.
     for _ in range(8):
         requests += [stage.submit(FRAME, [Batch(1)]) for _ in range(10)]
         assert seconds_to_store(stage, b"modest", [Batch(1)]) < 1
@@ -38,6 +41,24 @@ def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
     assert all(answer in stored or answer.overloaded for answer in answers)
     assert len(stored) == sum(entry.payload == FRAME for entry in stage.log(leader)) >= 12
     assert stage.leader == leader
+
+
+def test_bulky_senders_move_the_lead_at_most_once_and_the_rest_goes_on():
+    """A leader cannot tell that other links are no wider. Like the client, this resends after a change."""
+    stage = with_links(100, segment_bytes=4 << 20)
+    term, resent = stage.members["a"].state.term, 0
+    for _ in range(8):
+        for _ in range(10):
+            stage.submit(FRAME, [Batch(1)])
+        for batches, kind in ([Batch(1)], Kind.EVENTS), ((), Kind.STOP):
+            began, request = stage.now, stage.submit(b"small", batches, kind=kind)
+            stage.until(lambda request=request: request in stage.answers)
+            if isinstance(stage.answers[request], Declined):
+                resent += 1
+                stage.write(b"small", batches, kind)
+            assert stage.now - began < 1
+    assert resent <= 1
+    assert stage.members["a"].state.term <= term + 1
 
 
 def test_a_frame_that_was_slow_to_commit_is_followed_by_a_gap_for_decisions():

@@ -37,7 +37,8 @@ class Settings:
     hand_over_s: float = 0.5
     heirs_trial_s: float = 20.0
     """A member that takes over from a sluggish leader does not give way for that reason any sooner."""
-    slow_write_s: float = 0.25
+    slow_write_s: float = 0.1
+    """An entry may wait for two writes, so slower ones can make it late through no fault of the leader."""
     disk_stall_s: float = 2.0
     ready_s: float = 1.5
     """A member is ready while it has kept up with a commit this recently."""
