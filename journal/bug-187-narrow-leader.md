@@ -6,7 +6,7 @@
 
 **Cause.** A leader handed over only for its own disk.
 
-**Fix.** (Bug 350 has since changed these figures.) It gives way after 3 s of commits that are over 1 s late and under 1 MiB/s, if three followers report quick
+**Fix.** (Bugs 350 and 417 have since changed this rule.) It gives way after 3 s of commits that are over 1 s late and under 1 MiB/s, if three followers report quick
 disks. It does not drain first, which would take too long. The heir stays for at least 20 s.
 
 **Tests.** `tests/log/test_overload.py`. The case passes, with all eight drains on time.

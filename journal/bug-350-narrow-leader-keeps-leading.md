@@ -6,7 +6,7 @@
 
 **Cause.** Only commits that were over 1 s late counted. Senders that wait for their answers keep the delay under that.
 
-**Fix.** The leader looks for a standing queue: 4 s in which even the quickest commit was late. Late is four times the
+**Fix.** (Bug 417 has since changed this rule.) The leader looks for a standing queue: 4 s in which even the quickest commit was late. Late is four times the
 term's quickest, which allows for distance, and from 0.2 to 1 s. A lower threshold also catches a cluster whose links are all
 full, so each heir that does no better stays three times as long as the last, up to 10 minutes.
 
