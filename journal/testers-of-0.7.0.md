@@ -106,3 +106,42 @@ Most are from reading only, and later fixes may have removed some.
 ### The fixes to causes and votes
 
 All were followed. [What came of them](leads-of-causes.md).
+
+## A second group of testers
+
+Three began on 8d92fd6, and three more tried the fixes that followed. Their finds are among the bugs from 391 on. The first three each lost about 25 minutes to an outage of their own.
+
+### A record against every promise
+
+One run on seven machines, with 24 overlapping faults, 11,360 requests and 916 actions, broke nothing. It used an earlier tester's recorder and checker. The broken promises come from separate scripts.
+
+| verdict | promises |
+|---|---|
+| Broken | K8, B7 (407); D2 (407, 408); S5 (408); S1, S8 (409) |
+| Kept | A1 to A5, A9 A10 A12 A14 A16 A19; B1 to B5, B9 to B11; C4; D1, D3 to D6, D8 D9 D10 (rack) D13 D14, D16 to D18; K1 to K3, K5 K23 (`failed`); L1 L2 (kills only) L3 L7 L11 L14; O3 O4; R1, R3 to R5; S4 S6 S7 S9 S10 S13; T1 T2 T16 |
+| Not exercised, or not checked | Every other. No run was at the brief's size, or had halted gates, an entry set aside, or holds while gates lagged |
+
+These held once each: a ten-machine upgrade from 0.6.0 that was given up and done again, an upgrade with Kubernetes actions under way, whole rotations, expired certificates, and a move to a SeaweedFS archive under Object Lock.
+
+### Leads that were not followed
+
+All are from reading only.
+
+| part | lead |
+|---|---|
+| Gate | A claimed drain whose host leaves keeps its departure even if it is then cancelled: an hour of budget, and a false `returned` page |
+| Gate | `resumed` is set only on a new term, so open slots may escalate at once after a pause of all five |
+| Versions | `Verdict.calm_to` pools all rollback conditions, so a shadow kind's healthy latency may pay a failed version's proof |
+| Versions | A policy edit judges all put-off verdicts in one step. Try it during a deploy of the whole fleet |
+| Versions | A notice for a hosts-only service, dated 6 s back, once led to no rollback in 20 s |
+| Evidence | Two partial retractions against a version's verdict, as in 394. An undo just after a deploy resets a host's condition |
+| Evidence | An alert that is a fact ends on any resolve, even a failed scrape's. A family's hash has 13 bits. A series with its own tenant and namespace is charged to the namespace |
+| Discovery | A host that is known by its address should lose its facts when it gets a name. `inventory accept` takes whatever partial list stands then |
+| Gateway | `Statements._variants` never decays, so label churn may raise a fact's price for good. A pasted actuator URL of the form `/~HASH` is taken for a real path |
+| Reasoners | A Python reasoner's `SystemExit` is not an abstention |
+| Log | A worker whose generation is in the future asks for a new one every 0.5 s |
+| Machines | A worker that is added again at a new address should stay `unmet`. `machine rotate` waits for ever for a member that was replaced meanwhile |
+| Upgrade | `marks_rollback` does not know 0.6.0's label. 0.6.0's actions in force have no `params`, so a person's same action may not merge |
+| Archive | A move after a recovery from an older backup copies segments under both their names |
+
+Nobody has tried on real processes: the fixes of 231, 398, 399, 400, 393 and 417, `galewatch backup`, a real Collector, the client over TLS, file and URL sources, limits on memory, or this release under 0.6.0's `rbac.yaml`.
