@@ -1,4 +1,4 @@
-# Bug 417: a leader whose link of 50 Mbit/s was full kept leading
+# Bug 417: a leader whose link of 50 Mbit/s was full kept leading (open in part)
 
 **Found by** the model-run fixer of bug 350. It is what the fixes of bugs 187 and 350 left.
 
@@ -25,6 +25,8 @@ followed by one three times as long. These keep a busy host from moving the lead
 The test of bulky senders in `tests/log/test_overload.py` required that a leader with a full link of 100 Mbit/s stay, which is this
 bug seen from the other side. It now holds the leader in place, and a second test allows one change.
 
+What is left is in `tests/known_bugs/test_narrow_leader.py`.
+
 **On real processes.** Storms at the brief's size, in a network namespace on 32 shared cores. The fault begins 12 s before the storm's
 peak, which lasts 10 s. A starved machine runs for 25 ms in every 250, and a dead one is frozen. Each row is one run.
 
@@ -37,8 +39,10 @@ peak, which lasts 10 s. A starved machine runs for 25 ms in every 250, and a dea
 | Dead | 8102 | 36 | within 2 s | 3.9, 11.9 | 0.2% | 2 of 1,271 |
 | 50 Mbit/s | 8102 | 45 | 14 s after the peak began | most never decided | 57% | 645 of 1,177 |
 | Starved | 8102 | 31 | after 6 s | 2.5, 20.3 | 2.9% | 0 of 1,262 |
+| 50 Mbit/s | 8103 | 93 | none: commits were late only about half of the time | most never decided | 95% | 1,158 of 1,226 |
+| Dead | 8103 | 169 | within 2 s | most never decided | 99% | 488 of 495 |
 
-So the slow leader went in every run, and with no fault the leader stayed. **These runs do not show that slow is no worse than dead.** With
+So the slow leader went in every run but one, and with no fault the leader stayed. **These runs do not show that slow is no worse than dead.** With
 seed 8102 both slow runs were later than the control. With seed 8101 even the run with no fault broke the promise of 15 s, probably for want of
 processors. A traced repeat of seed 8102 at 50 Mbit/s, which was not checked, gave way 4.1 s after the link had filled. Why the first took 14 s is
 not known: followers whose writes took over 0.1 s would explain it. The comparison needs a quiet host.

@@ -125,3 +125,6 @@ Of 16 fresh seeds of `simulate system` one failed, which is [bug 432](bug-432-di
 
 The reviewer's own change to `NEED_DECIDED` was read by someone else. It only narrows an excuse, and its test has a case on each side of the bound.
 The expected failure of bug 190 that had been replaced is back, in `tests/known_bugs/test_unrelated_needs.py`.
+
+The test of bulky senders changed for bug 417, and was read by someone who did not write that. **It is looser**: one change of leader, and one resend, are now allowed
+when senders fill every link. The limit of 1 s stands, with the resend in it. No promise forbids that change, and a leader cannot tell its own narrow link from everybody's.
