@@ -418,7 +418,7 @@ Redesigns and checks that came of them:
 | [413](bug-413-fast-clock-copy.md) | a lagging copy from a fast clock ended a fact |
 | [414](bug-414-resumed-producer-drops-everything.md) | a producer that resumed from far back dropped every batch |
 | [415](bug-415-sibling-cleared-a-version.md) | a healthy series spoke for a failing sibling whose past had blurred |
-| [417](bug-417-a-full-link-of-50-mbit.md) | a leader whose link of 50 Mbit/s is full keeps leading (open) |
+| [417](bug-417-a-full-link-of-50-mbit.md) | a leader whose link of 50 Mbit/s was full kept leading (open in part) |
 | [419](bug-419-loan-starves-a-job.md) | a stalled rollout's loan shut a Job out of its own room |
 | [420](bug-420-kept-reading-and-addresses.md) | a kept reading missed that a service had begun to list addresses |
 | [421](bug-421-a-lost-note-is-never-sent-again.md) | a `blocked:` note whose append was lost never reached the log |
@@ -428,3 +428,4 @@ Redesigns and checks that came of them:
 | [425](bug-425-a-new-need-takes-freed-room.md) | a new need takes freed room ahead of older ones |
 | [430](bug-430-a-rollback-to-an-older-version.md) | In one simulated run, the checker wants another version for a rollback |
 | [432](bug-432-disputed-heir.md) | The gate and the checker disagree on the heir of a failing pod |
+| [436](bug-436-storm-on-a-busy-host.md) | on a busy host, a storm at the brief's size is decided late with no fault (open) |
