@@ -7,15 +7,15 @@ The manual and the journal admitted them. A model-run tester added the plugin's 
 | The path | It goes into `secrets/` with the password. The setting has 32 bits of its hash, so the gate still tells two actuators apart, and matches one that 0.6.0 logged. Quoted answers lose it too | `tests/actuators/test_secret_paths.py` |
 | A plugin's standard error | It goes only to the machine's own output. No filter could know what in it is secret | `test_a_credential_plugin_is_run_and_its_failure_is_not_final` |
 | A pager's answer | Already hidden, for listed peers too | `test_secret_paths.py` |
-| An unknown name | Its address comes from the log's members, or from the other members' rosters. A worker that nobody lists is refused | `tests/wire/test_identity.py` |
+| An unknown name | Its address comes from the log's members, or from the other members' rosters. | `tests/wire/test_identity.py` |
 
 **Still open, since each promise rules out another.**
 
 - A machine that is cut off has the same state whether or not a token was revoked meanwhile. It [must give metrics](bug-214-metrics-need-quorum.md) to a good token, so it gives them to that one too, until it is back.
 - A log member that no list in reach names is still believed. Let n1 sleep while n6 and n7 replace n2 and n3, and let n4 and n5 then fail. n1, n6 and n7 are a connected majority,
-  and nobody whom n1 knows can vouch for the other two.
+  and nobody whom n1 knows can vouch for the other two. So is a worker: refusing it [lost a stop](bug-416-snapshots-older-than-a-worker.md), which is worse.
 
 Both are in `tests/known_bugs/test_operations.py`.
 
 **Cost.** An actuator with a path needs its file in `secrets/`, in backups too. A guess at a short path can be checked against the hash. A path that an earlier release logged stays in the log.
-A new worker gets in up to two seconds after `machine add`, and an unknown name waits up to a second for a frozen member. These are bounds from the code, and were not timed.
+An unknown name waits up to a second for a frozen member. That is a bound from the code, and was not timed.

@@ -34,9 +34,14 @@ def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
         assert is_stopped(cluster) or cluster.json("GET", "/v1/overview")["pages"]
 
 
-@open_bug("bug 236: a log member that no list in reach names is taken at its word about its address")
-def test_236_a_copy_of_a_machine_that_a_peer_has_not_heard_of_is_refused(sites):  # noqa: F811
+@open_bug("bug 236: a machine that no list in reach names is taken at its word about its address")
+@pytest.mark.parametrize("holds_log", [True, False], ids=["a log member", "a worker"])
+def test_236_a_copy_of_a_machine_that_a_peer_has_not_heard_of_is_refused(sites, holds_log):  # noqa: F811
     server, real, copy = sites
+    real, copy = (
+        dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=holds_log))
+        for site in (real, copy)
+    )
     server = dataclasses.replace(
         server, cluster=msgspec.structs.replace(server.cluster, machines=[server.machine])
     )

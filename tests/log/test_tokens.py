@@ -9,6 +9,7 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.upgrade import carry_tokens
+from galewatch.gateway.tokens import TokenCopy
 from galewatch.log import records as disk_records
 from galewatch.log import tokens
 from galewatch.log.basis import NAMES_AGE_S_MAX, Basis, Outdated
@@ -59,6 +60,29 @@ def test_a_recovery_may_revoke_every_token():
     generation = records.NewGeneration(7, "a test", revoke_tokens=True)
     table = ledger_of(ADA, generation, Grant("new", "d", ["operate"])).tokens
     assert (list(table.granted), table.is_first_revoked) == (["new"], True)
+
+
+def test_a_cluster_gets_its_first_token_although_a_generation_began_before():
+    ledger = Ledger(10)
+    ledger.apply(entry(1, pack_record(records.NewGeneration(7, "a test")), Kind.STOP))
+
+    async def restate_tokens(table, basis):
+        ledger.apply(entry(2, pack_restatement(table), Kind.MARK))
+
+    async def known(index):
+        assert ledger.tokens is not None, "nobody has restated the tokens"
+        return ledger.last.index, ledger.tokens
+
+    log = SimpleNamespace(
+        barrier=lambda: asyncio.sleep(0, ledger.head), restate_tokens=restate_tokens, tokens=known
+    )
+    copy = TokenCopy(SimpleNamespace(cluster=SimpleNamespace(first_token_digest="d")), log)
+    asyncio.run(copy.reach(ledger.head))
+    assert [grant.name for grant in copy.listed()] == ["admin"]
+
+
+def test_a_generation_that_revokes_the_tokens_outdates_every_copy_of_them():
+    assert ledger_of(records.NewGeneration(7, "a test", revoke_tokens=True)).latest.tokens == 2
 
 
 def test_nothing_that_looks_like_an_order_stops_the_ledger():

@@ -137,16 +137,13 @@ def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(sites
     asyncio.run(run())
 
 
-def test_a_worker_that_nobody_lists_is_refused_until_it_is_added(sites):
+def test_a_worker_that_nobody_lists_is_heard_since_snapshots_may_be_older_than_it(sites):
     server, worker, _ = sites
     server = listing(server, server.machine)
     worker = dataclasses.replace(worker, machine=msgspec.structs.replace(worker.machine, holds_log=False))
 
     async def run():
         async with serving(server), serving(worker):
-            with pytest.raises(Unavailable, match="has none for it"):
-                await ping(worker, server)
-            roster.write(server, roster.Roster(1, [server.machine, worker.machine]))
             await ping(worker, server)
 
     asyncio.run(run())

@@ -139,7 +139,7 @@ class Archiver:
             if lookout.generation == generation:
                 await duty.call(archive.keep_sighting, generation, sighting)
 
-        lookout: Lookout = Lookout(log, "its archive", kept, keep)
+        lookout: Lookout = Lookout(log, self._site.cluster.id, "its archive", kept, keep)
         while member.leads and archive is self.archive and member.members.generation == generation:
             await lookout.look()
 

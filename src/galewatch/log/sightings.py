@@ -24,6 +24,7 @@ KEEP_EVERY_S = 60.0
 
 
 class Sighting(msgspec.Struct, frozen=True, array_like=True):
+    cluster: str
     generation: int
     index: int
     time: float
@@ -35,10 +36,10 @@ _SIGHTING = msgspec.msgpack.Decoder(Sighting)
 
 class Lookout:
     def __init__(
-        self, log: LogClient, who: str, kept: bytes, keep: Callable[[bytes], Awaitable[None]]
+        self, log: LogClient, cluster: str, who: str, kept: bytes, keep: Callable[[bytes], Awaitable[None]]
     ) -> None:
         """`kept` is what `keep` was last given, or empty. `keep` may raise `Unavailable`."""
-        self._log, self._who, self._keep = log, who, keep
+        self._log, self._cluster, self._who, self._keep = log, cluster, who, keep
         self._last: Sighting | None = None
         with contextlib.suppress(Malformed):
             self._last, _ = records.decode(_SIGHTING, kept)
@@ -59,13 +60,15 @@ class Lookout:
 
     async def _has_lost_the_last(self, head: Head) -> bool:
         last, generation = self._last, head.latest.generation
-        if last is None or last.generation != generation:
-            return last is not None and last.generation > generation
+        if last is None or last.cluster != self._cluster:
+            return False
+        if last.generation != generation:
+            return last.generation > generation
         return last.index > head.index or await self._time_at(last.index) != last.time
 
     async def _sight(self, head: Head) -> None:
         self.generation = head.latest.generation
-        self._last = Sighting(self.generation, head.index, await self._time_at(head.index))
+        self._last = Sighting(self._cluster, self.generation, head.index, await self._time_at(head.index))
         if head.stop_index != self._kept_stop_index or time.monotonic() - self._kept_at >= KEEP_EVERY_S:
             await self._keep(records.encode(self._last))
             self._kept_stop_index, self._kept_at = head.stop_index, time.monotonic()

@@ -85,27 +85,33 @@ def pack_restatement(tokens: Tokens) -> bytes:
     return msgspec.msgpack.encode(_Restatement(tokens))
 
 
+def _change_in(entry: Entry) -> Tokens | Grant | Revoke | _NewGeneration | None:
+    try:
+        if entry.kind is Kind.MARK and entry.payload.startswith(_RESTATEMENT_BEGINS):
+            return msgspec.msgpack.decode(entry.payload, type=_Restatement).tokens
+        if entry.kind is Kind.MARK or type_of(entry) not in (b"grant", b"revoke", b"generation"):
+            return None
+        order = _orders.decode(entry.payload[len(FORMAT) :])
+    except msgspec.DecodeError:
+        return None  # Nothing that a client writes may stop the log.
+    return None if isinstance(order, _NewGeneration) and not order.revoke_tokens else order
+
+
 def bears_on_tokens(entry: Entry) -> bool:
-    if entry.kind is Kind.MARK:
-        return entry.payload.startswith(_RESTATEMENT_BEGINS)
-    return type_of(entry) in (b"grant", b"revoke", b"generation")
+    """A gateway makes the first restatement only while no entry has."""
+    return _change_in(entry) is not None
 
 
 def after(tokens: Tokens | None, entry: Entry) -> Tokens | None:
     """The tokens after an entry. It changes those that it is given. None stands for unknown."""
-    if not bears_on_tokens(entry):
+    change = _change_in(entry)
+    if isinstance(change, Tokens):
+        return change
+    if tokens is None or change is None:
         return tokens
-    try:
-        if entry.kind is Kind.MARK:
-            return msgspec.msgpack.decode(entry.payload, type=_Restatement).tokens
-        order = _orders.decode(entry.payload[len(FORMAT) :])
-    except msgspec.DecodeError:
-        return tokens  # Nothing that a client writes may stop the log.
-    if tokens is None:
-        return None
-    if not isinstance(order, _NewGeneration):
-        tokens.obey(order)
-    elif order.revoke_tokens:
+    if isinstance(change, _NewGeneration):
         tokens.granted.clear()
         tokens.is_first_revoked = True
+    else:
+        tokens.obey(change)
     return tokens

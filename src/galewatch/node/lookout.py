@@ -19,7 +19,7 @@ async def until_new_generation(site: Site) -> None:
             await asyncio.to_thread(write_file, path, sighting)
 
     with contextlib.closing(LogClient(site)) as log:
-        lookout, first = Lookout(log, site.machine.name, kept, keep), None
+        lookout, first = Lookout(log, site.cluster.id, site.machine.name, kept, keep), None
         while first in (None, lookout.generation):
             first = lookout.generation
             await lookout.look()

@@ -44,12 +44,13 @@ class DialBack:
         return None
 
     async def _addresses(self, caller: Machine) -> list[Machine]:
-        """A log member that no list in reach names is taken at its word. It may be a successor that this
-        machine has slept through, and the two may need each other for a majority."""
+        """A machine that no list in reach names is taken at its word. It may be a successor that this
+        machine has slept through, and needs for a majority. Or it may be a worker that the log forgot when
+        snapshots were put back, and the only one that can tell it so."""
         listed = [*self._site.cluster.machines, *roster.read(self._site).machines, *self.log_members()]
         if not any(one.name == caller.name for one in listed):
             with contextlib.closing(Fanout(self._site, Port.SUPERVISOR)) as supervisors:
                 members = dict.fromkeys(one for one in listed if one.holds_log)
                 told = await supervisors.ask(members, STATUS, None)
             listed = [one for status in told.values() if status.roster for one in status.roster.machines]
-        return [one for one in listed if one.name == caller.name] or [caller] * caller.holds_log
+        return [one for one in listed if one.name == caller.name] or [caller]

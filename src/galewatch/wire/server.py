@@ -127,9 +127,7 @@ class _Accepted(Connection):
             instances.confirm(name, hello.instance, self)
             self._admit()
         elif answer.result() is None:
-            self._refuse(
-                Welcome(f"it cannot reach {name}'s supervisor at {name}'s address, or has none for it")
-            )
+            self._refuse(Welcome(f"it cannot reach {name}'s supervisor at {name}'s address"))
         else:
             self._refuse(Welcome(f"it reaches another {name} at {name}'s address", twin=True))
 
