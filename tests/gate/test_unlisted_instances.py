@@ -5,7 +5,9 @@ import random
 import pytest
 
 from galewatch.evidence import unlisted
+from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.ledger import KEPT_S
+from galewatch.evidence.releases import current_release
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import continued, traces_of, word_of
 from galewatch.gate import records
@@ -49,6 +51,34 @@ def test_a_retraction_reaches_them(subject, last_good):
     web.record(records.Retract("error_rate", subject, Retraction([], first, web.head, web.time)))
     catch_up(web, True)
     assert once_settled(web, V3) == ("v3", last_good)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("are_versioned", [False, True])
+@pytest.mark.parametrize("is_good", [False, True])
+@pytest.mark.parametrize("short_of", ["keeping", "keeping noting", "reading", "room"])
+def test_what_is_left_out_leaves_the_version_unknown(monkeypatch, restarts, are_versioned, is_good, short_of):
+    web = on_v1(are_versioned)
+    if short_of == "room":
+        monkeypatch.setattr(unlisted, "SUBJECTS_MAX", 1)
+    else:
+        for ration in short_of.split():
+            setattr(web.gate.seen.histories.unlisted.rations, ration, Allowance(per_s=0.001, burst=12))
+    web.deploy("v2")
+    web.scrape(V2, times=4)
+    web.scrape(V2 * is_good, V2 * (not is_good), times=11)
+    if restarts:
+        web.gate = Gate(web.gate.checkpoint())
+    catch_up(web, are_versioned)
+    assert once_settled(web, V3) is None
+    assert current_release(web.gate.seen.notices("web"), [], 900).in_doubt == "v2"
+
+
+def test_a_flood_is_kept_only_as_far_as_its_ration():
+    web = on_v1()
+    web.scrape(pods("v2", range(3), each=6000), times=6)
+    kept = web.gate.seen.histories.unlisted.newcomers
+    assert 40_000 <= sum(len(one.samples) // 32 for one in kept.values()) < 100_000
 
 
 def test_they_call_for_no_action():

@@ -28,7 +28,7 @@ from galewatch.evidence.releases import Notice
 from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
-from galewatch.evidence.unlisted import Newcomer
+from galewatch.evidence.unlisted import Gap, Newcomer, Rations, Unlisted
 from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, origin_of
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
@@ -59,6 +59,8 @@ class Observed(msgspec.Struct, frozen=True):
     ledgers: dict[int, Ledger] = {}
     newcomers: list[Newcomer] = []
     verdict_turns: Allowance = msgspec.field(default_factory=backlog.new_turns)
+    gaps: list[Gap] = []
+    rations: Rations = msgspec.field(default_factory=Rations)
 
 
 OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes", "newcomers"
@@ -434,6 +436,8 @@ class Observations:
             sifted(self.histories.ledgers),
             list(self.histories.unlisted.newcomers.values()),
             copy.copy(self.verdict_turns),
+            list(self.histories.unlisted.gaps.values()),
+            copy.deepcopy(self.histories.unlisted.rations),
         )
 
     def restore(self, saved: Observed) -> None:
@@ -444,7 +448,7 @@ class Observations:
         self.histories.by_series.update(saved.notices)
         for series, ledger in saved.ledgers.items():
             self.histories.put(series, ledger)
-        self.histories.unlisted.newcomers.update({one.name: one for one in saved.newcomers})
+        self.histories.unlisted = Unlisted(saved.newcomers, saved.gaps, saved.rations)
         self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
         series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
         self._changed[series] = positions

@@ -182,11 +182,15 @@ class Rollouts:
         """Of those that join, by slot and condition."""
         unlisted, ids = self._seen.histories.unlisted, self._world.catalog.instance_ids
         found = defaultdict[int, dict[str, list[Trace]]](dict)
-        for signal, tables in self._seen.tables.by_signal.items() if unlisted.newcomers else ():
-            for slot in move.joined if self._series(signal, move.joined) else ():
-                if newcomer := unlisted.take((signal, move.service, ids[slot] or ""), self._time):
-                    for name in filter(self._deploys.shares.__contains__, tables):
-                        found[slot][name] = newcomer.traces(tables[name])
+        for signal, tables in (
+            self._seen.tables.by_signal.items() if unlisted.newcomers or unlisted.gaps else ()
+        ):
+            symptoms = {name: table for name, table in tables.items() if name in self._deploys.shares}
+            for slot in move.joined if symptoms and self._series(signal, move.joined) else ():
+                if (id_ := ids[slot]) and (
+                    its := unlisted.traces((signal, move.service, id_), symptoms, self._time)
+                ):
+                    found[slot] |= its
         return dict(found)
 
     def _bears_on_verdict(self, service: int, move: Move, reversioned: list[int]) -> bool:

@@ -91,6 +91,13 @@ def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
 
 DROPPED = -1
 """In place of a pod."""
+_UNREAD = -1
+"""In place of a variant."""
+
+
+def unread(first: float, last: float) -> Trace:
+    """For samples that were not kept or not read, and may have been bad. Later ones do not clear it."""
+    return Trace((Stretch(first, last, 0, 0.0, 1, MIXED, FORGOTTEN),), last, variant=_UNREAD)
 
 
 def continued(early: Sequence[Trace], own: Sequence[Trace], rule: Rule) -> list[Trace]:
@@ -99,7 +106,7 @@ def continued(early: Sequence[Trace], own: Sequence[Trace], rule: Rule) -> list[
     for first in early:
         its = (at for at, one in enumerate(found) if one.variant == first.variant and one.pod != DROPPED)
         dropped = (at for at, one in enumerate(found) if one.pod == DROPPED)
-        if (at := next(chain(its, dropped), None)) is None:
+        if first.variant == _UNREAD or (at := next(chain(its, dropped), None)) is None:
             found.append(first)
         elif found[at].heard > -math.inf:
             found[at] = _joined(first, found[at], rule)
