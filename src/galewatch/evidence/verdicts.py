@@ -214,9 +214,25 @@ class Judge:
     # Which instances
 
     def _speakers(self, first: Notice, notice: Notice) -> list[Stay]:
+        """Each with the traces of only those conditions on which it speaks."""
+        cohort = list(self._cohort(first, notice))
+        if len(self._shares) < 2:
+            return self._speakers_among(cohort, self._stays, first, notice)
+        found: dict[tuple[int, float, float], Stay] = {}
+        for name in self._shares:
+            narrowed = {id(stay): _on_condition(stay, name) for stay in self._stays}
+            its = [narrowed[id(stay)] for stay in cohort]
+            for stay in self._speakers_among(its, list(narrowed.values()), first, notice):
+                other = found.get(key := (stay.slot, stay.since, stay.left), stay)
+                is_ready = other.is_ready or stay.is_ready
+                found[key] = replace(stay, traces=other.traces | stay.traces, is_ready=is_ready)
+        return list(found.values())
+
+    def _speakers_among(
+        self, cohort: list[Stay], stays: list[Stay], first: Notice, notice: Notice
+    ) -> list[Stay]:
         """The cohort. But instances that have yet to show anything do not outweigh the version's past."""
         period = (first.ts, first.position), (notice.ts, notice.position)
-        cohort = list(self._cohort(first, notice))
         others, tried, new = (list[Stay]() for _ in range(3))
         for stay in cohort:
             is_its = stay.version in (None, first.version)
@@ -231,7 +247,7 @@ class Judge:
         lately = max(came, min(stay.since for stay in new) - LATE_S)
         replaced = [
             stay
-            for stay in self._stays
+            for stay in stays
             if id(stay) not in chosen
             and stay.version in versions
             and lately < stay.left < notice.ts
@@ -395,6 +411,10 @@ class Judge:
             if is_overdue and (stay.had_aliases or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0))
+
+
+def _on_condition(stay: Stay, condition: str) -> Stay:
+    return replace(stay, traces={name: its for name, its in stay.traces.items() if name == condition})
 
 
 def _had_gone(word: Word, trace: Trace, rule: Rule, last: float) -> bool:
