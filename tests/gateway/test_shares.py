@@ -79,7 +79,7 @@ class StuckGates:
     async def _append(self, kind, payload, batches, resend, basis, is_modest):
         return Appended(1, [Stored(1, batch.count) for batch in batches])
 
-    async def _book(self, work_s, is_spent=False):
+    async def _book(self, work_s, is_spent=False, key=None):
         return 0
 
     async def head_index(self):

@@ -14,6 +14,7 @@ from galewatch.gateway.intake import Intake
 from galewatch.gateway.statements import Statements
 from galewatch.log import ration
 from galewatch.log.basis import Outdated
+from galewatch.log.entries import Batch
 from galewatch.log.requests import Declined
 from tests.gateway.test_shares import FLOOD, MODEST, StuckGates, store
 from tests.log.stage import Stage
@@ -30,8 +31,8 @@ class Leader:
     def __init__(self):
         self.ration, self.waits = ration.Ration(), []
 
-    async def book(self, work_s):
-        if isinstance(wait_s := self.ration.book(work_s, 0), Declined):
+    async def book(self, work_s, key=None):
+        if isinstance(wait_s := self.ration.book(work_s, 0, key=key), Declined):
             raise Unavailable(wait_s.reason)
         self.waits.append(wait_s)
         return 0
@@ -64,6 +65,33 @@ def test_one_gateways_flood_of_notices_holds_back_the_others_and_no_facts_or_mod
         assert leader.waits == [0, 0]
 
     on_five_gateways(scene)
+
+
+def test_the_copies_of_a_batch_at_five_gateways_share_one_turn():
+    details = [Detail(row, "v2", key=("deploy", "s1", None, None)) for row in range(400)]
+    rows = Rows(np.ones(400, np.int64), np.zeros(400), np.zeros(400), details, 1)
+
+    async def scene(leader, intakes):
+        leader.ration.book({"deploy": 0.4}, 0)
+        for seq in 1, 2, 3:
+            for intake in intakes:
+                await intake.store_rows(FLOOD, rows, Batch(400, "file", seq, 7), 1000)
+        assert leader.waits == pytest.approx([0.5] * 5 + [0.7] * 5 + [0.9] * 5)
+
+    on_five_gateways(scene)
+
+
+def test_a_turn_is_not_kept_for_a_copy_that_comes_much_later():
+    book, later = ration.Ration().book, ration.REMEMBERED_S + 1
+    assert book({"deploy": 0.4}, 0, key="a") == book({"deploy": 0.4}, later, key="b") == 0
+    assert book({"deploy": 0.4}, later, key="a") == pytest.approx(0.5)
+
+
+def test_an_overrun_counts_once():
+    book = ration.Ration().book
+    for _ in range(5):
+        book({"deploy": 1}, 0, is_spent=True, key="a+1")
+    assert book({"deploy": 1}, 0) == pytest.approx((1 - ration.BURST_S) / ration.SHARE)
 
 
 def test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind():
@@ -126,7 +154,7 @@ def test_a_large_request_pays_for_what_slow_gates_took_over_it(work_s, took_s, o
     async def await_majority(*_):
         clock.now = min(clock.now + 1, took_s)
 
-    async def book(work_s, is_spent=False):
+    async def book(work_s, is_spent=False, key=None):
         spent.append(work_s["fact"] * is_spent)
         return 0
 

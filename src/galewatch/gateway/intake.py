@@ -131,7 +131,8 @@ class Intake:
                 f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
             )
             raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
-        async with self._statements.turn(sender, work_s, self._pace.machines):
+        key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
+        async with self._statements.turn(sender, work_s, self._pace.machines, key):
             return await self._store(sender, rows, batch, batch.count + STATEMENT_WEIGHT * count, size, basis)
 
     async def _store(

@@ -42,8 +42,8 @@ _VARIANT_BITS = 64
 class Statements:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
-        self._large = asyncio.Queue[tuple[float, dict[str, float]]]()
-        """When each was stored, and its work."""
+        self._large = asyncio.Queue[tuple[float, dict[str, float], str | None]]()
+        """When each was stored, its work and its key."""
         self._shares = defaultdict[str, Shares](Shares)
         self._variants = defaultdict[int, int](int)
         """For each series of facts, a bit for each hash of labels that has come here."""
@@ -71,8 +71,13 @@ class Statements:
         return counts.total(), work_s
 
     @contextlib.asynccontextmanager
-    async def turn(self, sender: int, work_s: dict[str, float], gateways: int) -> AsyncIterator[None]:
-        """For the block that stores them. Raises `Unavailable` if the wait would be long."""
+    async def turn(
+        self, sender: int, work_s: dict[str, float], gateways: int, key: str | None = None
+    ) -> AsyncIterator[None]:
+        """For the block that stores them. Raises `Unavailable` if the wait would be long.
+
+        Copies of one batch have the same `key`.
+        """
         now, per_s = time.monotonic(), RESERVED_EVENTS * gateways / UNBOOKED_SHARE
         owed_s = {
             role: its
@@ -83,7 +88,7 @@ class Statements:
             for role, its in owed_s.items():
                 self._unused_s[role] -= its
         else:
-            await asyncio.sleep(await self._backend.log.book(owed_s))
+            await asyncio.sleep(await self._backend.log.book(owed_s, key=key))
         try:
             yield
         except Outdated:
@@ -91,23 +96,24 @@ class Statements:
                 self._unused_s[role] = max(self._unused_s[role], its)
             raise
         if large_s := {role: its for role, its in owed_s.items() if its >= STALL_S}:
-            self._large.put_nowait((time.monotonic(), large_s))
+            self._large.put_nowait((time.monotonic(), large_s, key))
 
     async def run(self) -> NoReturn:
         while True:
             with contextlib.suppress(Unavailable):
                 await self._pay_for_overrun(*await self._large.get())
 
-    async def _pay_for_overrun(self, stored_at: float, work_s: dict[str, float]) -> None:
+    async def _pay_for_overrun(self, stored_at: float, work_s: dict[str, float], key: str | None) -> None:
         """Bit by bit, so that the next large request is put off before the gates are done with this one."""
         index = await self._backend.head_index()
         paid_s = estimate_s = sum(work_s.values())
+        bits = 0
         while paid_s < OVERRUN_MAX * estimate_s:
             asked_at = time.monotonic()
             await self._backend.gates.await_majority(index, Port.GATE)
             if (now := time.monotonic()) - asked_at < PROMPT_S:
                 return
             if (more_s := min(now - stored_at, OVERRUN_MAX * estimate_s) - paid_s) > 0:
-                paid_s += more_s
+                paid_s, bits = paid_s + more_s, bits + 1
                 shares_s = {role: more_s * its / estimate_s for role, its in work_s.items()}
-                await self._backend.log.book(shares_s, is_spent=True)
+                await self._backend.log.book(shares_s, is_spent=True, key=key and f"{key}+{bits}")

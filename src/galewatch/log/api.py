@@ -34,6 +34,7 @@ class Book(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
     work_s: dict[str, float]
     is_spent: bool = False
+    key: str | None = None
 
 
 class Barrier(msgspec.Struct, frozen=True, array_like=True, tag=True):

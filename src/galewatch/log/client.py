@@ -64,9 +64,10 @@ class LogClient:
         )
         return _present(reply.appended)
 
-    async def book(self, work_s: dict[str, float], is_spent: bool = False) -> float:
+    async def book(self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None) -> float:
         """Returns how long to wait before appending events that are so much work. See `ration.py`."""
-        return (await self._router.call(api.Book(work_s, is_spent), True, _now() + api.PATIENCE_S)).wait_s
+        request = api.Book(work_s, is_spent, key)
+        return (await self._router.call(request, True, _now() + api.PATIENCE_S)).wait_s
 
     async def barrier(self) -> Head:
         """A head that includes everything acknowledged to anyone before this call."""

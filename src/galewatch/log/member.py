@@ -128,11 +128,13 @@ class Member:
         if leader := self._leader_for(request):
             leader.append(request, kind, payload, batches, basis, is_modest)
 
-    def book(self, work_s: dict[str, float], is_spent: bool = False) -> float | Declined:
+    def book(
+        self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None
+    ) -> float | Declined:
         self._read_clock()
         if not isinstance(self._role, Leader):
             return self._not_leading()
-        return self._role.ration.book(work_s, self.state.now, is_spent)
+        return self._role.ration.book(work_s, self.state.now, is_spent, key)
 
     def barrier(self, request: int) -> None:
         if leader := self._leader_for(request):

@@ -320,7 +320,7 @@ class _Process:
                 caller.reply.set_exception(Unavailable(reason))
 
     async def _book(self, request: api.Book) -> api.FromLeader:
-        booked = self._member.book(request.work_s, request.is_spent)
+        booked = self._member.book(request.work_s, request.is_spent, request.key)
         return api.FromLeader(booked) if isinstance(booked, Declined) else api.FromLeader(wait_s=booked)
 
     async def _replace(self, request: api.Replace) -> api.FromLeader:
