@@ -1,0 +1,17 @@
+# Bug 434: `galewatch send` of many notices crawled, or gave up half way
+
+**Found by** a model-run tester of rollbacks. It is a regression from the fix of [188](bug-188-floods-of-facts.md).
+
+**How it showed.** Of 160,000 notices to an idle cluster, one run gave up after 215 s with 92,137 stored, and another took
+251 s. 0.6.0 takes 12 s.
+
+**Cause.** A request waits up to 10 s for its turn, and the client hedges after 0.3 s. So a batch reached every gateway, and
+each booked it and paid for its overrun, though the gates fold it once. Besides, each bit of an overrun was partly counted twice.
+
+**The fix.** A booking has a key, made of the producer, the number and the digest. For 20 s the leader gives all copies the
+first one's turn, and charges nothing more. The bits of an overrun have keys too, and count once.
+
+**Tests.** `test_the_copies_of_a_batch_at_five_gateways_share_one_turn` and the two after it, in
+`tests/gateway/test_statements.py`.
+
+**Cost.** One more field in a booking. The ration itself stays, so such a file still takes minutes.
