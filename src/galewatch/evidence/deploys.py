@@ -303,23 +303,28 @@ class Deploys:
     def review(self, time: float, position: int | None) -> None:
         """With no position it takes all, and tells nobody. That is for an edit: all is read afresh then."""
         for series in self._histories.take_due(time, math.inf if position is None else REVIEWS_MAX):
-            self._histories.put(
-                series, ledger := replace(self._histories.ledgers[series], review_at=math.inf)
-            )
+            ledger = self._histories.ledgers[series]
+            is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
+            self._histories.put(series, ledger := replace(ledger, review_at=math.inf))
             if history := self._histories.by_series.get(series):
-                history, ledger = self._judged(series, history, ledger, time)
+                history, ledger = self._judged(series, history, ledger, time, is_urgent)
                 self._store(series, history, position)
             self._histories.put(series, self._pruned(series, ledger, time))
 
-    def _judged(self, series: int, history: History, ledger: Ledger, time: float) -> tuple[History, Ledger]:
+    def _judged(
+        self, series: int, history: History, ledger: Ledger, time: float, is_urgent: bool
+    ) -> tuple[History, Ledger]:
+        """`is_urgent` if samples or a retraction may have changed the past."""
         service, judge = self._world.subject_name(series, "service"), None
         symptoms = [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
         has_ailed = ledger.departed or any(self._seen.changed_at(one) for its in symptoms for one in its)
         judged = [history[0]]
         for previous, (first, notice) in zip(history, _periods(history), strict=False):
-            if notice.version == previous.version and not (has_ailed or notice.before):
+            calm = Verdict(first.version, first.ts, notice.ts)
+            is_unquestioned = notice.before is None or (notice.before == calm and not is_urgent)
+            if notice.version == previous.version and is_unquestioned and not has_ailed:
                 # It could only follow a rollback, and nothing has failed.
-                notice = replace(notice, before=Verdict(first.version, first.ts, notice.ts))
+                notice = replace(notice, before=calm)
             elif _is_stale(first, notice) or _is_open(notice.before, time):
                 slot = self._world.targets["service"][service]
                 judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
