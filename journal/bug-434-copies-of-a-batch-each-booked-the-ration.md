@@ -15,3 +15,10 @@ first one's turn, and charges nothing more. The bits of an overrun have keys too
 `tests/gateway/test_statements.py`.
 
 **Cost.** One more field in a booking. The ration itself stays, so such a file still takes minutes.
+
+**Still open: the pace.** With the fix, at a load of 170 to 200, the file did not give up, but was not done after 280 s. By the
+ration's arithmetic a batch of 15,000 takes 12.5 s, and 35 s where the gates overrun. The 3,000 a second after a burst of 50,000
+that 0.6.0 documents is not met: `tests/known_bugs/test_rations.py`.
+
+**A failed attempt.** A notice priced at 72 µs, and an overrun spread over twice its time and not five times. In a flood of
+160,000 notices at a load of 190, two of ten unrelated drains were late, the slower after 21 s. That was one run.
