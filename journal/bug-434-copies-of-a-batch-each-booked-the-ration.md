@@ -22,3 +22,5 @@ that 0.6.0 documents is not met: `tests/known_bugs/test_rations.py`.
 
 **A failed attempt.** A notice priced at 72 µs, and an overrun spread over twice its time and not five times. In a flood of
 160,000 notices at a load of 190, two of ten unrelated drains were late, the slower after 21 s. That was one run.
+The flood of facts was late too (22 s, load 175), though only one body was taken, so that was the body's own fold. Without the
+attempt, the slowest drains took 8.1 s (notices, load 147) and 6.9 s (facts, load 159), in one run each.
