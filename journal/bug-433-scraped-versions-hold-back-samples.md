@@ -15,6 +15,9 @@ process, at a load of 170 to 195, a repeat and a sample in rounds 10 to 16 took 
 services), and 210 to 260 µs after (100 services). `tests/gate/test_scraped_versions.py` counts the verdicts. A service that has
 ever ailed still has all its repeats judged.
 
-**Open: the second.** `tests/known_bugs/test_rations.py` shows it. Pricing a notice at 72 µs would allow 2,778 a second. It was
+In one run of the script with six rounds, at a load of 133 to 159, a gate used 17.5 s of CPU and the drains took 1.6, 14.8 and 1.1 s.
+
+**Open: the second.** In that run the samples still fell behind, by 31.5 s in round 6.
+`tests/known_bugs/test_rations.py` shows it. Pricing a notice at 72 µs would allow 2,778 a second. It was
 tried only together with a cheaper overrun, which [failed](bug-434-copies-of-a-batch-each-booked-the-ration.md). Not tried: a lower
 price for a repeat alone. A gateway does not know a service's version, and the fold of a repeat is still as dear as any notice's.
