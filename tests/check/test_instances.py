@@ -207,3 +207,30 @@ def test_no_rollback_is_owed_while_the_old_pods_last_samples_are_awaited(unheard
     scene.report("x y")
     scene.wait(20)
     assert [(need.kind, need.target) for need in scene.judge(page_entries).needs] == needed
+
+
+@pytest.mark.parametrize(
+    ("failing", "newcomer_samples", "may_pass_over"),
+    [("a b", 0, True), ("a b", 1, True), ("a b", 3, False), ("a", 1, False), ("b", 1, False)],
+)
+def test_a_pod_that_left_is_judged_in_the_place_of_one_with_no_whole_run(
+    failing, newcomer_samples, may_pass_over
+):
+    """Only b leaves, and after c and d have joined. So neither succeeds it."""
+    scene = Pods("p: q:")
+    scene.report("p q", value=0)
+    scene.deploy("v2")
+    scene.runs("a: b:", version="v2")
+    scene.report("a b", value=0)
+    scene.report(failing)
+    scene.runs("a: b: c: d:", version="v2")
+    scene.tick(1)
+    scene.runs("a: c: d:", version="v2")
+    event = {"service": "web", "signal": "error_rate", "value": 0}
+    for _ in range(newcomer_samples):
+        scene.tick(1)
+        scene.send(event | {"instance": "c"}, event | {"instance": "d"})
+    scene.deploy("v3")
+    scene.runs("x:v3 y:v3", version="v3")
+    scene.report("x y")
+    assert scene.rolled_back("v3", "v1") == ([] if may_pass_over else INADMISSIBLE)

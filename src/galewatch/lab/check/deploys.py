@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from itertools import product
+from itertools import islice, product, takewhile
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Retract
@@ -244,6 +244,7 @@ class Deploys:
         ):
             # Its rollout had begun, and the instances that it had replaced count too.
             rosters += map(roster.at, roster.changes(_moment(old), dated))
+        rosters += self._with_stand_ins(service, condition, old, dated)
         for members in rosters:
             witnesses = []
             for member in self._members(service, condition.signal, members):
@@ -259,6 +260,43 @@ class Deploys:
             for among, surely in product((witnesses, own), (True, False)):
                 backers, too_few = backing(premise, among, surely)
                 yield len(backers) > too_few
+
+    def _with_stand_ins(
+        self, service: str, condition: Condition, old: Release, dated: Moment
+    ) -> Iterator[list[Member]]:
+        """The instances at that moment, with failing ones that had left in the places of new ones that have
+        had no whole run. That is only if all the others were failing too."""
+        roster, came = self.roster(service), _moment(self.versions(service).origin(old))
+        low, high = condition.fires.interval
+
+        def may_fire(member: Member) -> bool:
+            history = self.history(service, condition.signal, member)
+            return condition in history and bool(
+                history[condition].before(*min(dated, member.left))[0] & State.FIRING
+            )
+
+        def is_untried(member: Member) -> bool:
+            samples = self._kept(service, condition.signal, member)
+            calm = sum(each[:2] < dated and not low < each.value < high for each in samples)
+            return came < member.joined and calm < condition.samples
+
+        if self._epoch().policy.signals[condition.signal].of != "instance":
+            return
+        members = roster.at(dated)
+        new = [each for each in members if each.version in (None, old.version) and not may_fire(each)]
+        if not (new and all(map(is_untried, new))):
+            return
+        lately = max(came.date, min(each.joined.date for each in new) - LATE_S)
+        gone = (
+            each
+            for each in sorted(roster.ever, key=lambda each: each.left, reverse=True)
+            if each.version in {one.version for one in new}
+            and lately < each.left.date
+            and each.left < dated
+            and any(self._kept(service, condition.signal, each))
+        )
+        if replaced := list(islice(takewhile(may_fire, gone), len(new))):
+            yield [each for each in members if each not in new[: len(replaced)]] + replaced
 
     def _may_be_unknown(self, service: str, deploy: Release, successor: Release, time: float) -> bool:
         kinds = (kind for kind in self._epoch().policy.actions.values() if kind.reverts_deploy_within_s)
