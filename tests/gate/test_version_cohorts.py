@@ -184,6 +184,21 @@ def test_the_heirs_of_failing_instances_fail_for_the_restored_version_by_their_o
     assert web.gate.arbiter.cases[ROLLBACK].rests
 
 
+@pytest.mark.parametrize("are_heirs_replaced", [False, True])
+def test_heirs_that_sent_nothing_do_not_fail_for_the_restored_version(are_heirs_replaced):
+    web, heirs = on_v1(are_versioned=False), V1
+    deploy(web, "v2", V1, V2, are_versioned=False)
+    web.scrape(bad=V2, times=6)
+    web.roll_back(("v2", "v1"))
+    web.wait(1)
+    swap(web, V2, heirs, are_versioned=False)
+    if are_heirs_replaced:
+        swap(web, V1, heirs := V2_AGAIN, are_versioned=False)
+    web.wait(5)
+    deploy(web, "v3", heirs, V3, are_versioned=False)
+    assert once_settled(web, V3) == ("v3", "v1")
+
+
 def test_the_heirs_of_failing_instances_are_of_a_deploy_whose_notice_comes_after_them():
     web = on_v1(are_versioned=False)
     hold(web)

@@ -245,7 +245,7 @@ def _word_of_samples(
             ]
             proof = min(one.position for one in (*leading, first)), first.position
             fired_ts = min(first.first, trace.fired_ts) if fired == 0 else first.first
-            if fired == 0 and bad >= rule.samples:
+            if fired == 0 and bad >= rule.samples and trace.heard > -math.inf:  # By a run of its own.
                 fired_ts = max(fired_ts, min(first.first, trace.born))
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
     standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
