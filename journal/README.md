@@ -418,7 +418,9 @@ Redesigns and checks that came of them:
 | [413](bug-413-fast-clock-copy.md) | a lagging copy from a fast clock ended a fact |
 | [414](bug-414-resumed-producer-drops-everything.md) | a producer that resumed from far back dropped every batch |
 | [415](bug-415-sibling-cleared-a-version.md) | a healthy series spoke for a failing sibling whose past had blurred |
+| [416](bug-416-snapshots-older-than-a-worker.md) | Members whose snapshots were older than a worker refused it, so a lost stop went unnoticed |
 | [417](bug-417-a-full-link-of-50-mbit.md) | a leader whose link of 50 Mbit/s was full kept leading (open in part) |
+| [418](bug-418-sighting-from-another-cluster.md) | A worker that came from another cluster stopped all actions |
 | [419](bug-419-loan-starves-a-job.md) | a stalled rollout's loan shut a Job out of its own room |
 | [420](bug-420-kept-reading-and-addresses.md) | a kept reading missed that a service had begun to list addresses |
 | [421](bug-421-a-lost-note-is-never-sent-again.md) | a `blocked:` note whose append was lost never reached the log |
@@ -426,6 +428,19 @@ Redesigns and checks that came of them:
 | [423](bug-423-returned-resolves-by-itself.md) | `returned KIND` resolved by itself after an hour |
 | [424](bug-424-a-hold-during-a-catch-up.md) | a hold that came while an executor waited for its gate was missed |
 | [425](bug-425-a-new-need-takes-freed-room.md) | a new need takes freed room ahead of older ones |
+| [426](bug-426-generation-before-the-tokens.md) | A new cluster answered 503 for good if a generation began before its tokens existed |
+| [427](bug-427-samples-of-unlisted-instances-stopped-decisions.md) | many samples of unlisted instances stopped every decision |
+| [428](bug-428-one-share-for-each-condition.md) | a shadow kind's `on_more_than` decides the real kind's verdicts (open) |
+| [429](bug-429-a-second-condition-cleared-a-failing-version.md) | a second rollback kind on a healthy condition cleared a failing version |
 | [430](bug-430-a-rollback-to-an-older-version.md) | In one simulated run, the checker wants another version for a rollback |
+| [431](bug-431-listing-instances-with-early-samples-stalled.md) | the patch that listed instances with early samples stalled every decision |
 | [432](bug-432-disputed-heir.md) | The gate and the checker disagree on the heir of a failing pod |
+| [433](bug-433-scraped-versions-hold-back-samples.md) | repeats of unchanged versions hold back a scraper's samples (open, half fixed) |
+| [434](bug-434-copies-of-a-batch-each-booked-the-ration.md) | `galewatch send` of many notices crawled, or gave up half way |
 | [436](bug-436-storm-on-a-busy-host.md) | on a busy host, a storm at the brief's size is decided late with no fault (open) |
+| [437](bug-437-blue-outvotes-green.md) | a removed job's instances outvote their failing successors (open) |
+| [438](bug-438-probed-last-instance.md) | a service's last live host is drained if it is only probed (open) |
+| [439](bug-439-agent-takes-a-persons-drain.md) | the agent took over a person's drain, and undid it |
+| [440](bug-440-named-host-loses-facts.md) | a host under test is drained when a target gives it a name (open) |
+| [441](bug-441-late-live-lifts-shadow.md) | a bare `live` that came 2 s late lifted a newer `shadow` |
+| [442](bug-442-tenants-add-up.md) | tenants that came and went added up to a large loss |

@@ -138,10 +138,12 @@ All are from reading only.
 | Evidence | An alert that is a fact ends on any resolve, even a failed scrape's. A family's hash has 13 bits. A series with its own tenant and namespace is charged to the namespace |
 | Discovery | A host that is known by its address should lose its facts when it gets a name. `inventory accept` takes whatever partial list stands then |
 | Gateway | `Statements._variants` never decays, so label churn may raise a fact's price for good. A pasted actuator URL of the form `/~HASH` is taken for a real path |
+| Discovery | A new follower whose first list is partial may let every lacking pod go at once, as in 410 |
+| Orders | An early abort may leave an unsent action claimed while its target is down. A kind that is added in one edit, with the old one dropped in the next, may inherit no budget |
 | Reasoners | A Python reasoner's `SystemExit` is not an abstention |
 | Log | A worker whose generation is in the future asks for a new one every 0.5 s |
 | Machines | A worker that is added again at a new address should stay `unmet`. `machine rotate` waits for ever for a member that was replaced meanwhile |
 | Upgrade | `marks_rollback` does not know 0.6.0's label. 0.6.0's actions in force have no `params`, so a person's same action may not merge |
 | Archive | A move after a recovery from an older backup copies segments under both their names |
 
-Nobody has tried on real processes: the fixes of 231, 398, 399, 400, 393 and 417, `galewatch backup`, a real Collector, the client over TLS, file and URL sources, limits on memory, or this release under 0.6.0's `rbac.yaml`.
+Nobody has tried on real processes: the fixes of 231, 344, 392, 393, 395, 398 to 400, 403, 407, 409, 411 to 414, 416 to 424 and from 426 on, beyond their own scripts; `galewatch backup`, a real Collector, the client over TLS, file and URL sources, limits on memory, or this release under 0.6.0's `rbac.yaml`.

@@ -287,3 +287,13 @@ def test_a_service_with_nothing_but_probes_has_them_for_instances(following):
     for count in 2, 3:
         following.read([*apps(), *probes[:count]])
         assert following.ready("db") == {f"box{n}" for n in range(count)}
+
+
+def test_tenants_that_come_and_go_do_not_add_up_to_a_large_loss(monkeypatch):
+    following = Following(monkeypatch)
+    steady = nodes() + [
+        target("app", f"10.0.0.{n}:80", service=f"app{n}", tenant=f"t{n % 4}") for n in range(20)
+    ]
+    for n in range(10):
+        following.read([*steady, target("preview", "10.0.0.0:81", service=f"pr{n}", tenant=f"pr{n}")], 120)
+        assert following.guard.held is None

@@ -28,3 +28,11 @@ def test_only_a_different_order_soon_after_a_lift_needs_a_prefix(name, reasons, 
         rig.record(order(True, author="ann", reason=reason))
     rig.wait(wait_s)
     assert Gate(rig.gate.checkpoint()).memory.controls.needs_prefix(name, rig.time) == is_unclear
+
+
+def test_a_bare_live_needs_a_prefix_after_a_shadow_that_was_set_for_another_reason():
+    rig = Rig()
+    rig.record(records.SetMode("drain_host", "approve", author="ann", reason="trial"))
+    rig.wait(3600)
+    rig.record(records.SetMode("drain_host", "shadow", author="bob", reason="harm"))
+    assert rig.gate.memory.controls.needs_prefix("mode drain_host", rig.time)

@@ -79,3 +79,24 @@ def test_a_person_who_overrules_a_second_drain_has_undone_the_first(second, left
     rig.claim(act := rig.last_act())
     rig.result(act, "overruled")
     assert (half_done(rig), bool(overview(rig.gate).budgets)) == (left, bool(left))
+
+
+def test_a_persons_drain_is_not_undone_after_they_cancelled_its_undrain():
+    rig = Rig()
+    rig.heal("h5")
+    rig.request("drain_host", "h5")
+    rig.finish()
+    rig.wait(31)
+    rig.request("undrain_host", "h5")
+    rig.claim(undo := rig.last_act())
+    rig.record(records.Approve(undo.id, False, author="ann"))
+    rig.result(undo, "failed")
+    rig.wait(31)
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    if rig.live:
+        rig.finish()
+    rig.wait(31)
+    rig.heal("h5")
+    rig.vote("undrain_host", "h5")
+    assert not rig.live

@@ -128,6 +128,7 @@ def _without(subjects: Container[Subject], table: Table) -> Table:
     """Only for counting: a service may be left without its host."""
     rest = copy.copy(table)
     rest.hosts = {name: one for name, one in table.hosts.items() if ("host", name) not in subjects}
+    rest.tenants = {name: one for name, one in table.tenants.items() if ("tenant", name) not in subjects}
     rest.services = {name: one for name, one in table.services.items() if ("service", name) not in subjects}
     return rest
 

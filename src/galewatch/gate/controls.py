@@ -59,7 +59,7 @@ class Controls(msgspec.Struct):
     """Where the latest policies were accepted, so that a decision can be read under its own."""
     founded_with: dict[SettingName, str] = {}
     renewed: dict[str, None] = {}
-    """The stop and the holds that one person's order set on top of a different one."""
+    """The stop, holds and modes that one person's order set on top of a different one."""
     lifted: dict[str, Lifted] = {}
     """By the names in `set_at`."""
     vetoed_at: dict[str, float] = {}
@@ -119,6 +119,10 @@ class Controls(msgspec.Struct):
 
     def set_mode(self, order: SetMode, position: int) -> None:
         self._admit(mode_name(order.kind), order, True, position)
+        old, new = (
+            one if one and one.mode != "live" else None for one in (self.modes.get(order.kind), order)
+        )
+        self._note_renewal(mode_name(order.kind), old, new)
         self.modes[order.kind] = order
 
     def note_lift(self, name: str, old: Switch | None, time: float) -> None:

@@ -251,8 +251,10 @@ class Targets:
             finished,
             tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
             excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
-            # A shadow cannot make it whole, and so would be decided again and again.
-            half_undone=() if with_shadows else tuple(k for k, f in forces.items() if f.half_undone),
+            # A shadow cannot make it whole, and so would be decided again and again. A person's stays theirs.
+            half_undone=tuple(
+                k for k, f in forces.items() if f.half_undone and f.by == AGENT and not with_shadows
+            ),
         )
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:

@@ -170,7 +170,8 @@ class World:
         if (
             holder
             and self.policy.undo_of(name)
-            and not (holder.half_undone or (holder.failed and by_operator))
+            and not (holder.half_undone and (by_operator or not holder.by_operator))
+            and not (holder.failed and by_operator)
         ):
             return "it is already in force"
         return None
