@@ -437,6 +437,7 @@ Redesigns and checks that came of them:
 | [432](bug-432-disputed-heir.md) | The gate and the checker disagree on the heir of a failing pod |
 | [433](bug-433-scraped-versions-hold-back-samples.md) | repeats of unchanged versions hold back a scraper's samples (open, half fixed) |
 | [434](bug-434-copies-of-a-batch-each-booked-the-ration.md) | `galewatch send` of many notices crawled, or gave up half way |
+| [435](bug-435-silent-heirs.md) | Pods that sent nothing make the restored version "no better" |
 | [436](bug-436-storm-on-a-busy-host.md) | on a busy host, a storm at the brief's size is decided late with no fault (open) |
 | [437](bug-437-blue-outvotes-green.md) | a removed job's instances outvote their failing successors (open) |
 | [438](bug-438-probed-last-instance.md) | a service's last live host is drained if it is only probed (open) |

@@ -128,3 +128,13 @@ The expected failure of bug 190 that had been replaced is back, in `tests/known_
 
 The test of bulky senders changed for bug 417, and was read by someone who did not write that. **It is looser**: one change of leader, and one resend, are now allowed
 when senders fill every link. The limit of 1 s stands, with the resend in it. No promise forbids that change, and a leader cannot tell its own narrow link from everybody's.
+
+Three more changes were read by someone who did not write them:
+
+| change | verdict |
+|---|---|
+| The checker may judge a failing pod that left in the place of a new one with no whole run (430) | Looser, and justified. R3 forbids going back to a failing version, and the rule needs every other instance to be failing too. The old answer is still allowed, so it does not require the new one |
+| A worker that nobody lists is heard again (416) | Looser than for an hour before, and as in 0.6.0. Bug 236's expected failure covers workers again |
+| The planted failure to stand down moved with its code (393) | The same bug, in the simulator's list and the chaos runs' |
+
+The checker's change for bug 439 is stricter. Nobody but its author has read it.

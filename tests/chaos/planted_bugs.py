@@ -61,8 +61,8 @@ BUGS = {
     ),
     "lose majority": Bug(
         "node/peers.py",
-        "generation := max(known, default=0)",
-        "generation := 0",
+        "return self.sighting.generation if",
+        "return 0 if",
         "before anybody resumed",
     ),
 }
