@@ -445,3 +445,4 @@ Redesigns and checks that came of them:
 | [440](bug-440-named-host-loses-facts.md) | a host under test is drained when a target gives it a name (open) |
 | [441](bug-441-late-live-lifts-shadow.md) | a bare `live` that came 2 s late lifted a newer `shadow` |
 | [442](bug-442-tenants-add-up.md) | tenants that came and went added up to a large loss |
+| [443](bug-443-done-by-an-old-status.md) | a StatefulSet's rollback was called done while its last pod was starting |

@@ -3,6 +3,7 @@
 import json
 
 from galewatch.actuators.base import Outcome
+from galewatch.actuators.kubernetes.api import Api
 from tests.actuators.kubernetes.scene import abort, execute, reply, roll_back, settle
 from tests.actuators.kubernetes.test_last_pod import set_ready
 from tests.kubelet import images_of, pods_in, running_pods, workload
@@ -88,6 +89,27 @@ def test_an_evicted_pod_that_outlives_its_grace_period_holds_the_rollback_up(pla
 
     plane.kubectl("delete", "pod/web-2", "--grace-period=1", "--wait=false", "-n", name)
     eventually(lambda: reply(plane, "settle", rollback).note.startswith("blocked: web-2 was"), "the note")
+
+
+def test_a_status_that_is_older_than_the_pods_does_not_end_the_rollback(plane, name, monkeypatch):
+    async def list_after_a_pod_has_turned_unready(*arguments, **options):
+        monkeypatch.undo()
+        set_ready(plane, name, "web-0", False)
+        return await Api.items(*arguments, **options)
+
+    def is_restored():
+        now = status(plane, name)
+        return now.get("updatedReplicas") == now.get("availableReplicas") == 3
+
+    release(plane, name, {"type": "RollingUpdate"}, ["v2"] * 3)
+    rollback = begin(plane, name)
+    with running_pods(plane, name, [name]):
+        eventually(is_restored, "v1")
+    monkeypatch.setattr(Api, "items", list_after_a_pod_has_turned_unready)
+
+    assert settle(plane, rollback) == Outcome.RUNNING
+    set_ready(plane, name, "web-0")
+    finish(plane, name, rollback)
 
 
 def test_a_canarys_rollback_is_done_only_when_its_pods_are_replaced(plane, name):

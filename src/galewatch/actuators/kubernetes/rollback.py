@@ -90,7 +90,7 @@ class Rollback(Change):
     async def advance(self, target: Object) -> Reply:
         workload = self._workload(target)
         leftovers = await workload.leftovers(self._is_bad)
-        if ending := self._ending(target, leftovers):
+        if ending := await self._ending(target, leftovers):
             return ending
         if workload.has_stalled:
             how = "; ".join(filter(None, [workload.obstacle, workload.progress]))
@@ -107,7 +107,8 @@ class Rollback(Change):
         # Pausing or reverting the rollout here would keep the bad version in service.
         workload = self._workload(target)
         note = f"aborted, and the rollout is left to Kubernetes: {reason}; {workload.progress}"
-        return self._ending(target, await workload.leftovers(self._is_bad)) or Reply(Outcome.FAILED, note)
+        ending = await self._ending(target, await workload.leftovers(self._is_bad))
+        return ending or Reply(Outcome.FAILED, note)
 
     async def finish(self, target: Object) -> None:
         hand_back_template(target)
@@ -116,13 +117,13 @@ class Rollback(Change):
     def _workload(self, target: Object) -> Workload:
         return WORKLOADS[target["kind"]](self.api, target)
 
-    def _ending(self, target: Object, leftovers: list[Leftover]) -> Reply | None:
+    async def _ending(self, target: Object, leftovers: list[Leftover]) -> Reply | None:
         workload = self._workload(target)
         if (version := self._version(target["spec"]["template"])) != self._good:
             is_undone = version in (self._bad, *self.attempt.known_bad)  # Any other is the fix.
             outcome = Outcome.OVERRULED if is_undone else Outcome.DONE
             return Reply(outcome, f"someone changed the version to {version!r}")
-        if workload.is_rolled_out and not leftovers:
+        if not leftovers and await workload.is_rolled_out():
             return Reply(Outcome.DONE)
         return Reply(Outcome.OVERRULED, workload.standstill) if workload.standstill else None
 

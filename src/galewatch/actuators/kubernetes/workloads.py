@@ -47,10 +47,9 @@ class Workload(abc.ABC):
     def standstill(self) -> str | None:
         """Why a new template would not be rolled out, if it would not."""
 
-    @property
     @abc.abstractmethod
-    def is_rolled_out(self) -> bool:
-        """By its status. Its `leftovers` may still say otherwise."""
+    async def is_rolled_out(self) -> bool:
+        """Ask only once it has no `leftovers`."""
 
     @property
     def has_stalled(self) -> bool:
@@ -107,8 +106,7 @@ class Deployment(Workload):
     def standstill(self) -> str | None:
         return "someone paused the Deployment" if self._spec.get("paused") else None
 
-    @property
-    def is_rolled_out(self) -> bool:
+    async def is_rolled_out(self) -> bool:
         counts = set(map(self._count, ("replicas", "updatedReplicas", "availableReplicas")))
         return self._is_observed and counts == {self._spec["replicas"]}
 
@@ -147,10 +145,12 @@ class StatefulSet(Workload):
             return "the StatefulSet's update strategy is OnDelete, so only a person replaces its pods"
         return None
 
-    @property
-    def is_rolled_out(self) -> bool:
+    async def is_rolled_out(self) -> bool:
+        """Its status is older than the list that had no leftovers, so it may count a pod that has gone."""
         counts = set(map(self._count, ("replicas", "availableReplicas")))
-        return self._is_observed and counts == {self._spec["replicas"]}
+        if not (self._is_observed and counts == {self._spec["replicas"]}):
+            return False
+        return sum(map(is_serving, await self._owned("api/v1", "pods"))) in counts
 
     async def leftovers(self, is_bad: Callable[[Object], bool]) -> list[Leftover]:
         """Counts cannot tell: after a canary's rollback, the pods below the partition count as updated."""
