@@ -92,10 +92,9 @@ def test_an_evicted_pod_that_outlives_its_grace_period_holds_the_rollback_up(pla
 
 
 def test_a_status_that_is_older_than_the_pods_does_not_end_the_rollback(plane, name, monkeypatch):
-    async def list_after_a_pod_has_turned_unready(*arguments, **options):
-        monkeypatch.undo()
-        set_ready(plane, name, "web-0", False)
-        return await Api.items(*arguments, **options)
+    async def without_a_pod(*arguments, items=Api.items, **options):
+        """As if it had just been deleted, and the controller had yet to say so."""
+        return [each for each in await items(*arguments, **options) if each["metadata"]["name"] != "web-0"]
 
     def is_restored():
         now = status(plane, name)
@@ -105,10 +104,10 @@ def test_a_status_that_is_older_than_the_pods_does_not_end_the_rollback(plane, n
     rollback = begin(plane, name)
     with running_pods(plane, name, [name]):
         eventually(is_restored, "v1")
-    monkeypatch.setattr(Api, "items", list_after_a_pod_has_turned_unready)
+    monkeypatch.setattr(Api, "items", without_a_pod)
 
     assert settle(plane, rollback) == Outcome.RUNNING
-    set_ready(plane, name, "web-0")
+    monkeypatch.undo()
     finish(plane, name, rollback)
 
 
