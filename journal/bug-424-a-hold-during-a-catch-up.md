@@ -6,8 +6,14 @@
 
 **Cause.** After the wait the executor asked the log only for its newest stop.
 
-**Fix.** If the wait took over 2 s and the log has moved on, it checks again, and after three tries sends nothing. A hold in the last 2 s of a wait can still be followed by the call, and then by its abort. To end that, the log's head would have to name the newest hold.
+**Fix.** The log's head also has the index of the newest hold, cancel or resolve, for each of 32 hashes of a target's or an action's name
+(`log/restraints.py`). The executor checks again if its own is newer than its view.
 
-**Test.** `test_a_hold_that_comes_during_a_long_wait_for_the_gate_is_seen`.
+**Attempts that lost.**
+- Checking again after any wait of over 2 s. It missed a hold in a shorter wait, and a machine whose gate stayed 2 s behind made no calls.
+- One index for all such orders, which was not built. A script that holds 1,000 hosts in turn would have starved every other action meanwhile.
 
-**Cost.** A machine whose gate stays over 2 s behind a busy log makes no calls. Not timed.
+**Tests.** `test_an_order_that_comes_while_it_waits_for_the_gate_is_seen`, `test_a_stream_of_holds_on_other_targets_starves_no_effect_even_behind_a_gate_that_lags`
+and `test_the_head_names_the_newest_hold_on_a_target_through_snapshots_and_restarts`.
+
+**Cost.** Up to 160 bytes in each head and in the log's snapshot, which 0.6.0 ignores. One order in 16 about another target costs a second check.

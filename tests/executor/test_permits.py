@@ -14,7 +14,9 @@ from galewatch.executor.tending import Tending
 from galewatch.executor.view import View
 from galewatch.gate import api, records, work
 from galewatch.gate.overview import overview
-from galewatch.log.entries import Head
+from galewatch.log.basis import latest_after
+from galewatch.log.entries import Entry, Head, Kind
+from galewatch.log.orders import pack_record
 from tests.actuators.test_webhook import respond, serving
 from tests.gate.rig import ACTUATOR, Rig
 
@@ -79,6 +81,11 @@ class Machine:
         monkeypatch.setattr(viewing, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.view = View("n1", self, self)
 
+    def log(self, record):
+        index = self.head.index + 1
+        entry = Entry(index, 1, index, 1, 0.0, 0.0, Kind.RECORD, [], [], pack_record(record))
+        self.head = Head(index, index, 0, latest_after(self.head.latest, entry))
+
     async def barrier(self):
         head = self.head
         self.at_barrier()
@@ -105,7 +112,7 @@ class Machine:
                     await asyncio.sleep(0)
                 await asyncio.sleep(5 * viewing.STEP_GAP_S)
                 self.begin()
-                await asyncio.wait_for(self.view.confirm(objection), 60)
+                await asyncio.wait_for(self.view.confirm("h1", "a-1", objection), 60)
             finally:
                 following.cancel()
 
@@ -137,16 +144,37 @@ def test_a_stop_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch):
     assert machine.confirm()[-1] == 9
 
 
-def test_a_hold_that_comes_during_a_long_wait_for_the_gate_is_seen(monkeypatch):
+@pytest.mark.parametrize(
+    "order",
+    [records.Hold("host", "h1", True), records.Approve("a-1", False), records.Resolve("a-1", "failed")],
+    ids=["hold", "cancel", "resolve"],
+)
+@pytest.mark.parametrize("step_s", [0.001, 1])
+def test_an_order_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch, order, step_s):
     def creep():
-        machine.applied, machine.now, machine.head = machine.applied + 1, machine.now + 1, Head(10, 10)
+        machine.applied, machine.now = machine.applied + 1, machine.now + step_s
+        if machine.applied == 9:
+            machine.log(order)
 
     def begin():
         machine.head, machine.at_poll = Head(9, 9), creep
 
     machine = Machine(monkeypatch)
     machine.begin = begin
-    assert machine.confirm()[-1] == 10
+    assert machine.confirm() == [9, 10]
+
+
+def test_a_stream_of_holds_on_other_targets_starves_no_effect_even_behind_a_gate_that_lags(monkeypatch):
+    def creep():
+        machine.applied, machine.now = machine.applied + 1, machine.now + 1
+        machine.log(records.Hold("host", f"other-{machine.applied}", True))
+
+    def begin():
+        machine.head, machine.at_poll = Head(5, 5), creep
+
+    machine = Machine(monkeypatch)
+    machine.begin = begin
+    assert machine.confirm()[0] == 5
 
 
 @pytest.mark.parametrize("barriers_before", [0, 1])
@@ -195,7 +223,7 @@ class Tended:
             return overview(gate)
         return api.Settings(0, gate.memory.controls, [], 0, gate.world.policy, "")
 
-    async def confirm(self, objection):
+    async def confirm(self, target, action, objection):
         if reason := await objection():
             raise Withheld(reason)
 

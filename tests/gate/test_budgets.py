@@ -107,6 +107,31 @@ def test_room_that_an_edit_frees_goes_to_the_oldest_whoever_has_votes_first():
     assert [rig.outcomes("drain_host", host) for host in waiting[2:]] == [["few"]] * 3
 
 
+@pytest.mark.parametrize(("room", "drained"), [(1, {"h9"}), (2, {"h9", "h3"})])
+def test_a_new_need_takes_only_the_room_that_older_ones_leave(room, drained):
+    rig = Rig(policy(budget("fleet", 0)), bare_hosts())
+    rig.fail("h9")
+    rig.wait(0.1)
+    rig.configure(policy(budget("fleet", room)))
+    rig.fail("h3")
+    for host in "h3", "h9":
+        rig.vote("drain_host", host)
+    assert {act.target for act in rig.live.values()} == drained
+
+
+def test_a_new_need_gets_the_room_that_an_older_one_gives_up():
+    rig = Rig(policy(budget("fleet", 0)), bare_hosts())
+    rig.fail("h9")
+    rig.wait(0.1)
+    rig.configure(policy(budget("fleet", 1)))
+    rig.fail("h3")
+    rig.vote("drain_host", "h3")
+    assert rig.outcomes("drain_host", "h3") == ["few"]
+    rig.heal("h9")
+    rig.vote("drain_host", "h3")
+    assert [act.target for act in rig.live.values()] == ["h3"]
+
+
 @pytest.mark.parametrize("has_left", [False, True])
 @pytest.mark.parametrize("edits", [["cordon few"], ["cordon", "few"], ["few", "cordon"]])
 def test_new_names_for_a_kind_and_its_timed_budget_refund_nothing(edits, has_left):

@@ -1,7 +1,10 @@
 """What the log itself remembers of the entries, across elections, restarts and snapshots."""
 
+from galewatch.gate.records import Hold
+from galewatch.log import restraints
 from galewatch.log.entries import Kind
 from galewatch.log.messages import Accepted
+from galewatch.log.orders import pack_record
 from tests.log.stage import Stage
 
 
@@ -42,6 +45,19 @@ def test_the_newest_stop_outlives_snapshots_and_restarts():
     stage.start(*stage.names)
     stage.until(lambda: stage.leader)
     assert head(stage).stop_index == newest
+
+
+def test_the_head_names_the_newest_hold_on_a_target_through_snapshots_and_restarts():
+    stage = Stage.running()
+    held = stage.write(pack_record(Hold("host", "h1", True)), kind=Kind.RECORD).index
+    stage.write(pack_record(Hold("host", "h2", True)), kind=Kind.RECORD)
+    assert restraints.newest_on(head(stage), "h1", "a-1") == held
+    for _ in range(120):
+        stage.write()
+    stage.lose_power(*stage.names)
+    stage.start(*stage.names)
+    stage.until(lambda: stage.leader)
+    assert restraints.newest_on(head(stage), "h1", "a-1") == held
 
 
 def test_a_new_leaders_first_read_knows_a_stop_that_it_had_not_seen_commit():

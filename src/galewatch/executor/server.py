@@ -107,12 +107,12 @@ class ExecutorServer:
 
     async def _call(self, call: Call) -> None:
         # Settling can carry an action forward, as it does a drain, so it too needs the permit.
-        permit = partial(self._view.confirm, partial(self._objection, call))
+        attempt = call.attempt
+        permit = partial(self._view.confirm, attempt.target, attempt.id, partial(self._objection, call))
         reply = (
             await self._targets.call(call, permit) if self._core.still_wants(call) else Reply(Outcome.UNSENT)
         )
         if call.verb == "execute":
-            attempt = call.attempt
             what = f"{attempt.kind} {attempt.target} ({attempt.id}, attempt {attempt.attempt})"
             log.info("%s: %s %s", what, reply.outcome, reply.note)
         self._core.learn(call, reply, time.monotonic())

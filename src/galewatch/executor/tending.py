@@ -67,7 +67,7 @@ class Tending:
                 )
 
     async def _permit(self, actuator: str, standing: Standing) -> None:
-        await self._view.confirm(partial(self._objection, actuator, standing))
+        await self._view.confirm(standing.target, standing.id, partial(self._objection, actuator, standing))
 
     async def _objection(self, actuator: str, standing: Standing) -> str | None:
         settings = await self._gates.ask(api.SETTINGS, api.Known(self._view.index, version=-1))

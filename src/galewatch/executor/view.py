@@ -14,6 +14,7 @@ from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.gate import api, work
 from galewatch.gate.client import GateClient
+from galewatch.log import restraints
 from galewatch.log.client import LogClient
 
 STEP_GAP_S = 0.004
@@ -23,8 +24,6 @@ STALL_S = 3.0
 """A gate that lags is waited for while it advances this often. A pause of this process is a stall too."""
 CHECK_LIFETIME_S = 1.0
 CHECK_TRIES = 3
-LAG_S_MAX = 2.0
-"""The log's head names no hold, so one that comes during a wait this short can be missed."""
 
 
 class View:
@@ -55,26 +54,24 @@ class View:
                 self._advanced.ring()
                 await asyncio.sleep(self.gap_s)
 
-    async def confirm(self, objection: Callable[[], Awaitable[str | None]]) -> None:
+    async def confirm(self, target: str, action: str, objection: Callable[[], Awaitable[str | None]]) -> None:
         """Raises `Withheld`, unless `objection` finds nothing once the view includes every order so far.
 
-        Waiting for the gate takes time, and a stop is acknowledged without any gate. So the last step asks
-        the log for its newest stop. A long wait is followed by another, for any hold that came during it.
+        Waiting for the gate takes time, and other gates can acknowledge an order meanwhile. So the last step
+        asks the log for its newest stop, and its newest order about this target or action.
         """
         try:
             for _ in range(CHECK_TRIES):
-                began = time.monotonic()
                 await self._catch_up()
                 seen, asked = self.index, time.monotonic()
                 if reason := await objection():
                     raise Withheld(reason)
-                head = await self._log.barrier()
-                needed = head.stop_index if asked - began <= LAG_S_MAX else head.index
+                needed = restraints.newest_on(await self._log.barrier(), target, action)
                 if needed <= seen and time.monotonic() - asked < CHECK_LIFETIME_S:
                     return
         except Unavailable as error:
             raise Withheld(str(error)) from error
-        raise Withheld("its checks for a stop took too long")
+        raise Withheld("its checks for new orders took too long")
 
     async def _catch_up(self) -> None:
         stepped = time.monotonic()

@@ -12,6 +12,7 @@ import math
 import msgspec
 
 from galewatch.errors import Unavailable
+from galewatch.log import restraints
 from galewatch.log.entries import Entry, Latest
 from galewatch.log.orders import FORMAT, type_of
 from galewatch.log.tokens import bears_on_tokens
@@ -57,7 +58,9 @@ class _Configure(msgspec.Struct):
 def latest_after(latest: Latest, entry: Entry) -> Latest:
     if bears_on_tokens(entry):
         return msgspec.structs.replace(latest, tokens=entry.index)
-    if (record := type_of(entry)) not in (b"change", b"configure"):
+    if (record := type_of(entry)) in restraints.TYPES:
+        return msgspec.structs.replace(latest, restraints=restraints.after(latest.restraints, entry))
+    if record not in (b"change", b"configure"):
         return latest
     policy = entry.index if record == b"configure" and _holds_policy(entry) else latest.policy
     return msgspec.structs.replace(latest, edit=entry.index, policy=policy)

@@ -11,6 +11,8 @@ import msgspec
 from galewatch.log.archive_setting import Archives
 from galewatch.trouble import Trouble
 
+RESTRAINT_PLACES = 32
+
 
 class Kind(enum.IntEnum):
     EVENTS = 0
@@ -87,7 +89,7 @@ class Appended(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Latest(msgspec.Struct, frozen=True, array_like=True):
-    """The index of the newest entry of each sort that a gateway must not miss, or else a later index."""
+    """The index of the newest entry of each sort that a process must not miss, or else a later index."""
 
     edit: int = 0
     """Of the inventory or the policy."""
@@ -95,6 +97,8 @@ class Latest(msgspec.Struct, frozen=True, array_like=True):
     tokens: int = 0
     generation: int = 0
     """The log's, and no index. Indexes from another generation mean nothing."""
+    restraints: tuple[int, ...] = (0,) * RESTRAINT_PLACES
+    """See `restraints.py`."""
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

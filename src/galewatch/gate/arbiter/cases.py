@@ -102,6 +102,13 @@ class Cases:
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
+    @property
+    def has_queues(self) -> bool:
+        return bool(self._queues)
+
+    def length_of(self, queue: str) -> int:
+        return len(self._queues.get(queue, ()))
+
     def is_among_first(self, need: Need, places: float) -> bool:
         """In its queue."""
         queue = self._queues[self[need].queue]

@@ -137,8 +137,17 @@ class Rules:
         used, limit = self._holdings.budget(rule, need.target, is_shadow)
         return limit - used
 
+    def budget_queues(self, need: Need) -> list[tuple[str, str]]:
+        """Each budget that bears on it, with the queue in which it would wait."""
+        is_shadow = self._targets.is_shadow(need)
+        return [
+            (name, self._holdings.budget_queue(name, need.target, is_shadow))
+            for name, rule in self._of_others[need.kind]
+            if isinstance(rule, Budget)
+        ]
+
     def behind_older(self, name: str, need: Need) -> Block | None:
-        """For a need in a budget's queue, when those before it are enough to take all the room."""
+        """For when those before it in a budget's queue are enough to take all the room."""
         if not isinstance(rule := self._world.rules.get(name), Budget):
             return None
         reason = (

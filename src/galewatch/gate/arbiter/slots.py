@@ -110,11 +110,20 @@ class Slots:
 
     def _out_of_turn(self, need: Need, case: Case) -> Block | None:
         """More than its queue can wake a need, as an edit wakes all. Freed room still goes to the oldest."""
-        if case.slot or not case.queue:
+        if case.slot:
             return None
+        if not case.queue:
+            return self._behind_those_waiting(need)
         if self._cases.is_among_first(need, self._rules.room(case.rule, need, case.queue)):
             return None
         return self._rules.behind_older(case.rule, need)
+
+    def _behind_those_waiting(self, need: Need) -> Block | None:
+        """Only for a need in no queue. Those in one could send each other to the back of theirs for ever."""
+        for rule, queue in self._rules.budget_queues(need) if self._cases.has_queues else ():
+            if (waiting := self._cases.length_of(queue)) and waiting >= self._rules.room(rule, need, queue):
+                return self._rules.behind_older(rule, need)
+        return None
 
     def _is_worth_keeping(self, need: Need, level: Level) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
