@@ -2,6 +2,8 @@
 
 import dataclasses
 import json
+import os
+from pathlib import Path
 from types import SimpleNamespace
 
 from galewatch.cluster.config import ReasonerSettings
@@ -14,6 +16,7 @@ from galewatch.replica.reasoner import Question, Seat
 
 ACTIONS = parse_policy(default_policy_text()).actions
 KEY = "sk-a-key-that-must-never-be-shown"
+NO_DISK = Path(os.devnull)
 
 
 def question(claim="hw_errors on h1 was above 10 three times in a row", **fields):
@@ -22,9 +25,9 @@ def question(claim="hw_errors on h1 was above 10 three times in a row", **fields
     return dataclasses.replace(asked, **fields)
 
 
-def machine(folder=None, zone=0, own=ReasonerSettings()):  # noqa: B008
-    cluster = SimpleNamespace(reasoner=own)
-    return Reasoners(SimpleNamespace(folder=folder, machine=SimpleNamespace(zone=zone), cluster=cluster))
+def machine(folder=None, zone=0, own=ReasonerSettings(), data=NO_DISK):  # noqa: B008
+    cluster, itself = SimpleNamespace(reasoner=own), SimpleNamespace(zone=zone)
+    return Reasoners(SimpleNamespace(folder=folder, data=data, machine=itself, cluster=cluster))
 
 
 def setting_for(url, name="small", **bounds):

@@ -170,9 +170,9 @@ def test_no_call_is_made_before_the_provider_says_to(provider):
     assert provider.requests[1]["time"] - provider.requests[0]["time"] >= 2
 
 
-def test_the_budget_outlasts_a_new_setting_and_comes_back_after_an_hour(provider):
+def test_the_budget_outlasts_a_new_setting_and_comes_back_after_an_hour(provider, tmp_path):
     reasoners, now = machine(), [0.0]
-    reasoners.meter = bounds.Meter(lambda: now[0])
+    reasoners.meter = bounds.Meter(tmp_path / "spent", lambda: now[0])
 
     async def calls_until_refused(name):
         reasoner = reasoners.open(setting_for(provider.url, name, tokens_per_hour=2000, output_tokens_max=16))
@@ -191,6 +191,21 @@ def test_the_budget_outlasts_a_new_setting_and_comes_back_after_an_hour(provider
     first, second, later = asyncio.run(scene())
     assert (second, later) == (0, first) and first > 5
     assert len(provider.requests) == 2 * first
+
+
+def test_the_budget_outlasts_a_restart(provider, tmp_path):
+    text = setting_for(provider.url, tokens_per_hour=2000, output_tokens_max=16)
+
+    async def scene():
+        first = machine(data=tmp_path)
+        while not isinstance(await outcome_of(first.open(text)), bounds.Abstention):
+            pass
+        async with asyncio.timeout(PATIENCE_S):
+            while machine(data=tmp_path).meter.spent_in_the_last_hour < first.meter.spent_in_the_last_hour:
+                await asyncio.sleep(0.05)
+        return await outcome_of(machine(data=tmp_path).open(text))
+
+    assert asyncio.run(scene()).outcome == "over_budget"
 
 
 @pytest.mark.parametrize("fault", ["errors", "hangs"])

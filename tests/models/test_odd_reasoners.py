@@ -15,7 +15,7 @@ from galewatch.replica.models.bounds import BoundedReasoner, Meter
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import Conclusion
 from tests.models.provider import running_provider
-from tests.models.scene import machine, outcome_of, question, setting_for
+from tests.models.scene import NO_DISK, machine, outcome_of, question, setting_for
 
 YES = Conclusion(True, {}, "yes", [])
 
@@ -45,7 +45,9 @@ def test_a_long_retry_after_is_kept_and_is_a_trouble(spelt):
 
 
 def bounded(open_model, timeout_s=0.05):
-    return BoundedReasoner(ModelSettings("python:x", timeout_s=timeout_s), open_model, Meter())
+    return BoundedReasoner(
+        ModelSettings("python:x", timeout_s=timeout_s), open_model, Meter(NO_DISK / "spent")
+    )
 
 
 def test_a_reasoner_that_loads_for_longer_than_a_call_may_take_is_loaded_once():

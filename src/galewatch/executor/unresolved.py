@@ -1,22 +1,15 @@
 """The trouble pages of this machine that have not been resolved, kept on disk for the next executor."""
 
-import asyncio
-import contextlib
 from pathlib import Path
 
-import msgspec
-
 from galewatch.actuators.pager import Page
-from galewatch.cluster.folder import write_file
+from galewatch.cluster.kept import Kept
 
 
 class Unresolved:
     def __init__(self, path: Path) -> None:
-        self._path = path
-        self._saved: dict[str, Page] = {}
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            self._saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Page])
-        self._pages, self._inherited = dict(self._saved), dict(self._saved)
+        self._kept = Kept(path, dict[str, Page])
+        self._pages, self._inherited = dict(self._kept.saved), dict(self._kept.saved)
 
     def add(self, pages: list[Page]) -> None:
         for page in pages:
@@ -24,10 +17,7 @@ class Unresolved:
             self._inherited.pop(page.key, None)
 
     async def save(self) -> None:
-        if (wanted := dict(self._pages)) != self._saved:
-            with contextlib.suppress(OSError):  # The disk may be the trouble. It is tried again.
-                await asyncio.to_thread(write_file, self._path, msgspec.json.encode(wanted))
-                self._saved = wanted
+        await self._kept.save(self._pages)
 
     def resolved(self, page: Page) -> None:
         self._pages.pop(page.key, None)

@@ -6,9 +6,11 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Literal, Protocol
 
 from galewatch.cluster.config import ModelSettings
+from galewatch.cluster.kept import Kept
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.replica.reasoner import Conclusion, Question
@@ -28,6 +30,7 @@ PAUSE_S = 1.0
 PAUSE_S_MAX = 8.0
 PROBE_AFTER_S = 2.0
 PROBE_AFTER_S_MAX = 30.0
+SAVE_GAP_S = 0.5
 _MINUTE_S, _MINUTES = 60, 60
 
 
@@ -41,13 +44,18 @@ class Abstention(Unavailable):
 
 
 class Meter:
-    """One machine's calls and tokens. It outlasts sessions and settings, so neither renews the budget."""
+    """One machine's calls and tokens. No new session, setting or process renews the budget."""
 
-    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+    def __init__(self, path: Path, clock: Callable[[], float] = time.monotonic) -> None:
         self.outcomes = Counter[str]()
         self.tokens = Counter[str]()
-        self._clock = clock
-        self._by_minute = Counter[int]()
+        self._clock, self._offset_s = clock, time.time() - clock()
+        """Its minutes are the wall clock's as it stood at the start, so a later jump renews nothing."""
+        self._kept, self._by_minute = Kept(path, dict[int, int]), Counter[int]()
+        for minute, tokens in self._kept.saved.items():
+            self._by_minute[min(minute, self._minute())] += tokens
+        self._saving: asyncio.Task[None] | None = None
+        self._is_unsaved = False
 
     @property
     def spent_in_the_last_hour(self) -> int:
@@ -60,10 +68,20 @@ class Meter:
         """Returns the minute that they were put down to, for a later correction."""
         minute = self._minute() if minute is None else minute
         self._by_minute[minute] += tokens
+        self._is_unsaved = True
+        if self._saving is None or self._saving.done():
+            self._saving = asyncio.create_task(self._save())
         return minute
 
+    async def _save(self) -> None:
+        """Beside the calls, so that a stalled disk holds up no vote."""
+        while self._is_unsaved:
+            self._is_unsaved = False
+            await self._kept.save(self._by_minute)
+            await asyncio.sleep(SAVE_GAP_S)
+
     def _minute(self) -> int:
-        return int(self._clock() // _MINUTE_S)
+        return int((self._clock() + self._offset_s) // _MINUTE_S)
 
 
 class Charge:

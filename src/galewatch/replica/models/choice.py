@@ -15,7 +15,7 @@ class Reasoners:
     """It keeps a model's connections and bounds from one session to the next."""
 
     def __init__(self, site: Site) -> None:
-        self._site, self.meter = site, Meter()
+        self._site, self.meter = site, Meter(site.data / "spent")
         self._settings = ReasonerSettings()
         self._bounded: BoundedReasoner | None = None
         self._closing: set[asyncio.Task[None]] = set()
