@@ -19,3 +19,13 @@ and the ledger keeps it.
 **Behind an inventory that lags.** A sample that came before its instance was listed counted for nothing, so a version could leave no
 trace and be passed over. Such samples are now kept for the verdict: see [the ledger](a-ledger-of-versions.md#samples-before-their-instance).
 `tests/gate/test_unlisted_instances.py` holds it, and so do seeds 3517 and 11459 in `tests/evidence/test_any_order.py`.
+
+## The last four of 54,000 histories
+
+| seed | cause | fix |
+|---|---|---|
+| 304436, 326297 | A series has room for two deploys. Scraped notices that come out of order give it more, and the row then took the oldest ahead of buffered samples from before it. That broke their run, so the trace never showed it firing | In that case the oldest is dropped (`part_with_oldest_reset`). The two newer ones clear the row |
+| 320501 | An edit of the threshold made a failing verdict final, and the alert's end came after it | A verdict that rests only on alerts stays open, if the condition keeps its signal |
+| 333215 | The oracle took a version for healed although spikes never left it three healthy samples in a row. It was firing when it was replaced | The oracle reads the story's samples, and requires that such a version is passed over |
+
+All four are in `tests/evidence/test_any_order.py`. [The ledger's entry](a-ledger-of-versions.md#results) has the long run.

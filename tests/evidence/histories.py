@@ -3,7 +3,7 @@
 `story` writes what really happened, and `right_answer` reads only that. `outcome` gives the same events, each
 after its own delay, to the real fold and the real `plan`. For more seeds than the tests take:
 
-    python -m tests.evidence.histories FIRST LAST [PROCESSES]
+    python -m tests.evidence.histories FIRST LAST LONGEST_LAG_S [PROCESSES]
 """
 
 import math
@@ -11,6 +11,7 @@ import random
 import sys
 from collections import Counter
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import pairwise
 from multiprocessing import Pool
 
@@ -51,6 +52,8 @@ class Stint:
     start: float
     is_retracted: bool = False
     end: float = math.inf
+    has_healed: bool = True
+    """False if it heals, but spikes kept most instances from a healthy run until the next deploy."""
 
     def is_bad(self, ts):
         return {
@@ -78,7 +81,7 @@ def right_answer(stints):
     if stints[-1].kind == "old":
         return None
     for one in reversed(stints[:-1]):
-        if one.kind in ("good", "heals", "restored") or one.is_retracted:
+        if (one.kind in ("good", "heals", "restored") and one.has_healed) or one.is_retracted:
             return one.version
     return None
 
@@ -104,7 +107,19 @@ def story(seed):
     told = Story(shape, r.choice([1, 2, 3, 4, 4, 4, 4, 6, 20]), stints)
     _tell(told, r)
     told.events.sort(key=lambda event: event[0])
+    for turn, one in enumerate(stints):
+        one.has_healed = one.kind != "heals" or _has_healed(told, turn)
     return told
+
+
+def _has_healed(told, turn):
+    later = told.stints[turn + 1]
+    end = next(ts for ts, kind, _, _ in told.events if kind == "notice" and ts >= later.start)
+    samples = [""] * told.width
+    for ts, kind, _, what in told.events:
+        if kind == "sample" and what[:2] == ("error_rate", turn) and ts < end:
+            samples[what[2]] += "x" if what[4] > 0.5 else "."
+    return 2 * sum("xxx" in one and "..." not in one[one.rindex("xxx") :] for one in samples) <= told.width
 
 
 def _tell(told, r):
@@ -305,14 +320,13 @@ def outcome(seed, lags=ALL_LAGS):
     return "right" if may_page else "paged"
 
 
-def _both(seed):
-    return [(lags[-1], outcome(seed, lags), seed) for lags in (SHORT_LAGS, ALL_LAGS)]
-
-
 if __name__ == "__main__":
-    first, last, *processes = map(int, sys.argv[1:])
+    first, last, lag_s, *processes = map(int, sys.argv[1:])
+    seeds, found = range(first, last), Counter()
+    run = partial(outcome, lags=tuple(one for one in ALL_LAGS if one <= lag_s))
     with Pool(*processes) as pool:
-        results = [one for its in pool.imap_unordered(_both, range(first, last), 20) for one in its]
-    for key, count in sorted(Counter(one[:2] for one in results).items()):
-        seeds = sorted(one[2] for one in results if one[:2] == key and key[1] != "right")
-        print(f"lags to {key[0]} s: {count} {key[1]}", *seeds[:20])
+        for seed, its in zip(seeds, pool.imap(run, seeds, 20), strict=True):
+            found[its] += 1
+            if its != "right":
+                print(seed, its, flush=True)
+    print(dict(found))

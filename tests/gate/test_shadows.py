@@ -89,5 +89,6 @@ def test_only_a_real_kinds_condition_makes_a_real_rollback_pass_over_a_version(m
     rig.errors("s4", instances=3)
     rig.wait(11)
     told = Feeds(rig.gate).open("n1", "s").collect().unheeded
-    assert told == ({"rollback_deploy": ("service_slow",)} if mode == "shadow" else {})
+    slow = ("service_slow", 0.5), ("service_slow", None)
+    assert told == ({"rollback_deploy": slow} if mode == "shadow" else {})
     assert rig.vote("rollback_deploy", "s4", params={"from": "v3", "to": last_good}) == ["act"]

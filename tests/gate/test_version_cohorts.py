@@ -219,7 +219,7 @@ def test_a_version_that_failed_is_unknown_until_it_has_been_well_again(calm_to, 
         Notice("v1", -math.inf, 0),
         Notice("v2", 100, 1, 100, before=Verdict("v1", -math.inf, 100, failing)),
         Notice("v1", 200, 2, before=Verdict("v2", 100, 200)),
-        Notice("v3", 210, 3, 210, before=Verdict("v1", 200, 210, calm_to=calm_to)),
+        Notice("v3", 210, 3, 210, before=Verdict("v1", 200, 210, calm_to={"service_errors": calm_to})),
     ]
     release = current_release(notices, (), 900)
     assert (release.last_good, release.in_doubt) == (last_good, in_doubt)

@@ -6,7 +6,6 @@ from galewatch.evidence.variants import Origin, variant
 from galewatch.policy.parse import default_policy_text
 from tests.discovery.test_partial_targets import Following, apps
 from tests.discovery.test_successors_and_namesakes import ids, pods
-from tests.evidence.histories import outcome
 from tests.gate.pods import Web
 from tests.gate.pods import pods as pods_on
 from tests.gate.test_rollouts import hold, rolled_out
@@ -14,12 +13,6 @@ from tests.gate.test_rollouts import hold, rolled_out
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
-
-
-@known("157: a verdict is wrong in about one history in 10,000")
-@pytest.mark.parametrize("seed", [304436, 320501, 326297, 333215])
-def test_157_no_rollback_goes_to_the_wrong_version(seed):
-    assert outcome(seed) != "wrong"
 
 
 @known("368: a new follower takes listed successors for another job's")

@@ -18,7 +18,17 @@ from msgspec.structs import replace
 from galewatch.evidence import timeline
 from galewatch.evidence.census import NARROW_SERIES_MAX, listing
 from galewatch.evidence.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger, Stay
-from galewatch.evidence.releases import History, Notice, Verdict, bounded, failures, resets
+from galewatch.evidence.releases import (
+    Failure,
+    History,
+    Notice,
+    Shares,
+    Standard,
+    Verdict,
+    bounded,
+    failures,
+    resets,
+)
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import LATE_S, traces_in
 from galewatch.evidence.unlisted import Unlisted
@@ -45,13 +55,20 @@ URGENTLY = 0.0
 RETRACTIONS_KEPT = 256
 
 
-def rollback_symptoms(policy: Policy) -> dict[str, float]:
-    """For each condition that a rollback rests on: the share of a service's instances that make it fail."""
-    return {
-        premise.condition: premise.on_more_than
-        for action in policy.actions.values()
+def rollback_standards(policy: Policy) -> list[tuple[str, str, float]]:
+    """Each kind of rollback, a condition that it rests on, and the share of instances that make it fail."""
+    return [
+        (kind, premise.condition, premise.on_more_than)
+        for kind, action in policy.actions.items()
         for premise in action.when
         if action.reverts_deploy_within_s is not None and premise.state == "firing"
+    ]
+
+
+def rollback_symptoms(policy: Policy) -> Shares:
+    standards = rollback_standards(policy)
+    return {
+        name: tuple(sorted({share for _, its, share in standards if its == name})) for _, name, _ in standards
     }
 
 
@@ -108,35 +125,72 @@ class Histories:
         if world.deploy_signal == before.deploy_signal and is_same:
             self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
             return
+        heirs = _heirs(before.policy, world.policy, names)
+        signals = {name: conditions[0][name].signal for name in kept}
+        same_alerts = {
+            name
+            for name, its in signals.items()
+            if its == conditions[1][name].signal and before.policy.signals[its] == world.policy.signals[its]
+        }
         for series in sorted(old.by_series.keys() | old.ledgers.keys()):
             if (moved := self.series_of(before.subject_name(series, "service"))) is None:
                 continue
             if history := old.by_series.get(series):
-                self.by_series[moved] = tuple(_notice_renamed(one, names) for one in history)
+                self.by_series[moved] = tuple(
+                    _notice_renamed(one, names, heirs, same_alerts) for one in history
+                )
             ledger = old.ledgers.get(series, BLANK)
             departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
             early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
             self.put(moved, replace(ledger, departed=departed, early=early))
 
 
-def _notice_renamed(notice: Notice, names: dict[str, list[str]]) -> Notice:
-    """A version that was failing is no better because rollbacks now rest on another condition."""
+def _heirs(old: Policy, new: Policy, names: dict[str, list[str]]) -> dict[Standard, list[Standard]]:
+    """The standards that take over each old one's failures. A kind keeps its own, and a new kind takes those
+    of the nearest share."""
+    heirs: dict[Standard, list[Standard]] = {
+        (name, None): [(one, None) for one in its] for name, its in names.items()
+    }
+    for kind, name, share in rollback_standards(new):
+        for was in (one for one, its in names.items() if name in its):
+            choices = (one for one in rollback_standards(old) if one[1] == was)
+            *_, nearest = min((its_kind != kind, abs(its - share), its) for its_kind, _, its in choices)
+            heirs.setdefault((was, nearest), []).append((name, share))
+    return heirs
+
+
+def _notice_renamed(
+    notice: Notice, names: dict[str, list[str]], heirs: dict[Standard, list[Standard]], same_alerts: set[str]
+) -> Notice:
+    """A version that was failing is no better because rollbacks now rest on another condition or share.
+
+    But the traces of `same_alerts` still tell when an alert ended, which may yet be heard."""
     if (verdict := notice.before) is None:
         return notice
+
+    def inherited(among: tuple[Failure, ...]) -> tuple[Failure, ...]:
+        found = (
+            replace(one, condition=name, share=share)
+            for one in among
+            for name, share in heirs.get((one.condition, one.share), ())
+        )
+        return tuple(dict.fromkeys(found))
+
     fields = {
         field: tuple(
             replace(one, condition=name)
             for one in getattr(verdict, field)
             for name in names.get(one.condition, ())
         )
-        for field in ("failing", "seeming", "doubted", "proofs", "headcounts")
+        for field in ("proofs", "headcounts")
     }
-    return replace(
-        notice,
-        before=replace(
-            verdict, **fields, is_final=verdict.is_final or (bool(verdict.failing) and not verdict.doubted)
-        ),
+    fields |= {field: inherited(getattr(verdict, field)) for field in ("failing", "seeming", "doubted")}
+    is_traced = verdict.proofs and all(
+        one.by_alert and one.condition in same_alerts for one in verdict.proofs
     )
+    is_final = verdict.is_final or bool(verdict.failing and not (verdict.doubted or is_traced))
+    calm_to = _renamed(verdict.calm_to, names)
+    return replace(notice, before=replace(verdict, **fields, calm_to=calm_to, is_final=is_final))
 
 
 def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:
@@ -181,7 +235,7 @@ class Deploys:
             return []
         slots = topology.instances_of("service", slot).tolist()
         fired = [ts for one in slots if (ts := self.fired_by_a_rule(one, by_pods=False)) < notice.ts]
-        is_enough = len(fired) > min(self.shares.values()) * len(slots)
+        is_enough = len(fired) > min(map(min, self.shares.values())) * len(slots)
         return [Echo("", min(fired), notice.ts + RULE_WINDOW_S, has_returned=True)] if is_enough else []
 
     def fired_by_a_rule(self, slot: int, by_pods: bool = True) -> float:
@@ -396,7 +450,8 @@ def _with_standing_verdicts(history: History) -> History:
 
 def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
     """Traces blur and instances are forgotten, which is no reason to doubt what was once plain."""
-    if old and old.only_waits and new.calm_to < old.calm_to and new.settles_at == -math.inf:
+    has_lost_samples = old and any(ts < old.calm_to.get(name, math.inf) for name, ts in new.calm_to.items())
+    if old and old.only_waits and has_lost_samples and new.settles_at == -math.inf:
         return replace(new, doubted=(), heard=old.heard, calm_to=old.calm_to)  # Silence has ended its rows.
     if old is None or old.doubted or not old.heard:
         is_forgotten = new.heard is False and time > new.end + KEPT_S and not (old and old.heard is False)

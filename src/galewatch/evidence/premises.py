@@ -17,6 +17,7 @@ from galewatch.evidence.releases import (
     Notice,
     Release,
     Rollback,
+    Standard,
     changes,
     current_release,
     latest_coming,
@@ -217,8 +218,9 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     """The log time at which each kind last finished."""
     rollbacks: tuple[Rollback, ...] = ()
     excuse: Excuse | None = None
-    unheeded: tuple[str, ...] = ()
-    """For one real kind of rollback: the conditions that only kinds in shadow mode rest on."""
+    unheeded: tuple[Standard, ...] = ()
+    """For one kind of rollback: other kinds' shares of its own conditions. For a real kind, also what only
+    kinds in shadow mode rest on."""
     half_undone: tuple[str, ...] = ()
     """Those in force whose undo started and failed. They may be taken again."""
 

@@ -21,6 +21,11 @@ INVENTORY_LAG_S_MAX = 900.0
 """If the inventory names a version later than this after it was replaced, that is no mere catching up."""
 _TOO_LONG = "(too long) "
 
+Shares = Mapping[str, tuple[float, ...]]
+"""For each condition that rollbacks rest on: the `on_more_than` of each, the least first."""
+Standard = tuple[str, float | None]
+"""What a version is held to: a condition and a share, as in a `Failure`."""
+
 
 class Proof(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """That a condition was firing on one of a service's instances when a deploy came."""
@@ -35,6 +40,7 @@ class Proof(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The instance's own, if the inventory lists one."""
     fired_ts: float = math.inf
     """For a named pod with no listed version, which keeps the one that it had when it began to fire."""
+    by_alert: bool = False
 
 
 class Failure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -45,6 +51,8 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """None for whichever the service was on. Only the arbiter knows if a rollback had changed that."""
     came_by: float = math.inf
     """It holds only if the version had come by this `ts`. Otherwise too many of the pods ran an older one."""
+    share: float | None = None
+    """The `on_more_than` that it passed. None for any, if an earlier release found it."""
 
 
 class Headcount(msgspec.Struct, frozen=True, gc=False):
@@ -68,8 +76,9 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What else would be failing, if every instance were whose samples do not tell."""
     heard: bool | None = True
     """False if the service had reported before, and no sample speaks of the version. None if one may."""
-    calm_to: float = math.inf
-    """The `ts` of the version's last sample that was not bad."""
+    calm_to: dict[str, float] = {}
+    """For each condition of which the service sends samples: the `ts` of the version's last that was not
+    bad."""
     settles_at: float = -math.inf
     """The log time until which samples are awaited that could end its doubt."""
     proofs: tuple[Proof, ...] = ()
@@ -158,10 +167,13 @@ class Release(msgspec.Struct, frozen=True, gc=False):
 
 
 def current_release(
-    notices: Sequence[Notice], rollbacks: Sequence[Rollback], within_s: float, unheeded: Sequence[str] = ()
+    notices: Sequence[Notice],
+    rollbacks: Sequence[Rollback],
+    within_s: float,
+    unheeded: Sequence[Standard] = (),
 ) -> Release:
-    """`within_s` is how long after its own deploy a version's failure is held against it, unless its
-    condition is one of `unheeded`."""
+    """`within_s` is how long after its own deploy a version's failure is held against it, unless that is by
+    one of the standards in `unheeded`."""
     walk = _Walk(notices[0], within_s, unheeded)
     for event in _with_rollbacks(notices[1:], rollbacks) if rollbacks else notices[1:]:
         if isinstance(event, Rollback):
@@ -197,7 +209,7 @@ def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) ->
 class _Walk:
     """Through a service's deploys and rollbacks, the oldest first."""
 
-    def __init__(self, first: Notice, within_s: float, unheeded: Sequence[str]) -> None:
+    def __init__(self, first: Notice, within_s: float, unheeded: Sequence[Standard]) -> None:
         self._unheeded = unheeded
         self.release, self._within_s = Release(first.version, position=first.position), within_s
         self._came, self._previous = first.ts, first
@@ -206,8 +218,8 @@ class _Walk:
         self._ready = set() if first.never_ready else {first.version}
         self._heard: set[str] = set()
         """A version that has served before needs no new proof of either, unless it has failed since."""
-        self._failed: set[str] = set()
-        """The versions that were failing when they were replaced, and have not been well since."""
+        self._failed: dict[str, set[str]] = {}
+        """By version: the conditions that it was failing on when it was replaced, and not well on since."""
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
 
@@ -215,7 +227,7 @@ class _Walk:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
         self._ready = self._ready - {undone} | {rollback.to}
         self._heard = self._heard - {undone} | {rollback.to}
-        self._failed.discard(rollback.to)
+        self._failed.pop(rollback.to, None)
         if undone == old.version:
             self.release = Release(rollback.to, position=old.position, skipped=(*old.skipped, undone))
             self._came, self._undone = rollback.time, (undone, rollback)
@@ -254,7 +266,7 @@ class _Walk:
                 one.condition
                 for one in among
                 if self._came <= one.came_by
-                and one.condition not in self._unheeded
+                and (one.condition, one.share) not in self._unheeded
                 and (one.version == version or (one.version is None and one.condition not in listed))
             )
         )
@@ -268,8 +280,13 @@ class _Walk:
         is_fresh = old.last_good is not None and notice.ts <= fresh_until
         has_crashed = self._previous.version == old.version and self._previous.crashed_at <= fresh_until
         was_ready, may_have_failed = old.version in self._ready, self._conditions(verdict, verdict.doubted)
-        owes_proof = old.version in self._failed and verdict.calm_to < self._came
-        (self._failed.add if failing or owes_proof else self._failed.discard)(old.version)
+        unproven = {
+            name
+            for name, calm_to in verdict.calm_to.items()
+            if calm_to < self._came and (name, None) not in self._unheeded
+        }
+        owed = unproven.intersection(self._failed.get(old.version, ()))
+        self._failed[old.version] = owed.union(failing)
         if failing or has_crashed or may_have_failed:
             self._heard.discard(old.version)
             self._ready.discard(old.version)
@@ -287,9 +304,9 @@ class _Walk:
             )
         if not is_fresh:  # Its failure only holds a rollback back, so that need not wait to be sure.
             failing = failing or self._conditions(verdict, verdict.seeming)
-        is_doubted = not (notice.before and heard) or bool(may_have_failed) or owes_proof
+        is_doubted = not (notice.before and heard) or bool(may_have_failed or owed)
         if self._undone and self._undone[0] == old.version:  # It must have been well since it came again.
-            is_doubted = is_doubted or verdict.calm_to < self._came or self._came <= self._undone[1].time
+            is_doubted = is_doubted or bool(unproven) or self._came <= self._undone[1].time
         # What a rollback undid came after the version that it restored was first deployed.
         return replace(
             new,
@@ -305,18 +322,15 @@ def enough_for_rollback(share: float, on_version: int, in_all: int) -> int:
     return max(share_of(share, on_version) + 1, min(2, share_of(share, in_all) + 1))
 
 
-def failures(
-    proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Mapping[str, float]
-) -> Iterator[Failure]:
-    """`shares` has each condition's, from its rollback's premise."""
-    for condition, share in shares.items():
+def failures(proofs: Sequence[Proof], headcounts: Sequence[Headcount], shares: Shares) -> Iterator[Failure]:
+    for condition, share in ((name, one) for name, its in shares.items() for one in its):
         counts = {one.version: one.count for one in headcounts if one.condition == condition}
         its = [proof for proof in proofs if proof.condition == condition]
         on_versions = {version: n + counts.get(None, 0) * bool(version) for version, n in counts.items()}
         for version, on_version in on_versions.items() if its else ():
             fired = sorted(proof.fired_ts for proof in its if proof.version in (version, None))
             if (came_by := latest_coming(fired, share, on_version, max(on_versions.values()))) is not None:
-                yield Failure(condition, version, came_by)
+                yield Failure(condition, version, came_by, share)
 
 
 def latest_coming(fired: Sequence[float], share: float, on_version: int, in_all: int) -> float | None:

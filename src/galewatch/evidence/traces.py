@@ -177,6 +177,7 @@ class Word(NamedTuple):
     """When the newest whole run of bad samples began."""
     is_forgotten: bool = False
     """It is unclear because it fired at some time, which may have been then."""
+    by_alert: bool = False
 
     @property
     def rank(self) -> tuple[bool, bool, Standing, float]:
@@ -263,7 +264,8 @@ def _word_of_alert(before: list[Stretch], end: float) -> Word:
         return Word(Standing.UNHEARD)
     if last.state == FORGOTTEN:
         return Word(Standing.UNCLEAR, is_forgotten=True)
-    return Word(Standing.FAILING, fired_ts=last.first, proof=(last.position,) * 2, dated=min(last.last, end))
+    proof, dated = (last.position,) * 2, min(last.last, end)
+    return Word(Standing.FAILING, fired_ts=last.first, proof=proof, dated=dated, by_alert=True)
 
 
 def awaited_until(word: Word, trace: Trace, rule: Rule, end: float) -> float:

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions import Moment
 from galewatch.evidence.ledger import KEPT_S, Ledger, Stay
-from galewatch.evidence.releases import Headcount, Notice, Proof, Verdict, bounded, failures
+from galewatch.evidence.releases import Headcount, Notice, Proof, Shares, Verdict, bounded, failures
 from galewatch.evidence.traces import (
     LATE_S,
     MOMENT_S,
@@ -43,7 +43,7 @@ _BAD = Standing.UNCLEAR, Standing.FAILING
 _LONG_AGO: Moment = -math.inf, 0
 
 
-def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Mapping[str, float]) -> list[Stay]:
+def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
     """Some of a service's instances as they are now, or the service itself for `[WHOLE_SERVICE]`."""
     world, is_whole = seen.world, slots == [WHOLE_SERVICE]
     subjects = np.array([service] if is_whole else slots, np.int64)
@@ -99,9 +99,7 @@ class Testimony(NamedTuple):
 class Judge:
     """Of one service, as things stand at one log time."""
 
-    def __init__(
-        self, seen: Observations, service: int, ledger: Ledger, shares: Mapping[str, float], time: float
-    ) -> None:
+    def __init__(self, seen: Observations, service: int, ledger: Ledger, shares: Shares, time: float) -> None:
         self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
         slots = seen.world.topology.instances_of("service", service).tolist()
         present = [
@@ -147,9 +145,9 @@ class Judge:
         """On the time from the notice that began a stint until a later one."""
         start, end = (first.ts, first.position), (notice.ts, notice.position)
         proofs, unsure, doubts, lasting, unheard = (list[Proof]() for _ in range(5))
-        is_bad = False
+        bad, calm_to = set[str](), dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
         counts = Counter[tuple[str, str | None]]()
-        calm_to, is_heard, may_be_heard, settles_at = -math.inf, False, False, -math.inf
+        is_heard, may_be_heard, settles_at = False, False, -math.inf
         for stay in *self._speakers(first, notice), *self._whole:
             period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
             unheard_until, is_old = self._awaits_first_sample(stay, start[0], end[0]), False
@@ -158,7 +156,7 @@ class Judge:
                     counts[name, stay.version] += 1
                     until, series = max(until, unheard_until), stay.series[name]
                     fired_ts = word.fired_ts if keeps_version else math.inf
-                    proof = Proof(name, series, word.proof, word.dated, stay.version, fired_ts)
+                    proof = Proof(name, series, word.proof, word.dated, stay.version, fired_ts, word.by_alert)
                     if until > self._time or word.standing is Standing.UNCLEAR:
                         (unsure if word.standing is Standing.FAILING else doubts).append(proof)
                         settles_at = max(settles_at, until if until < math.inf else -math.inf)
@@ -169,19 +167,21 @@ class Judge:
                         proofs.append(proof)
                     elif word.standing is Standing.UNHEARD:
                         unheard.append(proof)
-                    is_bad |= is_its and word.standing in _BAD and word.fired_ts >= start[0]
+                    if is_its and word.standing in _BAD and word.fired_ts >= start[0]:
+                        bad.add(name)
                     if keeps_version and word.fired_ts < start[0]:
                         is_old = True
                     elif is_its:
                         is_heard |= word.last > -math.inf and word.standing is not Standing.UNCLEAR
-                        calm_to = max(calm_to, word.calm_to)
+                        if name in calm_to:
+                            calm_to[name] = max(calm_to[name], word.calm_to)
             if is_its and not (is_heard or is_old):
                 is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
                 if (until := self._awaits_signs(stay, period[1][0])) > self._time:
                     may_be_heard, settles_at = True, max(settles_at, until)
-        calm_to = calm_to if self._had_symptom_samples(notice.ts) else math.inf
-        if is_bad and calm_to == -math.inf and first.ts > -math.inf:  # All that was heard of it was bad.
-            doubts, lasting = doubts + unheard, lasting + unheard
+        all_bad = {name for name in bad if calm_to.get(name) == -math.inf and first.ts > -math.inf}
+        unheard = [one for one in unheard if one.condition in all_bad]
+        doubts, lasting = doubts + unheard, lasting + unheard
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
         failing = tuple(failures(proofs, headcounts, self._shares))
         seeming, doubted, lastingly_doubted = (
@@ -206,10 +206,12 @@ class Judge:
             only_waits=bool(doubted) and lastingly_doubted == seeming,
         )
 
-    def _had_symptom_samples(self, end: float) -> bool:
-        """A service whose errors come only as alerts has none."""
-        traces = (one for stay in (*self._stays, *self._whole) for its in stay.traces.values() for one in its)
-        return any(one.stretches and not one.is_alert and one.stretches[0].first < end for one in traces)
+    def _sampled_conditions(self, end: float) -> Iterator[str]:
+        """Not those that come only as alerts."""
+        for name in self._shares:
+            traces = (one for stay in (*self._stays, *self._whole) for one in stay.traces.get(name, ()))
+            if any(one.stretches and not one.is_alert and one.stretches[0].first < end for one in traces):
+                yield name
 
     # Which instances
 

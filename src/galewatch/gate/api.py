@@ -8,6 +8,7 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
 from galewatch.evidence.observations import Observed
 from galewatch.evidence.premises import Standing
+from galewatch.evidence.releases import Standard
 from galewatch.evidence.samples import PackedSamples
 from galewatch.gate.actions import Act
 from galewatch.gate.controls import Controls
@@ -71,7 +72,7 @@ class Update(msgspec.Struct, frozen=True):
     """The worker's, if they have changed."""
     shadow_standings: dict[str, dict[str, Standing]] = {}
     """For the targets in `standings`: each kind that would be pretended there, if it is to heed shadows."""
-    unheeded: dict[str, tuple[str, ...]] | None = None
+    unheeded: dict[str, tuple[Standard, ...]] | None = None
     """`Standing.unheeded`, for each kind that has any. None if it does not say."""
 
 

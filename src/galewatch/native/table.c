@@ -253,6 +253,17 @@ int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t po
     return changed;
 }
 
+// A series has room for two deploys. If samples from before the older are still in the buffer, the base cannot take
+// it yet: it would break their run, and the trace would never show that they fired. The two newer ones do its work.
+static void part_with_oldest_reset(const struct table *t, struct row *row) {
+    const struct moment oldest = t->series[row->slot].resets[0];
+    const double *ts = BUFFER_TS(t, row);
+    int place = 0;
+    while (place < DEPTH && ts[place] == -INFINITY) place++;
+    if (place < DEPTH && precedes((struct moment){ts[place], row->position[place]}, oldest)) row->base.resets_owed--;
+    else take_resets(&row->base, t, row, ts - 1, (struct moment){oldest.ts, oldest.position + 1});
+}
+
 // Gives series a deploy, unless they have it or two newer ones.
 int64_t add_reset(
     struct table *t, const int64_t *slots, int64_t count, double ts, int64_t notice, int64_t spares, int64_t position,
@@ -266,7 +277,7 @@ int64_t add_reset(
         const bool is_second = precedes(deploy, series->resets[1]) && (!series->resets[0].position || precedes(series->resets[0], deploy));
         if (!is_newest && !is_second) continue;
         FOR_ROWS(row, t, slots[at]) {
-            if (row->base.resets_owed == 2) take_resets(&row->base, t, row, BUFFER_TS(t, row) - 1, (struct moment){series->resets[0].ts, series->resets[0].position + 1});
+            if (row->base.resets_owed == 2) part_with_oldest_reset(t, row);
             if (is_newest || row->base.resets_owed) row->base.resets_owed++;
         }
         if (is_newest) series->resets[0] = series->resets[1], series->spares[0] = series->spares[1];

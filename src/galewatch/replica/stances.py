@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence import backlog, premises
 from galewatch.evidence.premises import Plan, Standing
+from galewatch.evidence.releases import Standard
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
 from galewatch.gate import api
@@ -70,7 +71,7 @@ class Stances:
         """The group of each stance that is not the need's owner's."""
         self._standings: dict[str, Standing] = {}
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
-        self._unheeded: dict[str, tuple[str, ...]] = {}
+        self._unheeded: dict[str, tuple[Standard, ...]] = {}
         self._asked: dict[Need, tuple[api.Question, float]] = {}
         """What the gate last said of a need, and when."""
         self._open: set[Need] = set()

@@ -8,8 +8,9 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.causes import Excuse
+from galewatch.evidence.deploys import rollback_standards
 from galewatch.evidence.premises import AGENT, Standing
-from galewatch.evidence.releases import Rollback
+from galewatch.evidence.releases import Rollback, Standard
 from galewatch.gate.actions import Act
 from galewatch.gate.clock import Moment
 from galewatch.gate.controls import Controls
@@ -220,17 +221,20 @@ class Targets:
         unheeded = self.unheeded(need.kind)
         return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
 
-    def unheeded(self, kind: str) -> tuple[str, ...]:
-        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's conditions."""
-        actions = self._world.policy.actions
-        if not actions[kind].reverts_deploy_within_s or self._controls.mode(kind) == "shadow":
+    def unheeded(self, kind: str) -> tuple[Standard, ...]:
+        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
+        if not self._world.policy.actions[kind].reverts_deploy_within_s:
             return ()
-        real, pretended = set[str](), set[str]()
-        for name, action in actions.items():
-            if action.reverts_deploy_within_s:
-                its = pretended if self._controls.mode(name) == "shadow" else real
-                its.update(premise.condition for premise in action.when)
-        return tuple(sorted(pretended - real))
+        standards, mode = rollback_standards(self._world.policy), self._controls.mode
+        own = {name for its, name, _ in standards if its == kind}
+        heeded = {
+            (name, one)
+            for its, name, share in standards
+            if its == kind or (name not in own and (mode(kind) == "shadow" or mode(its) != "shadow"))
+            for one in (share, None)
+        }
+        every = dict.fromkeys((name, one) for _, name, share in standards for one in (share, None))
+        return tuple(one for one in every if one not in heeded)
 
     def standing(self, key: str, with_shadows: bool = False) -> Standing:
         """Without shadows, it is as if none had ever been decided."""

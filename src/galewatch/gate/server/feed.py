@@ -22,6 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import Standing
+from galewatch.evidence.releases import Standard
 from galewatch.evidence.samples import PackedSamples, Samples
 from galewatch.gate.api import Question, Update
 from galewatch.gate.gate import Gate
@@ -49,7 +50,7 @@ class Feed:
         self._groups: list[str] | None = None
         self._standings: dict[str, Standing] = {}
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
-        self._unheeded: dict[str, tuple[str, ...]] | None = None
+        self._unheeded: dict[str, tuple[Standard, ...]] | None = None
         self._questions: dict[Need, Question] = {}
 
     @property
