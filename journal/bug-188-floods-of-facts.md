@@ -27,9 +27,9 @@ The estimates are CPU time in one gate, at a load of 10. A replica takes about a
 **Tests.** `tests/gateway/test_statements.py` and `tests/gate/test_storms.py`. In the cases, at a load of 60 to 64, the
 slowest drain took 6.2 s (notices) and 4.1 s (facts). That is one run each, with no control beside it.
 
-**Cost.** The cluster takes 2,000 notices a second, where each machine was allowed 3,000. Large bodies fare worse: in those
+**Cost,** until bugs [433](bug-433-scraped-versions-hold-back-samples.md) and 434 were fixed. The cluster took 2,000 notices a second, where each machine was allowed 3,000. Large bodies fare worse: in those
 runs' 40 s it took one body of 20,000 notices, and two of 45,000 facts. A request that is not a modest sender's takes one
 more round trip to the leader.
 
-**What is left.** One body is still folded whole, since a batch is stored whole. Only requests of 0.5 s of work or more pay
-for a slow host, so a flood of small ones would fill a gate that is five times slower than the estimates.
+**What is left.** One body is still folded whole, since a batch is stored whole. Small requests of facts or repeats do not pay
+for a slow host, so a flood of them would fill a gate that is three to five times slower than the estimates.

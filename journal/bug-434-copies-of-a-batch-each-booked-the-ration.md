@@ -14,13 +14,27 @@ first one's turn, and charges nothing more. The bits of an overrun have keys too
 **Tests.** `test_the_copies_of_a_batch_at_five_gateways_share_one_turn` and the two after it, in
 `tests/gateway/test_statements.py`.
 
-**Cost.** One more field in a booking. The ration itself stays, so such a file still takes minutes.
+**The pace.** The ration was also below the 3,000 a second after a burst of 50,000 that 0.6.0 documents, and a large request counted
+twice. Now notices have three tenths of a gate's time, and the credit and the wait together hold 50,000. These keep decisions going:
 
-**Still open: the pace.** With the fix, at a load of 170 to 200, the file did not give up, but was not done after 280 s. By the
-ration's arithmetic a batch of 15,000 takes 12.5 s, and 35 s where the gates overrun. The 3,000 a second after a burst of 50,000
-that 0.6.0 documents is not met: `tests/known_bugs/test_rations.py`.
+- A request must fit in the credit whole, so two large ones never go in together.
+- What slow gates really took puts off the requests that are waiting. Before, it reached only those that had yet to book.
+- A run of small requests with new versions pays for slow gates too.
+- A service whose verdict is put off keeps its one turn, and a review of many verdicts takes several turns. Before, each further notice
+  drew again, and the flood's verdicts took a third of a gate.
 
-**A failed attempt.** A notice priced at 72 µs, and an overrun spread over twice its time and not five times. In a flood of
+`test_3000_of_the_dearest_statements_a_second_are_taken_after_a_burst_of_50_000` and the tests of overruns hold these, with
+`test_services_that_are_deployed_again_and_again_do_not_multiply_the_verdicts_of_a_second` in `tests/gate/test_storms.py`.
+
+**Cost.** One more field in a booking, and one more round trip for a request that has waited. In a flood of notices, at a load of 44, the
+slowest unrelated drain took 5.9 s, and five bodies of 20,000 were taken in 40 s, where it was one. The rate is the whole cluster's:
+five machines cannot take 3,000 new versions a second each, since that is more than a gate's whole time. Gates that take over 150 µs for
+a notice get fewer.
+
+**A failed attempt.** The larger share and credit alone let three bodies in within 7 s. At a load of 68, four of ten drains were late, the
+slowest after 29 s.
+
+**An earlier one.** A notice priced at 72 µs, and an overrun spread over twice its time and not five times. In a flood of
 160,000 notices at a load of 190, two of ten unrelated drains were late, the slower after 21 s. That was one run.
 The flood of facts was late too (22 s, load 175), though only one body was taken, so that was the body's own fold. Without the
 attempt, the slowest drains took 8.1 s (notices, load 147) and 6.9 s (facts, load 159), in one run each.

@@ -104,6 +104,23 @@ def test_verdicts_come_in_turn_and_say_the_same_but_a_failing_service_has_its_ow
     assert {(one.version, one.heard, one.failing, one.doubted) for one in verdicts} == {("v1", True, (), ())}
 
 
+def test_services_that_are_deployed_again_and_again_do_not_multiply_the_verdicts_of_a_second(monkeypatch):
+    fleet, judged, verdict = Fleet(), [], Judge.verdict
+    monkeypatch.setattr(Judge, "verdict", lambda *args: judged.append(1) or verdict(*args))
+    for number in range(2, 18):
+        fleet.append(*fleet.notices(f"v{number}"))
+    for _ in range(40):
+        fleet.wait(1)
+        fleet.scrape(0)
+    judged.clear()
+    fleet.gate.seen.verdict_turns = backlog.new_turns()
+    for number in range(2):
+        fleet.append(*fleet.notices(f"w{number}"))
+    for _ in range(20):
+        fleet.wait(1)
+    assert len(judged) <= (BURST + 21 * PER_S) * 8  # Each review takes 15.
+
+
 def test_a_worker_takes_few_head_starts_and_reasons_about_each_rollback_once_it_is_asked():
     fleet = Fleet()
     feed, stances = fleet.worker(stances=Stances(0, Options(neighbours=False)))  # Else needs share calls.

@@ -1,6 +1,7 @@
 """The whole cluster takes only as many facts and deploy notices as its gates fold with time to spare."""
 
 import asyncio
+import contextlib
 import random
 from types import SimpleNamespace
 
@@ -56,8 +57,8 @@ def on_five_gateways(scene):
 
 def test_one_gateways_flood_of_notices_holds_back_the_others_and_no_facts_or_modest_senders():
     async def scene(leader, intakes):
-        await store(intakes[0], FLOOD, 20_000, "deploy")
-        for count, intake in zip((20_000, 400), intakes[1:], strict=False):
+        await store(intakes[0], FLOOD, 110_000, "deploy")
+        for count, intake in zip((20_000, 500), intakes[1:], strict=False):
             with pytest.raises(Unavailable, match="facts and deploy notices"):
                 await store(intake, FLOOD, count, "deploy")
         await store(intakes[0], MODEST, 10, "deploy")
@@ -68,14 +69,14 @@ def test_one_gateways_flood_of_notices_holds_back_the_others_and_no_facts_or_mod
 
 
 def test_the_copies_of_a_batch_at_five_gateways_share_one_turn():
-    details = [Detail(row, "v2", key=("deploy", "s1", None, None)) for row in range(400)]
-    rows = Rows(np.ones(400, np.int64), np.zeros(400), np.zeros(400), details, 1)
+    details = [Detail(row, "v2", key=("deploy", "s1", None, None)) for row in range(1200)]
+    rows = Rows(np.ones(1200, np.int64), np.zeros(1200), np.zeros(1200), details, 1)
 
     async def scene(leader, intakes):
-        leader.ration.book({"deploy": 0.4}, 0)
+        leader.ration.book({"deploy": (ration.CREDIT_S + 0.3) * ration.SHARES["deploy"]}, 0)
         for seq in 1, 2, 3:
             for intake in intakes:
-                await intake.store_rows(FLOOD, rows, Batch(400, "file", seq, 7), 1000)
+                await intake.store_rows(FLOOD, rows, Batch(1200, "file", seq, 7), 1000)
         assert leader.waits == pytest.approx([0.5] * 5 + [0.7] * 5 + [0.9] * 5)
 
     on_five_gateways(scene)
@@ -83,15 +84,43 @@ def test_the_copies_of_a_batch_at_five_gateways_share_one_turn():
 
 def test_a_turn_is_not_kept_for_a_copy_that_comes_much_later():
     book, later = ration.Ration().book, ration.REMEMBERED_S + 1
-    assert book({"deploy": 0.4}, 0, key="a") == book({"deploy": 0.4}, later, key="b") == 0
-    assert book({"deploy": 0.4}, later, key="a") == pytest.approx(0.5)
+    work_s = {"deploy": 7.5 * ration.SHARES["deploy"]}
+    assert book(work_s, 0, key="a") == book(work_s, later, key="b") == 0
+    assert book(work_s, later, key="a") == pytest.approx(7.5)
 
 
 def test_an_overrun_counts_once():
     book = ration.Ration().book
     for _ in range(5):
-        book({"deploy": 1}, 0, is_spent=True, key="a+1")
-    assert book({"deploy": 1}, 0) == pytest.approx((1 - ration.BURST_S) / ration.SHARE)
+        book({"deploy": 3}, 0, is_spent=True, key="a+1")
+    assert book({"deploy": 1}, 0) == pytest.approx((3 + 1) / ration.SHARES["deploy"] - ration.CREDIT_S)
+
+
+def test_an_overrun_puts_off_the_turns_to_come_and_one_that_is_too_far_off_is_given_back():
+    book, body = ration.Ration().book, {"deploy": 7.5 * ration.SHARES["deploy"]}
+    one_second = {"deploy": ration.SHARES["deploy"]}
+    assert (book(body, 0, key="a"), book(body, 0, key="b")) == pytest.approx((0, 7.5))
+    book(one_second, 1, is_spent=True)
+    assert (book(body, 2, key="a"), book(body, 2, key="b")) == pytest.approx((0, 6.5))
+    for _ in range(2):
+        book(one_second, 3, is_spent=True)
+    assert book(body, 4, key="b").overloaded
+    assert book(body, 4, key="b") == pytest.approx(6.5)
+
+
+def test_a_request_asks_again_after_its_wait():
+    waits, keys = [0.001, 0.001, 0], set()
+
+    async def book(work_s, key):
+        keys.add(key)
+        return waits.pop(0)
+
+    async def scene():
+        async with Statements(SimpleNamespace(log=SimpleNamespace(book=book))).turn(FLOOD, {"deploy": 1}, 5):
+            assert not waits
+
+    asyncio.run(scene())
+    assert len(keys - {None}) == 1
 
 
 def test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind():
@@ -104,18 +133,70 @@ def test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind(
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_whatever_is_booked_a_gate_four_times_slower_than_estimated_is_soon_idle_again(seed):
+@pytest.mark.parametrize(("account", "slower"), [("fact", 4), ("deploy", 3)])
+def test_whatever_is_booked_a_gate_that_is_much_slower_than_estimated_is_soon_idle_again(
+    account, slower, seed
+):
     draw, book, now, turns = random.Random(seed), ration.Ration().book, 0.0, []
     largest_s = draw.choice([0.01, 0.3, 2.5])
     while now < 300:
         now, work_s = now + draw.expovariate(50), draw.uniform(0, largest_s)
-        if not isinstance(wait_s := book({"fact": work_s}, now), Declined):
+        if not isinstance(wait_s := book({account: work_s}, now), Declined):
             turns.append((now + wait_s, work_s))
     busy_until = 0.0
     for at, work_s in turns:
-        assert busy_until - at <= 4 * ration.BURST_S
-        busy_until = max(busy_until, at) + 4 * work_s
-    assert sum(work_s for _, work_s in turns) >= 300 * ration.SHARE / 2
+        assert busy_until - at <= slower * ration.CREDIT_S * ration.SHARES[account]
+        busy_until = max(busy_until, at) + slower * work_s
+    assert sum(work_s for _, work_s in turns) >= 300 * ration.SHARES[account] / 2
+
+
+def notices(services, version):
+    details = [
+        Detail(row, version, key=("deploy", f"s{one}", None, None)) for row, one in enumerate(services)
+    ]
+    return Rows(np.array(services) + 1, np.zeros(len(details)), np.zeros(len(details)), details, 1)
+
+
+def priced(taking, rows):
+    estimate = taking.estimate(rows, StuckGates().settings.policy.signals)
+    taking.stored(estimate)
+    return estimate.work_s
+
+
+@pytest.mark.parametrize("size", [500, 2000, 40_000])
+def test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits(size):
+    taking, book = Statements(StuckGates()), ration.Ration().book
+    bodies = [notices(range(first, first + size), "v1") for first in range(0, 40_000, size)]
+    assert [priced(taking, rows) for rows in bodies] == (works := [priced(taking, rows) for rows in bodies])
+    assert not any(book(work_s, 15.0 * scrape) for scrape in range(100) for work_s in works)
+
+
+@pytest.mark.parametrize("size", [1000, 10_000, 50_000])
+@pytest.mark.parametrize("account", ["fact", "deploy"])
+def test_3000_of_the_dearest_statements_a_second_are_taken_after_a_burst_of_50_000(account, size):
+    dearest_s = {"fact": 64 * statements.VARIANT_S, "deploy": statements.NEW_VERSION_S}[account]
+    book, work_s = ration.Ration().book, {account: size * (statements.WORK_S[account] + dearest_s)}
+    times = [0.0] * (50_000 // size) + [n * size / 3000 for n in range(1, 600 * 3000 // size)]
+    assert not any(isinstance(book(work_s, time), Declined) for time in times)
+
+
+def test_a_new_version_costs_more_than_a_repeat_until_it_has_been_stored():
+    async def scene(leader, intakes):
+        async def cost_s(version):
+            booked.clear()
+            with contextlib.suppress(Unavailable):
+                await intakes[0].store_rows(FLOOD, notices(range(1000), version), Batch(1000), 1000)
+            return booked[0]["deploy"]
+
+        intakes[0]._backend.let_go.set()
+        booked, book = [], leader.ration.book
+        leader.ration.book = lambda work_s, *its, **more: booked.append(work_s) or book(work_s, *its, **more)
+        repeat_s = await cost_s("v1")
+        assert [await cost_s(version) for version in ("v1", "v2", "v2")] == [repeat_s, 2 * repeat_s, repeat_s]
+        book({"deploy": 60}, 0)
+        assert await cost_s("v3") == await cost_s("v3") == 2 * repeat_s
+
+    on_five_gateways(scene)
 
 
 def test_facts_cost_more_as_their_series_gain_variants():
@@ -146,8 +227,17 @@ def test_a_request_that_must_be_made_anew_books_once():
     asyncio.run(scene())
 
 
-@pytest.mark.parametrize(("work_s", "took_s", "overrun_s"), [(2, 1, 0), (2, 5, 3), (2, 60, 6), (0.1, 60, 0)])
+@pytest.mark.parametrize(("work_s", "took_s", "overrun_s"), [(2, 3, 0), (2, 6, 2), (2, 60, 6), (0.1, 60, 0)])
 def test_a_large_request_pays_for_what_slow_gates_took_over_it(work_s, took_s, overrun_s, monkeypatch):
+    assert overrun_of([{"fact": work_s}], took_s, monkeypatch) == pytest.approx(overrun_s)
+
+
+@pytest.mark.parametrize(("is_release", "overrun_s"), [(True, 1.5), (False, 0)])
+def test_so_does_a_run_of_small_ones_with_new_versions(is_release, overrun_s, monkeypatch):
+    assert overrun_of([{"deploy": 0.125}] * 4, 60, monkeypatch, is_release) == pytest.approx(overrun_s)
+
+
+def overrun_of(requests, took_s, monkeypatch, is_release=False):
     clock, spent = SimpleNamespace(now=0.0), []
     monkeypatch.setattr(statements, "time", SimpleNamespace(monotonic=lambda: clock.now))
 
@@ -155,19 +245,20 @@ def test_a_large_request_pays_for_what_slow_gates_took_over_it(work_s, took_s, o
         clock.now = min(clock.now + 1, took_s)
 
     async def book(work_s, is_spent=False, key=None):
-        spent.append(work_s["fact"] * is_spent)
+        spent.append(sum(work_s.values()) * is_spent)
         return 0
 
     async def scene():
         (backend := StuckGates()).log.book, backend.gates.await_majority = book, await_majority
         running = asyncio.create_task((taking := Statements(backend)).run())
-        async with taking.turn(FLOOD, {"fact": work_s}, 5):
-            pass
+        for work_s in requests:
+            async with taking.turn(FLOOD, work_s, 5, is_release=is_release):
+                pass
         await asyncio.sleep(0)
         running.cancel()
 
     asyncio.run(scene())
-    assert sum(spent) == overrun_s
+    return sum(spent)
 
 
 def test_only_the_leader_books():

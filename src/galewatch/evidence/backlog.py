@@ -6,6 +6,7 @@ of a late notice: until it comes, nothing goes back to that version. So a failin
 
 from __future__ import annotations
 
+import math
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.deploys import URGENTLY
 from galewatch.evidence.ledger import BLANK, KEPT_S
-from galewatch.evidence.releases import changes, is_mere_repeat
+from galewatch.evidence.releases import History, changes, is_mere_repeat
 from galewatch.policy.world import Need
 
 if TYPE_CHECKING:
@@ -21,6 +22,8 @@ if TYPE_CHECKING:
 
 JUDGED_WITHIN_S = KEPT_S - 30
 """Of a deploy's date. Later a verdict could tell less."""
+VERDICTS_A_TURN = 4
+"""A review takes each of a service's recent verdicts again, so one with many takes more turns."""
 
 
 def new_turns() -> Allowance:
@@ -31,11 +34,20 @@ def put_off(series: int, earlier_review_at: float, seen: Observations) -> None:
     """After a notice, which has asked for a review at once."""
     ledger, history = seen.histories.ledgers.get(series, BLANK), seen.histories.by_series.get(series)
     if history and history[-1].before is None and not is_mere_repeat(history):
-        wait_s = seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
-        if (left_s := history[-1].ts + JUDGED_WITHIN_S - seen.time) > JUDGED_WITHIN_S - KEPT_S:
-            wait_s = wait_s % left_s if left_s > 0 else 0.0
-        if (review_at := min(seen.time + wait_s, earlier_review_at)) > ledger.review_at:
+        has_turn = len(history) > 2 and history[-2].before is None and earlier_review_at < math.inf
+        review_at = earlier_review_at if has_turn else min(_turn_for(history, seen), earlier_review_at)
+        if review_at > ledger.review_at:
             seen.histories.put(series, replace(ledger, review_at=review_at))
+
+
+def _turn_for(history: History, seen: Observations) -> float:
+    retaken = sum(one.ts + KEPT_S > seen.time for one in changes(history))
+    wait_s = seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
+    for _ in range(retaken // VERDICTS_A_TURN):
+        seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
+    if (left_s := history[-1].ts + JUDGED_WITHIN_S - seen.time) > JUDGED_WITHIN_S - KEPT_S:
+        wait_s = wait_s % left_s if left_s > 0 else 0.0
+    return seen.time + wait_s
 
 
 def is_put_off(series: int, seen: Observations) -> bool:

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import backlog, edits, facts, forerunners, silence
+from galewatch.evidence import backlog, edits, facts, forerunners, repeats, silence
 from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
@@ -345,11 +345,11 @@ class Observations:
         policy, signal = self.world.policy, self.world.signal_of(series) or ""
         declared = policy.signals[signal]
         if declared.role == "deploy" and event.version:
-            review_at = self.histories.ledgers.get(series, BLANK).review_at
-            self.deploys.notice(
-                series, Notice(event.version, event.ts, event.position, event.sent_ts), position
-            )
-            backlog.put_off(series, review_at, self)
+            notice = Notice(event.version, event.ts, event.position, event.sent_ts)
+            if not repeats.take_if_idle(series, notice, position, self):
+                review_at = self.histories.ledgers.get(series, BLANK).review_at
+                self.deploys.notice(series, notice, position)
+                backlog.put_off(series, review_at, self)
         elif declared.role == "fact":
             old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
             statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)

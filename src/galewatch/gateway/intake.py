@@ -123,8 +123,8 @@ class Intake:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
         basis = basis or self._backend.basis
         signals = self._backend.settings.policy.signals if rows.details else {}
-        count, work_s = self._statements.estimate(rows, signals)
-        if not count:
+        estimate = self._statements.estimate(rows, signals)
+        if not (count := estimate.statements):
             return await self._store(sender, rows, batch, batch.count, size, basis)
         if count > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
             cause = (
@@ -132,8 +132,13 @@ class Intake:
             )
             raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
         key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
-        async with self._statements.turn(sender, work_s, self._pace.machines, key):
-            return await self._store(sender, rows, batch, batch.count + STATEMENT_WEIGHT * count, size, basis)
+        weight = batch.count + STATEMENT_WEIGHT * count
+        async with self._statements.turn(
+            sender, estimate.work_s, self._pace.machines, key, estimate.is_release
+        ):
+            stored = await self._store(sender, rows, batch, weight, size, basis)
+        self._statements.stored(estimate)
+        return stored
 
     async def _store(
         self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis

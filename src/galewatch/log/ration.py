@@ -9,42 +9,68 @@ of a batch that a client sends to several gateways are folded once, so they shar
 import math
 from collections import OrderedDict
 
+import msgspec
+
 from galewatch.log.requests import Declined
 
-SHARE = 0.2
-"""Of a gate's time, for each account. The rest is for decisions, and for hosts that are slow or busy."""
-BURST_S = 0.3
-"""Of work, which need not wait after a quiet spell."""
-STALL_S = 0.5
-"""Nothing is decided while one request is folded. Its estimate beyond this counts twice, so votes follow."""
+SHARES = {"fact": 0.2, "deploy": 0.3}
+"""Of a gate's time, by account: 3,000 a second of the dearest. The rest is for decisions."""
+CREDIT_S = 7.0
+"""After a quiet spell, what an account earns in this time need not wait."""
 PATIENCE_S = 10.0
+"""With the credit, it makes room for a burst of 50,000 of the dearest."""
 REMEMBERED_S = 2 * PATIENCE_S
 """A copy that comes later than this books anew, so that turns cannot be hoarded."""
 
 
+class _Turn(msgspec.Struct):
+    booked_at: float
+    at: float
+    spans_s: dict[str, float]
+    """By account: over how much time its work is spread."""
+
+
 class Ration:
     def __init__(self) -> None:
-        self._paid_at: dict[str, float] = {}
+        self._paid_at = dict.fromkeys(SHARES, -math.inf)
         """By account: when the work booked so far will have been spread over enough time."""
-        self._turns = OrderedDict[str, tuple[float, float]]()
-        """By key: when it was booked, and when its turn is."""
+        self._turns = OrderedDict[str, _Turn]()
 
     def book(
         self, work_s: dict[str, float], now: float, is_spent: bool = False, key: str | None = None
     ) -> float | Declined:
-        """Returns how long to wait. Work that `is_spent` is never declined. One `key` is charged once."""
-        while self._turns and next(iter(self._turns.values()))[0] + REMEMBERED_S < now:
+        """Returns how long to wait. One `key` is charged once, and can be asked about again.
+
+        Work that `is_spent` is never declined, and puts off the turns that are still to come.
+        """
+        while self._turns and next(iter(self._turns.values())).booked_at + REMEMBERED_S < now:
             self._turns.popitem(last=False)
         if key is not None and key in self._turns:
-            return max(0.0, self._turns[key][1] - now)
-        paid_at = {account: max(self._paid_at.get(account, -math.inf), now) for account in work_s}
-        wait_s = max(0.0, max(paid_at.values(), default=now) - BURST_S / SHARE - now)
-        if wait_s > PATIENCE_S and not is_spent:
-            cause = f"the cluster has taken its fill of facts and deploy notices for the next {wait_s:.0f} s"
-            return Declined(f"overloaded: {cause}", overloaded=True)
-        for account, its in work_s.items():
-            stall_s = 0.0 if is_spent else max(0.0, its - STALL_S)
-            self._paid_at[account] = paid_at[account] + (its + stall_s) / SHARE
+            return self._look_up(key, now)
+        spans_s = {account: its / SHARES[account] for account, its in work_s.items()}
+        # It must fit in the credit whole. So of two large requests, the second waits for the first.
+        at = max([now, *(self._paid_at[one] - max(0.0, CREDIT_S - its) for one, its in spans_s.items())])
+        if is_spent:
+            for turn in self._turns.values():
+                turn.at += (turn.at > now) * max((spans_s.get(one, 0.0) for one in turn.spans_s), default=0.0)
+        elif at - now > PATIENCE_S:
+            return _declined(at - now)
+        for account, its in spans_s.items():
+            self._paid_at[account] = max(self._paid_at[account], now) + its
         if key is not None:
-            self._turns[key] = now, now + wait_s
-        return wait_s
+            self._turns[key] = _Turn(now, now if is_spent else at, spans_s)
+        return at - now
+
+    def _look_up(self, key: str, now: float) -> float | Declined:
+        """A turn that has been put off too far is given back."""
+        turn = self._turns[key]
+        if turn.at - turn.booked_at <= PATIENCE_S:
+            return max(0.0, turn.at - now)
+        for account, its in self._turns.pop(key).spans_s.items():
+            self._paid_at[account] -= its
+        return _declined(turn.at - now)
+
+
+def _declined(wait_s: float) -> Declined:
+    cause = f"the cluster has taken its fill of facts and deploy notices for the next {max(wait_s, 1):.0f} s"
+    return Declined(f"overloaded: {cause}", overloaded=True)
