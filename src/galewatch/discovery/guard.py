@@ -93,7 +93,12 @@ class Guard:
         if self.held:
             return _with_instances_kept(_with_kept(missing, found, logged), logged, found.vouched_for)
         kept = [one for one, since in self._missing_since.items() if now - since < waits_s[one]]
-        return _with_kept(kept, found, logged) if kept else found
+        if not kept:
+            return found
+        admitted = _with_kept(kept, found, logged)
+        for name in admitted.services.keys() - found.services.keys() if is_inferred else ():
+            admitted.services[name] = replace(admitted.services[name], unconfirmed=True)
+        return admitted
 
     def forget(self) -> None:
         """The losses so far were real: a person accepted them, or the source announced each."""

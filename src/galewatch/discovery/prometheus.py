@@ -11,22 +11,18 @@ memory that outlives a follower. A new one cannot tell how long something has be
 import operator
 import re
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping
 
 from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import is_protected
+from galewatch.discovery.instances import Listing, Placed, Roll, Seen, ready_among
 from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S
 from galewatch.discovery.table import Table
 from galewatch.discovery.targets import Target, parse_targets
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
-
-Placed = list[tuple[str, Target]]
-"""Targets, each with its host."""
-REPLACED_S = 30.0
-"""How long a job that lists some of a service's targets may be taken to be late with the others."""
 
 
 class Memory:
@@ -36,8 +32,8 @@ class Memory:
         self.lacking_since: dict[Hashable, float] = {}
         self.said_by: dict[Hashable, set[str]] = {}
         """For a subject's label: the targets that last had it."""
-        self.jobs: dict[str, dict[str, set[str]]] = {}
-        """For each instance of a service: the jobs that last listed it."""
+        self.instances: dict[str, dict[str, Seen]] = {}
+        """By service."""
 
 
 def inventory_of(
@@ -55,7 +51,6 @@ class _Reading:
     def __init__(self, logged: Table, names: Labels, before: Memory, now: float) -> None:
         self._logged, self._names, self._now = logged, names, now
         self._before, self.after = before, Memory()
-        self.after.jobs = {name: its for name, its in before.jobs.items() if name in logged.services}
         self._directory = Directory()
         self._subjects = Subjects(names, self._directory)
 
@@ -85,6 +80,10 @@ class _Reading:
                 if is_plain and namespace:
                     home[name] = namespace
         services = [self._service(name, by_id[name], home.get(name)) for name in sorted(by_id)]
+        for name in (self._before.instances.keys() & self._logged.services.keys()) - by_id.keys():
+            self.after.instances[name] = {
+                id_: Seen(one.jobs) for id_, one in self._before.instances[name].items()
+            }
         unlisted = {host for service in services for host in service.hosts} - on_host.keys()
         hosts = [*self._hosts(on_host), *map(self._unlisted_host, sorted(unlisted))]
         return Inventory(hosts, self._tenants(targets, services), services)
@@ -121,7 +120,7 @@ class _Reading:
         logged = {self._called(name): host for name, host in self._logged.hosts.items()}
         logged.update(self._logged.hosts)  # One that was known by its address may have been given a name.
         scraped = {host: [one for one in its if not one.is_probe] for host, its in on_host.items()}
-        ready = _ready(scraped, {name: logged[name].ready for name in on_host if name in logged})
+        ready = ready_among(scraped, {name: logged[name].ready for name in on_host if name in logged})
         hosts = []
         for name, targets in sorted(on_host.items()):
             was = logged.get(name) or Host(name, DEFAULT)
@@ -190,80 +189,28 @@ class _Reading:
             version_by_label=True,
             namespace=namespace or (was.namespace if was else None),
         )
-        has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for one in targets)
-        has_pods |= name in self._logged.instances and all(one.is_probe for one in targets)
-        instances = self._instances(name, placed, has_pods)
-        if has_pods:
-            return replace(service, hosts=hosts_of(instances), instances=instances)
-        return replace(
-            service, hosts=hosts_of(instances), gone=hosts_of(one for one in instances if not one.ready)
+        return self._with_instances(service, placed, was_confirmed=not (was and was.unconfirmed))
+
+    def _with_instances(self, service: Service, placed: Placed, was_confirmed: bool) -> Service:
+        name, names, had_pods = service.id, self._names, service.id in self._logged.instances
+        has_pods = any(first(names.pod, one.labels) or one.discovered_labels.pods_node for _, one in placed)
+        has_pods |= had_pods and all(one.is_probe for _, one in placed)
+        roll = Roll(
+            Listing(placed, names, has_pods),
+            {one.id: one for one in self._logged_instances(name)},
+            self._before.instances.get(name, {}),
+            lambda what, for_s: self._is_awaited((name, what), for_s),
+            self._now,
         )
-
-    def _instances(self, service: str, placed: Placed, has_pods: bool) -> tuple[Instance, ...]:
-        """With no pods, each host is one. A pod has a target for each port, and labels give it no version."""
-        names, hosts = self._names, dict[str, str]()
-        targets, probes = defaultdict[str, list[Target]](list), defaultdict[str, list[Target]](list)
-        for host, target in placed:
-            labels = target.labels
-            if pod := first(names.pod, labels):
-                name = "/".join(filter(None, [first(names.namespace, labels), pod]))
-            elif has_pods and target.is_probe:
-                continue
-            else:
-                name = (has_pods and first(names.address, labels)) or host
-            hosts[name] = min(host, hosts.get(name, host))
-            (probes if target.is_probe else targets)[name].append(target)
-        logged = {
-            one.id: one for one in self._logged_instances(service) if hosts.get(one.id, one.host) == one.host
-        }
-        were_ready = {name: one.ready for name, one in logged.items()}
-        # A probe's target is up even if what it probes is dead. It counts only where there is no other.
-        if not targets:
-            for name, its in probes.items():
-                if were_ready.get(name, True) or not self._is_awaited(("own target", service, name)):
-                    targets[name] = its
-        ready = _ready(targets, were_ready)
-        is_same_shape = has_pods == (service in self._logged.instances)
-        lacking = self._lacking(service, logged if is_same_shape else {}, targets)
-        # They may really have gone, so only the last ready ones stay ready, to keep their hosts from a drain.
-        ready = ready or {one.id for one in lacking if one.ready} or set(targets or hosts)
-        room = max(0, len(logged) - len(hosts.keys() | ready))  # Newcomers take the others' places.
-        others = [one for one in lacking if one.id not in ready and one.id not in hosts][:room]
-        hosts.update((one.id, one.host) for one in [*others, *(one for one in lacking if one.id in ready)])
-        # A failed scrape may be Prometheus's fault, but a pod that Kubernetes holds back does not serve.
-        ready -= {
-            name
-            for name, its in targets.items()
-            if all(one.discovered_labels.pod_ready == "false" for one in its)
-        }
-        return tuple(Instance(name, hosts[name], ready=name in ready) for name in sorted(hosts))
-
-    def _lacking(
-        self, service: str, logged: Mapping[str, Instance], listed: Mapping[str, list[Target]]
-    ) -> list[Instance]:
-        """The instances that the list lacks, and does not show to be gone.
-
-        It shows that by giving others of the service from their job. Kubernetes gives a workload's pods
-        together. Another job may be partial, but not for long.
-        """
-        before, jobs = self._before.jobs.get(service, {}), self.after.jobs
-        jobs[service] = {name: {one.job for one in its} for name, its in listed.items()}
-        if not (missing := sorted(logged.keys() - listed.keys())):
-            return []
-        scraped = [one for its in listed.values() for one in its if one.is_scraped]
-        answered = {one.job for one in scraped}
-        in_kubernetes = any(one.discovered_labels.pod_ready for one in scraped)
-        came = {job for name in listed.keys() - logged.keys() for job in jobs[service][name]}
-        lacking = []
-        for name in missing:
-            # A new follower knows no old job. Instances that come just as this goes are its successors.
-            its = jobs[service][name] = before.get(name) or came
-            is_shown_gone = its <= answered and (
-                in_kubernetes or (its and not self._is_awaited(("successors", service, name), REPLACED_S))
-            )
-            if self._is_awaited(("instance", service, name)) and not is_shown_gone:
-                lacking.append(logged[name])
-        return lacking
+        instances, is_guess = roll.instances(has_pods == had_pods, was_confirmed)
+        self.after.instances[name] = roll.seen
+        return replace(
+            service,
+            hosts=hosts_of(instances),
+            instances=instances if has_pods else None,
+            gone=() if has_pods else hosts_of(one for one in instances if not one.ready),
+            unconfirmed=is_guess,
+        )
 
     def _logged_instances(self, service: str) -> Iterable[Instance]:
         """On their hosts as those are called now."""
@@ -308,20 +255,6 @@ class _Reading:
         """Notes that the list lacks something, and says whether that is still taken for a passing gap."""
         since = self.after.lacking_since[what] = self._before.lacking_since.get(what, self._now)
         return self._now - since < for_s
-
-
-def _ready(listed: Mapping[str, Sequence[Target]], logged: Mapping[str, bool]) -> set[str]:
-    """Those with a target that serves, and those that were ready and have one whose health is unknown.
-
-    If that leaves none, the scrapes are the likelier fault. Those that were ready stay so, or else all count.
-    """
-    were_ready = {name for name, is_ready in logged.items() if is_ready}
-    serving = {
-        name
-        for name, targets in listed.items()
-        if not targets or any(name in were_ready if one.serves is None else one.serves for one in targets)
-    }
-    return serving or (were_ready.intersection(listed) if were_ready else set(listed))
 
 
 def _commonest(keys: list[str], targets: Iterable[Target]) -> str | None:

@@ -95,6 +95,8 @@ class Service(_Item, frozen=True):
     """Its `version` is only a label of its targets, which a dated notice outranks."""
     namespace: Id | None = None
     """Of its targets, if its id is a bare name. A namesake in another namespace then takes a longer id."""
+    unconfirmed: bool = False
+    """Its source sees none of its instances serve. Any of them may, whichever are `ready`."""
 
     def __post_init__(self) -> None:
         if type(self.version) is _NoVersion:

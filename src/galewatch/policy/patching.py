@@ -231,6 +231,8 @@ class Patcher:
         _set(topology.templates, slot, service.templates)
         _set(topology.version_by_label, slot, service.version_by_label)
         _set(topology.namespaces, slot, service.namespace)
+        if _set(topology.unconfirmed, slot, service.unconfirmed):
+            self._touch("service", slot)
         self._set_rollout(slot, service.rollout)
         self._set_tenant(slot, tenant)
         self._set_aliases(service.id, service.aliases)

@@ -130,6 +130,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     version_by_label: dict[int, bool] = {}
     former: list[Freed] = []
     namespaces: dict[int, str] = {}
+    unconfirmed: dict[int, bool] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -157,6 +158,7 @@ class Topology(Mapping[str, Service]):
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
         self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
+        self.unconfirmed = stored.unconfirmed
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
         }
@@ -204,6 +206,7 @@ class Topology(Mapping[str, Service]):
             version_by_label=self.version_by_label,
             former=self.former.epochs,
             namespaces=self.namespaces,
+            unconfirmed=self.unconfirmed,
         )
 
     def fit_catalog(self) -> None:
@@ -419,6 +422,7 @@ class Topology(Mapping[str, Service]):
             templates=self.templates.get(slot, {}),
             version_by_label=slot in self.version_by_label,
             namespace=self.namespaces.get(slot),
+            unconfirmed=slot in self.unconfirmed,
         )
 
     def _instance(self, slot: int) -> Instance:

@@ -276,6 +276,15 @@ class Holdings:
         left = topology.serving_hosts.take(services) - self._out[with_shadows].take(services) - serves
         return self._first(services[left < hosts_min])
 
+    def unconfirmed_service(self, host: str) -> str | None:
+        """One that may have its last live instance there."""
+        topology = self._world.topology
+        if not topology.unconfirmed or host in topology.unready_hosts:
+            return None
+        services = topology.services_of("host", host).tolist()
+        names = self._world.catalog.services
+        return next((names[one] for one in services if one in topology.unconfirmed), None)
+
     def _first(self, services: Numbers) -> str | None:
         return next(self._world.named("service", services[:1]), None)
 

@@ -67,13 +67,15 @@ class Rules:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
         taken = [past for past in state.past if is_shadow or not past.shadow]
-        return self._on_target(need, params, taken, override_hold_down) or self.on_others(need, is_shadow)
+        return self._on_target(need, params, taken, override_hold_down) or self.on_others(
+            need, is_shadow, by_person
+        )
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
         taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
         return self._on_target(act.need, act.params, taken, act.by != AGENT) or self.on_others(
-            act.need, False
+            act.need, False, act.by != AGENT
         )
 
     def _on_target(
@@ -106,7 +108,7 @@ class Rules:
             return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
 
-    def on_others(self, need: Need, is_shadow: bool) -> Block | None:
+    def on_others(self, need: Need, is_shadow: bool, by_person: bool) -> Block | None:
         """The rules about other targets. They leave this one out, so they read the same after its commit."""
         if self._holdings.takes_out(need.kind) and (block := self._unread_source()):
             return block
@@ -116,7 +118,7 @@ class Rules:
             elif isinstance(rule, Budget):
                 block = self._budget(name, rule, need, is_shadow)
             else:
-                block = self._keep(name, rule, need, is_shadow)
+                block = self._keep(name, rule, need, is_shadow, by_person)
             if block:
                 return block
         return None
@@ -212,9 +214,12 @@ class Rules:
         queue = self._holdings.budget_queue(name, need.target, is_shadow)
         return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
 
-    def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool) -> Block | None:
-        service = self._holdings.service_short_of_hosts(need.target, rule.hosts, is_shadow)
-        if service is None:
+    def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool, by_person: bool) -> Block | None:
+        """A person can see whether instances serve that answer no scrape."""
+        if service := self._holdings.service_short_of_hosts(need.target, rule.hosts, is_shadow):
+            reason = f"{service} would be left with too few hosts in service"
+        elif not by_person and (service := self._holdings.unconfirmed_service(need.target)):
+            reason = f"no instance of {service} is seen to serve, so this may be its last host in service"
+        else:
             return None
-        reason = f"{service} would be left with too few hosts in service"
         return Block(name, reason, keep_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S)
