@@ -17,9 +17,8 @@ hold. A version of which those do not tell is unknown, and pages.
 | Let only a holding value take over a merged fact | A fact with one series would then hold for ever |
 | Take every doubtful version for one that never ran | It would skip good ones |
 
-**What is left.** On a longer log, a fact that was retracted under 0.4.0 still holds its action back until it is stated again, and pages. A
-merged fact is split only by the series that spoke in those events or entries. A notice of 0.4.0 that repeats or reverts one from
-before those events is read as before.
+**On a longer log** the old state cannot tell, so the action is held back and a person is paged. That goes for a fact that was retracted under 0.4.0, for a look-alike that is not scraped and may hide a second
+labelled series, and for a deploy under 0.4.0 that may revert one from before those events.
 
 **Tests.** `tests/formats/test_recall.py`. The four cases pass.
 

@@ -14,8 +14,9 @@ Not timed.
 
 ## A new exporter that starts as a scrape fails
 
-That still looked like a move. Now a successor that never said what the old series holds waits until the old series has been silent for `unknown_after_s`
-(`test_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails`). So a test that ends just as its exporter moves holds its host for that much longer.
+That still looked like a move. A first fix made the successor wait for `unknown_after_s`, and a longer outage of the old exporter then ended its test. Now a successor ends a look-alike only if it has itself said
+what the old series holds (`test_an_exporter_that_never_said_what_a_silent_one_holds_pages_and_ends_nothing`). A move after the test's end has the same log as a second exporter beside a dead one,
+so neither is acted on. The cost is that such a move pages `outlived`, and holds its host until a person ends the fact, or the host's next test does.
 
-**What is left.** A says 1 and is silent past the limit, and only then B says 0. A move after the test's end has the same log as a second exporter beside a dead one.
-It is read as a move, as for samples. The other history is in `tests/known_bugs/test_what_fixes_left.py`.
+**What is left.** A says 1 and falls silent. Then B begins, says 1, and later 0. That is the log of an exporter that moves during a test, which must be followed. If B is another exporter with a
+test of its own, A's is ended too. That history is in `tests/known_bugs/test_what_fixes_left.py`.

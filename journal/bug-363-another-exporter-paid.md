@@ -18,4 +18,5 @@ One that first reported after the fault began still passed for a successor. Now 
 (`test_after_a_reboot_a_younger_exporter_does_not_pay_for_another`). A move whose new exporter reads healthy while the old one still reads bad now pages.
 
 **What no fix can reach.** Address A reads bad and stops, and only then address B begins, healthy. If the exporter moved after a repair, the undo is promised. If A died and B is
-another exporter with all the same labels, it is wrong. The two logs are the same. The second history is in `tests/known_bugs/test_what_fixes_left.py`.
+another exporter with all the same labels, it is wrong. The two logs are the same. Waiting longer changes nothing, since A may stay away for good.
+Paging would end the undrain of every rebooted host whose exporter is a pod, which is promised. The second history is in `tests/known_bugs/test_what_fixes_left.py`.

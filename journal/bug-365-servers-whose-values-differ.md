@@ -9,16 +9,18 @@ A first attempt also refused the exemption to every series with a label such as 
 
 **Test.** `test_servers_whose_values_differ_make_no_run_of_two_scrapes`, on 40 seeded streams. The tester's script and `uneven_gaps_hide_a_fault` pass.
 
-**Cost.** A lone sender whose very uneven gaps happen to add up to whole seconds waits for a further sample, as in 0.6.0. Servers whose timestamps
-stray by over 0.1 s, or whose interval is no whole number of seconds, need `scrape_interval_s`. Not timed.
+**Cost.** A lone sender whose very uneven gaps happen to add up to whole seconds waits for a further sample, as in 0.6.0. Not timed.
+
+**Off the whole second.** Servers whose timestamps stray, or whose interval is no whole number of seconds, are now known by their turns: the span over two or three samples recurs to within 5%
+(`test_servers_off_the_whole_second_make_no_run_of_two_scrapes`). A lone sender that happens to look so waits for further samples, which is the safe side.
 
 ## Why no fix exists for the rest
 
-Both of these send `50.1 50.7 50.3 50.9`, at 0, 0.4, 6.3 and 6.7 s, under the same labels.
+That takes an earlier turn, and a steady interval. In a new series, both of these send `50.1 50.7 50.3 50.9`, at 0, 0.4, 6.3 and 6.7 s, under the same labels.
 
 | History | Bad readings | Promised |
 |---|---|---|
 | One sender reads a moving gauge in bursts (bug 170) | Four | The condition fires |
 | Two servers with no replica label scrape every 6.3 s | Two | It does not |
 
-The logs are the same. The whole-second test only chooses the likelier history, and a wider one would bring bug 170 back for the senders that it takes in.
+The logs are the same. To wait here too would bring bug 170 back: a sender that reports on change may send nothing more.

@@ -16,5 +16,9 @@ The tester's script passes with the real 0.6.0.
 ## Several series in one row
 
 While the first to report still owes the row's debt, each other that may have shared the row starts unknown, and must show a healthy run of its own
-(`test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0`). **Still open:** one that stays silent until the first has paid is not waited for, as in 0.6.0.
-Its labels are in the log, but the hand-over does not read samples' labels. The test is in `tests/known_bugs/test_what_fixes_left.py`.
+(`test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0`). 
+One that stayed silent until the first had paid was not waited for. Now the hand-over reads the labels of a pooled row's bad samples, and gives each of those series a copy of the row that only it
+can take (`gate/released/pooled_debts.py`, `tests/formats/test_pooled_debts.py`). If the log does not tell, no labelled series can pay, and a person is paged. That costs up to 2,000 more reads of the log.
+
+**Still open: OTLP scopes.** 0.6.0 did not store them, so the first scope to report takes the row. To refuse that would leave every host that was drained on OTLP samples to a person, though nearly all
+have one scope. The test is in `tests/known_bugs/test_what_fixes_left.py`.

@@ -8,7 +8,6 @@ import pytest
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.gate import records
-from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.world import Need

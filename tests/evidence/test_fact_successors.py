@@ -150,4 +150,4 @@ def test_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails(resumes)
         state(stage, value, one)
     assert all(state(stage, 0, idle, after_s=10) for _ in range(11))
     assert not resumes or state(stage, 1, busy)
-    assert state(stage, 0, idle, after_s=10) == resumes
+    assert state(stage, 0, idle, after_s=10)

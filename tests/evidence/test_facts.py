@@ -44,14 +44,14 @@ def test_the_two_servers_of_a_pair_state_one_fact():
     assert not state(stage, 0, under("memory", replica="right"))
 
 
-@pytest.mark.parametrize(
-    ("ends", "after_s", "holds"), [(True, 1, True), (True, 121, False), (False, 121, False), (False, 1, True)]
-)
-def test_an_exporter_that_has_moved_speaks_for_its_ended_series(ends, after_s, holds):
-    stage = Stage()
+@pytest.mark.parametrize("ends", [False, True])
+def test_an_exporter_that_never_said_what_a_silent_one_holds_pages_and_ends_nothing(ends):
+    stage, other = Stage(), under("memory", address="10.0.0.2")
     state(stage, 1, under("memory"))
     assert not ends or state(stage, None, under("memory") | ENDED)
-    assert state(stage, 0, under("memory", address="10.0.0.2"), after_s=after_s) == holds
+    assert all(state(stage, 0, other, after_s=after_s) for after_s in (121, 15, 1000))
+    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in")]
+    assert [state(stage, value, other) for value in (1, 0)] == [True, False]
 
 
 @pytest.mark.parametrize("value", [0, 1])

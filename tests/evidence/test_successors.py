@@ -132,3 +132,15 @@ def test_an_exporter_that_read_bad_too_while_the_old_one_ran_is_its_successor():
     scrape(stage, {BAD: 50, moved: 50}, times=5)
     scrape(stage, {BAD | ENDED: None, moved: 50})
     assert scrape(stage, {moved: 0}, times=3) == "clear"
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+@pytest.mark.parametrize(("interval_s", "jitter_s"), [(6, 0.3), (6.3, 0), (15.4, 0.5)])
+def test_servers_off_the_whole_second_make_no_run_of_two_scrapes(interval_s, jitter_s, servers):
+    draw, stage = random.Random(0), Stage()
+    began, states = stage.time, []
+    for number, value in enumerate([0, 0, 0, 50, 50, 0, 0, 50, 50, 50]):
+        for server in range(servers):
+            stage.time = began + interval_s * number + 0.4 * server + jitter_s * (number % 2)
+            states.append(scrape(stage, {SDA: value + draw.random()}, gap_s=0))
+    assert (set(states[:-servers]), states[-1]) == ({"clear"}, "firing")

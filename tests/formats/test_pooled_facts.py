@@ -1,29 +1,35 @@
 """0.6.0 kept one fact for all of a series' plain events. The log says under which labels it was stated."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from galewatch.errors import Unavailable
+from galewatch.evidence.samples import Samples
 from galewatch.evidence.variants import PLAIN
 from galewatch.gate.released.pooled_facts import recall_senders
 from tests.evidence.stage import Stage
 from tests.evidence.test_fact_successors import post
 
 
+class LogOf:
+    def __init__(self, stage, has_log):
+        self._entries = stage.entries if has_log else None
+
+    async def entries_at(self, position, count):
+        if self._entries is None:
+            raise Unavailable("trimmed")
+        return [one for one in self._entries if one.first <= position <= one.last]
+
+
 def upgraded(*tests, has_log=True):
     """A stage on which these tests began under 0.6.0."""
     stage = Stage()
-    for test in tests:
-        post(stage, 1, [PLAIN], test=test)
-
-    class Log:
-        async def entries_at(self, position, count):
-            if not has_log:
-                raise Unavailable("trimmed")
-            return [one for one in stage.entries if one.first <= position <= one.last]
-
-    asyncio.run(recall_senders(Log(), stage.seen))
+    with mock.patch.object(Samples, "variant_of_statement", return_value=PLAIN):
+        for test in tests:
+            post(stage, 1, [PLAIN], test=test)
+    asyncio.run(recall_senders(LogOf(stage, has_log), stage.seen))
     stage.restart()
     return stage
 
@@ -35,8 +41,11 @@ def test_a_fact_holds_until_each_of_its_tests_has_ended(tests):
     assert held == [True] * len(tests) + [False]
 
 
-def test_without_the_log_any_plain_labels_end_it():
-    assert not post(upgraded("memory", has_log=False), 0, test="disk")
+def test_without_the_log_it_pages_and_ends_only_under_no_labels():
+    stage = upgraded("memory", has_log=False)
+    assert post(stage, 0, test="disk")
+    assert stage.seen.outlived_facts(stage.time + 200) == [stage.series("burn_in")]
+    assert not post(stage, 0)
 
 
 def test_old_and_new_gateways_may_take_turns():

@@ -14,6 +14,7 @@ from galewatch.evidence.upgrade_notices import notices_from_0_5_0, notices_from_
 from galewatch.evidence.variants import Origin, variant
 from galewatch.gate.released import recall
 from tests.evidence.stage import Notes, Stage
+from tests.evidence.test_fact_successors import say
 from tests.evidence.test_upgrade import upgraded
 
 ALL = "h0", "h1", "h2"
@@ -57,6 +58,31 @@ def test_one_labelled_series_of_a_fact_does_not_end_another(is_recent, monkeypat
         assert stage.seen.fact_says(stage.series("burn_in"), 1) == still_holds
 
 
+@pytest.mark.parametrize("is_recent", [False, True])
+def test_a_series_that_0_5_0_dropped_holds_however_long_ago_it_spoke(is_recent, monkeypatch):
+    stage, (memory, disk) = Stage(), (variant(Origin.ALERT, {"test": one}) for one in ("memory", "disk"))
+    for test in memory, disk:
+        stage.append([Event(stage.time, "burn_in", host="h0", value=1)], [test])
+    stage.hardware(*[0] * 30)
+    stage.seen = upgraded(stage)
+    monkeypatch.setattr(recall, "EVENTS_AT_ONCE", 10)
+    monkeypatch.setattr(recall, "EVENTS_MAX", 100 if is_recent else 10)
+    recalled(stage)
+    assert say(stage, "burn_in", 0, memory)
+    assert stage.seen.outlived_facts(stage.time + 200) == [stage.series("burn_in")]
+    assert not say(stage, "burn_in", 0, disk)
+
+
+def test_a_fact_that_is_still_scraped_is_in_no_doubt(monkeypatch):
+    stage, scraped = Stage(), variant(Origin.SCRAPE, {"test": "memory"})
+    stage.send("burn_in", *[1] * 30, host="h0", variant=scraped)
+    stage.seen = upgraded(stage)
+    monkeypatch.setattr(recall, "EVENTS_AT_ONCE", 2)
+    monkeypatch.setattr(recall, "EVENTS_MAX", 2)
+    recalled(stage)
+    assert not say(stage, "burn_in", 0, scraped)
+
+
 @pytest.mark.parametrize(("reports", "last_good"), [(False, "v1"), (True, "v2")])
 def test_the_log_tells_whether_a_version_under_0_5_0_ever_reported(reports, last_good):
     stage = Stage()
@@ -92,6 +118,18 @@ def test_the_notices_before_those_that_0_4_0_kept_count(versions, first_errors, 
     stage.world.version += is_edited
     recalled(stage, is_of_0_4_0=True)
     assert stage.release().last_good == last_good
+
+
+def test_a_deploy_that_may_revert_one_from_before_the_events_read_is_not_rolled_back(monkeypatch):
+    stage = Stage()
+    for version in "v2", "v1":
+        stage.errors(0, 0, 0, hosts=ALL)
+        stage.deploy(version)
+    as_0_4_0_kept_it(stage)
+    monkeypatch.setattr(recall, "EVENTS_AT_ONCE", 5)
+    monkeypatch.setattr(recall, "EVENTS_MAX", 5)
+    recalled(stage, is_of_0_4_0=True)
+    assert (stage.release().last_good, stage.release().in_doubt) == (None, "v2")
 
 
 @pytest.mark.parametrize("earlier", [None, 1])

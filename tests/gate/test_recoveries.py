@@ -109,8 +109,9 @@ def test_a_backlog_does_not_bring_back_the_fact_of_an_exporter_that_has_moved(ri
     state(rig, 1, {})
     state(rig, None, {}, mark=ENDED)
     rig.wait(121)
+    state(rig, 1, {}, "10.0.0.2")
     state(rig, 0, {}, "10.0.0.2")
-    state(rig, 1, {}, age_s=124)
+    state(rig, 1, {}, age_s=125)
     rig.fail("h5")
     assert rig.vote("drain_host", "h5") == ["act"]
 

@@ -1,12 +1,11 @@
 """The narrower cases that fixes left open. Each varies the test of its fix."""
 
-import random
-
 import pytest
 
 from galewatch.evidence.upgrade_debts import await_labels
+from galewatch.evidence.variants import scoped
 from tests.evidence.stage import Stage
-from tests.evidence.test_debts import SDA, labelled, scrape
+from tests.evidence.test_debts import SDA, scrape
 from tests.evidence.test_fact_successors import is_held
 from tests.evidence.test_facts import state, under
 from tests.evidence.test_successors import BAD, GOOD
@@ -18,16 +17,10 @@ def still_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@still_open("bug 365: servers are told from one sender only by samples that are whole seconds apart")
-@pytest.mark.parametrize(("interval_s", "jitter_s"), [(6, 0.3), (6.3, 0)])
-def test_365_servers_off_the_whole_second_make_no_run_of_two_scrapes(interval_s, jitter_s):
-    draw, stage = random.Random(0), Stage()
-    began, states = stage.time, []
-    for number, value in enumerate([0, 0, 0, 50, 50, 0, 0]):
-        for server in range(2):
-            stage.time = began + interval_s * number + 0.4 * server + jitter_s * (number % 2)
-            states.append(scrape(stage, {SDA: value + draw.random()}, gap_s=0))
-    assert "firing" not in states
+@still_open("bug 365: a new series has no earlier turn by which to tell two servers from one sender")
+def test_365_servers_off_the_whole_second_make_no_run_of_their_first_two_scrapes():
+    stage, readings = Stage(), [(50.1, 1), (50.7, 0.4), (50.3, 5.9), (50.9, 0.4)]
+    assert "firing" not in [scrape(stage, {SDA: value}, gap_s=gap_s) for value, gap_s in readings]
 
 
 @still_open("bug 355: late samples that name only a host that the service has left are lost")
@@ -56,17 +49,18 @@ def test_363_an_exporter_that_starts_after_another_has_died_does_not_pay_for_it(
     assert "clear" not in [scrape(stage, {GOOD: 0}) for _ in range(10)]
 
 
-@still_open("bug 359: an exporter that was never heard beside a silent one has the log of a move")
-def test_359_a_new_exporter_does_not_end_the_fact_of_one_that_is_away_for_minutes():
-    stage, (busy, idle) = Stage(), (under("any", address=one) for one in "ab")
-    state(stage, 1, busy)
-    state(stage, 0, idle, after_s=200)
+@still_open("bug 359: an exporter that begins by saying what a silent one holds has the log of a move")
+def test_359_a_new_exporters_own_test_does_not_end_that_of_one_that_is_away_for_minutes():
+    stage, (away, other) = Stage(), (under("any", address=one) for one in "ab")
+    state(stage, 1, away)
+    state(stage, 1, other, after_s=200)
+    state(stage, 0, other)
     assert is_held(stage)
 
 
-@still_open("bug 372: the first labelled series to report takes the state of the row that they shared")
-def test_372_a_healthy_disk_does_not_pay_for_a_silent_one_that_shared_its_row_under_0_6_0():
+@still_open("bug 372: 0.6.0 stored no OTLP scopes, so the first to report takes the row that they shared")
+def test_372_a_healthy_scope_does_not_pay_for_a_silent_one_that_shared_its_row_under_0_6_0():
     stage = Stage()
-    stage.hardware(50, 50, 50)  # These are sda's, whose labels 0.6.0 ignored.
+    scrape(stage, {SDA: 50}, times=3)  # These are of another scope, which 0.6.0 ignored.
     await_labels(stage.seen, stage.time)
-    assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]
+    assert "clear" not in [scrape(stage, {scoped(SDA, b"healthy"): 0}) for _ in range(5)]

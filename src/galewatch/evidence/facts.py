@@ -173,13 +173,15 @@ def heard(
     at = known.index(labels) if labels in known else None
 
     def is_over(old: Fact) -> bool:
-        """A stale marker may be one failed scrape, so it passes a hold only to one that shared it."""
-        if not old.statements or is_alert:
+        """Its exporter may only be out of sight, so a hold passes only to one that shared it."""
+        if (
+            not old.statements
+            or is_alert
+            or not (old.has_ended or (of_host and old.heard < new.ts - silence_s))
+        ):
             return False
-        if old.heard < new.ts - silence_s:
-            return of_host or old.has_ended
         said = (new, *(one for fact in facts if fact.labels == labels for one in fact.statements))
-        return old.has_ended and (old.value not in holding or any(one.value == old.value for one in said))
+        return old.value not in holding or any(one.value == old.value for one in said)
 
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:

@@ -17,9 +17,9 @@ import zstandard
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
-from galewatch.evidence.frame import Frame
+from galewatch.evidence.frame import Detail, Frame
 from galewatch.evidence.releases import bounded
-from galewatch.evidence.variants import mark_early
+from galewatch.evidence.variants import PLAIN, as_labelled, mark_early
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
@@ -83,6 +83,8 @@ class Samples:
     """As in `Rows`. Once the run has been resolved, each is a `pod_number` or 0."""
     stray_instances: dict[int, str] = field(default_factory=dict)
     """The instances that `strays` named, by position."""
+    ignores_labels: bool = False
+    """It is to be folded as the earlier release that stored it did."""
 
     @property
     def columns(self) -> Columns:
@@ -111,8 +113,7 @@ class Samples:
         """
         for row in rows if self.frames else ():
             position = self.positions.item(row)
-            frame = self.frames[bisect_right(self.spans, (position, math.inf)) - 1]
-            if (detail := frame.details.get(position - frame.entry.first)) is None:
+            if (detail := self._detail_at(position)) is None:
                 continue
             if detail.key:
                 if detail.key[0] not in signals:
@@ -122,6 +123,18 @@ class Samples:
                     self.stray_instances[position] = detail.instance
             if text := detail.text or detail.integer:
                 self.versions[position] = bounded(text)
+
+    def _detail_at(self, position: int) -> Detail | None:
+        frame = self.frames[bisect_right(self.spans, (position, math.inf)) - 1]
+        return frame.details.get(position - frame.entry.first)
+
+    def variant_of_statement(self, row: int) -> int:
+        """Up to 0.6.0 a plain event's labels were only among its details."""
+        variant = PLAIN if self.variants is None else self.variants.item(row)
+        if variant != PLAIN or self.ignores_labels or not self.frames:
+            return variant
+        detail = self._detail_at(self.positions.item(row))
+        return as_labelled(detail.labels) if detail else PLAIN
 
     def time_at(self, position: int) -> float:
         return self.spans[bisect_right(self.spans, (position, math.inf)) - 1][1]

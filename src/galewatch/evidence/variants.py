@@ -64,6 +64,12 @@ def variant(
     return which | (xxhash.xxh32_intdigest(replica.encode()) & 0x3FFF or 1) << 2 if replica else which
 
 
+def as_labelled(labels: Mapping[str, str] | None) -> int:
+    """For a plain event that an earlier release stored as `PLAIN`: one with today's hash of its labels."""
+    given = {name: value for name, value in (labels or {}).items() if value}
+    return variant(Origin.PLAIN, given) if given else BARE
+
+
 def scoped(which: int, scope: bytes) -> int:
     """Of a series in this OTLP scope. One number is mixed into both hashes, so the variant under which 0.6.0
     stored the series can be recognised."""

@@ -75,7 +75,7 @@ class Reopening:
         for rows in steps:
             rows.apply_to(state)
             self._record(rows)
-        self._ignored_labels = state["format"] <= _FORMAT_OF_0_6_0
+        self.ignored_labels = state["format"] <= _FORMAT_OF_0_6_0
         upgrades.upgrade(state)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
@@ -144,7 +144,7 @@ class Reopening:
         cases = sorted(saved.arbiter.cases.items())
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
-        if self._ignored_labels:
+        if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time)
         shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)

@@ -80,7 +80,7 @@ static inline bool was_pooled_in(const struct row *row, const struct sample *s) 
 // Whether a new variant carries on from this row, with its state and a run towards firing.
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
-    if (awaits_labels(row) && was_pooled_in(row, s)) return true;
+    if (awaits_labels(row) && was_pooled_in(row, s)) return row->variant || !row->ended || row->ended == LABELS(s->variant);
     const bool is_kin = are_kin(t, row->variant, s->variant) && REPLICA(row->variant) == REPLICA(s->variant);
     return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time);
 }
@@ -169,8 +169,9 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         row->variant = s->variant, row->pod = s->pod;
     }
     const double until = awaits_labels(row) && !row->pod ? row->until : 0;
+    const double heir = awaits_labels(row) && !row->variant ? row->ended : 0;
     restart(t, row, state, s->ts);
-    row->until = until, row->flags |= apart;
+    row->until = until, row->ended = heir, row->flags |= apart;
     row->born = is_alert(s->variant) ? smaller(s->sent_ts, s->ts) : born;
     if (state == UNKNOWN) row->since = row->began = s->position;
     if (state == UNKNOWN || s->pod) *news |= CHANGED;

@@ -27,6 +27,7 @@ enum { PLAIN, SCRAPE, RULE, ALERT };
 #define USUAL_SCRAPE_S 15.0
 #define PHASE_JITTER_S 0.01
 #define BUSY_JITTER_S 0.1
+#define TURN_JITTER_SHARE 0.05
 #define SLOWEST_SCRAPE_S 60.0
 
 // A threshold that is met from below has a sign of -1, and its value negated.
@@ -108,10 +109,13 @@ static inline bool is_whole_seconds(double seconds, double jitter_s) {
 }
 
 // Whether a sample may be from one of two or three servers that take turns. Each keeps its phase, so its own
-// samples are whole seconds apart.
+// samples are whole seconds apart, or else as far apart as those of the server before it.
 static inline bool may_take_turns(const double *ts) {
-    for (int servers = 2; servers <= 3; servers++)
-        if (ts[0] - ts[-servers] > 0.5 && is_whole_seconds(ts[0] - ts[-servers], BUSY_JITTER_S)) return true;
+    for (int servers = 2; servers <= 3; servers++) {
+        const double turn_s = ts[0] - ts[-servers], before_s = ts[-1] - ts[-1 - servers];
+        const bool recurs = before_s < INFINITY && fabs(turn_s - before_s) <= TURN_JITTER_SHARE * turn_s;
+        if (turn_s > 0.5 && (recurs || is_whole_seconds(turn_s, BUSY_JITTER_S))) return true;
+    }
     return false;
 }
 

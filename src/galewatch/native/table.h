@@ -44,6 +44,7 @@ struct row {
     uint32_t flags;
     double heard;  // The newest `ts` that came with a value.
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
+                         // A POOLED row of plain events has in `ended` the LABELS that alone may take it, or 0.
     double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`.
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
     double resumed;  // The `ts` of its first sample, or of the first since it last paused.

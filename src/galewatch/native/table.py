@@ -299,6 +299,11 @@ class Table:
         self._on(_copy_rows, slots, address(out, np.uint8, size))
         return out[:size].view(self.row_type)
 
+    def reload(self, rows: Records) -> None:
+        """Replaces its rows. Each series that has some must keep some."""
+        self.native.free = self.native.last_found = 0
+        self.load(rows, remembered := self.remembered(), self.series[remembered])
+
     def load(self, rows: Records, slots: Integers, series: Records) -> None:
         """Fills an empty table with rows, which are in order of slot, and with some slots' records."""
         count, owners = len(rows), rows["slot"].astype(np.int64)

@@ -4,8 +4,8 @@
     0.5.0   whether any sample spoke of a version that was soon replaced
     0.4.0   the notices before a service's last two, and what a retraction left of a fact
 
-It reads only the log's newest events, and the entries of the facts that hold. What they do not settle stays
-as it was converted.
+It reads only the log's newest events, and the entries of the facts that hold. A fact that they do not settle
+is in doubt, so it holds its action back and pages. So is a version to go back to.
 """
 
 import asyncio
@@ -25,11 +25,12 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.releases import Failure, History, Notice, Verdict
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.samples import Samples
-from galewatch.evidence.variants import UNLABELLED
+from galewatch.evidence.variants import BARE, PLAIN, Origin, origin_of
+from galewatch.gate.released.senders import OLDER_ENTRIES_MAX, holds_back
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 
-EVENTS_MAX, EVENTS_AT_ONCE, OLDER_ENTRIES_MAX = 20_000_000, 500_000, 2000
+EVENTS_MAX, EVENTS_AT_ONCE = 20_000_000, 500_000
 """The first is about five minutes of 40,000 services, and takes seconds to read."""
 
 
@@ -81,7 +82,7 @@ class Recollection:
                     samples.ts.item(row),
                     samples.value.item(row),
                     samples.version_at(row),
-                    UNLABELLED if samples.variants is None else samples.variants.item(row),
+                    samples.variant_of_statement(row),
                 )
         spoken = np.isin(samples.series, self._speakers) & ~np.isnan(samples.value)
         symptoms = [world.policy.conditions[name] for name in self._seen.deploys.shares]
@@ -95,6 +96,8 @@ class Recollection:
         seen = self._seen
         for series, fact in self._facts.items():
             seen.facts[series] = self._refolded(series, fact, start)
+            if holds_back(series, fact, seen) and self._may_hide_a_series(series, fact, start):
+                seen.facts[series] += (fact.doubted(fact.heard),)
         for series in self._cut_off:
             seen.histories.by_series[series] = self._with_earlier_notices(series, start)
         for series in sorted(self._sampled):
@@ -111,15 +114,32 @@ class Recollection:
             one = stated[position]
             statement = facts.Statement(one.stated_ts, position, one.sent_ts, one.value)
             found, _ = facts.heard(found, statement, one.variant, [fact.value or 0], silence_s, False)
-        return found if fact.in_doubt or len(found) > 1 else (fact,)
+        # Any other origin's labels may hash otherwise today, so a lone series goes to the next to speak.
+        is_plain = all(origin_of(one.variant) == Origin.PLAIN != one.variant for one in stated.values())
+        return found if fact.in_doubt or len(found) > 1 or (found and is_plain) else (fact,)
+
+    def _may_hide_a_series(self, series: int, fact: facts.Fact, start: int) -> bool:
+        """Whether a statement under other labels, which 0.5.0 dropped as a repeat, may lie in what was not
+        read. Series that are scraped have spoken since, and a sender with no labels has only one."""
+        stated = self._stated[series]
+        if fact.statements[0].position >= start or {one.variant for one in stated.values()} in (
+            {PLAIN},
+            {BARE},
+        ):
+            return False
+        scraped = (at for at, one in stated.items() if origin_of(one.variant) in (Origin.SCRAPE, Origin.RULE))
+        return max(scraped, default=0) < start
 
     def _with_earlier_notices(self, series: int, start: int) -> History:
-        """If the notice before the last is recent, the last may be a revert, or a mere repeat."""
+        """The last may be a revert, or a mere repeat. If the one before it was not read, nobody can tell."""
         world, (before, latest) = self._seen.world, self._seen.histories.by_series[series]
         events = [
             one for at, one in sorted(self._stated[series].items()) if one.version and at < latest.position
         ]
+        doubts = tuple(map(Failure, self._seen.deploys.shares))
         if before.position not in self._stated[series]:
+            if start > before.position and latest.before:
+                latest = replace(latest, before=replace(latest.before, doubted=doubts, is_final=True))
             return before, latest
         # An inventory that was never edited has the version from before every notice.
         is_whole = start == 1 and world.version == 1
@@ -129,7 +149,6 @@ class Recollection:
             Notice(one.version or "", min(one.ts, latest.ts), one.position, one.sent_ts) for one in events
         ]
         history, began = notices[:1], notices[0]
-        doubts = tuple(map(Failure, self._seen.deploys.shares))
         for previous, notice in pairwise([*notices, latest]):
             verdict = Verdict(
                 began.version, began.ts, notice.ts, heard=not began.position or None, is_final=True

@@ -25,6 +25,7 @@ from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.released import convert as released
 from galewatch.gate.released.old_folder import shut_out_earlier_releases
+from galewatch.gate.released.pooled_debts import recall_debtors
 from galewatch.gate.released.pooled_facts import recall_senders
 from galewatch.gate.released.recall import recall
 from galewatch.gate.reopen import MarkedRows, Reopening
@@ -155,6 +156,7 @@ class HandOver:
             reopening = await asyncio.to_thread(Reopening, history, converted, [], attested.digest)
             recollection = reopening.recollection(is_of_0_4_0=not attested.confirmed)
             await recall(self._log, recollection, reopening.clock.position, attested.set_aside)
+            await recall_debtors(self._log, reopening.seen)
             return reopening
         for seal in reversed(attested.seals):
             try:
@@ -175,7 +177,9 @@ class HandOver:
         reopening = await asyncio.to_thread(Reopening, history, sealed, steps, attested.digest)
         async for entries in self._entries(start, attested.confirmed):
             await asyncio.to_thread(reopening.refold, entries, attested.set_aside)
-        await recall_senders(self._log, reopening.seen)
+        if reopening.ignored_labels:
+            await recall_senders(self._log, reopening.seen)
+            await recall_debtors(self._log, reopening.seen)
         return reopening
 
     async def _entries(self, after: int, last: int) -> AsyncIterator[list[Entry]]:

@@ -1,0 +1,48 @@
+"""0.6.0 kept one row for all of a series' plain samples. The log says which of them owe a healthy run."""
+
+import asyncio
+
+import pytest
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.upgrade_debts import await_labels
+from galewatch.evidence.variants import PLAIN
+from galewatch.gate.released.pooled_debts import recall_debtors
+from tests.evidence.stage import Stage
+from tests.evidence.test_debts import labelled
+from tests.formats.test_pooled_facts import LogOf
+
+
+def upgraded(*disks, has_log=True):
+    """A stage on which these disks of h0 read bad under 0.6.0."""
+    stage = Stage()
+    stage.hardware(0, 0, host="h1")
+    for disk in disks * 3:
+        stage.time += 1
+        event = Event(stage.time, "hw_errors", host="h0", value=50, labels={"disk": disk} if disk else None)
+        stage.append([event], [PLAIN])
+    stage.hardware(0, 0, host="h2")
+    asyncio.run(recall_debtors(LogOf(stage, has_log), stage.seen))
+    await_labels(stage.seen, stage.time)
+    stage.restart()
+    return stage
+
+
+@pytest.mark.parametrize("away_s", [0, 200])
+@pytest.mark.parametrize("disks", [["sda"], ["sda", "sdc"], ["sdc", "sdd", "sda"]])
+def test_each_disk_that_read_bad_pays_its_own_debt(disks, away_s):
+    stage = upgraded(*disks)
+    stage.expire(after_s=away_s)
+    for disk in "sdb", *disks[1:]:
+        assert "clear" not in [labelled(stage, **{disk: 0}) for _ in range(5)]
+    assert [labelled(stage, **dict.fromkeys(disks, 0)) for _ in range(3)][-1] == "clear"
+
+
+@pytest.mark.parametrize(("disk", "has_log"), [("", True), ("sda", False)])
+def test_no_labelled_series_pays_a_debt_that_the_log_does_not_give_it(disk, has_log):
+    stage = upgraded(disk, has_log=has_log)
+    assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]
+    stage.expire(after_s=200)
+    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    stage.hardware(0, 0, 0)
+    assert stage.state() == "clear"
