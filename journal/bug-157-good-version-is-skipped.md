@@ -29,3 +29,13 @@ trace and be passed over. Such samples are now kept for the verdict: see [the le
 | 333215 | The oracle took a version for healed although spikes never left it three healthy samples in a row. It was firing when it was replaced | The oracle reads the story's samples, and requires that such a version is passed over |
 
 All four are in `tests/evidence/test_any_order.py`. [The ledger's entry](a-ledger-of-versions.md#results) has the long run.
+
+## Two more in the next 41,500
+
+In 430092 and 432042, scraped notices out of order had cut a bad run, so the trace did not show it firing. Its samples were later merged with
+healthy ones, and the verdict that had been in doubt became *well*.
+
+- A verdict that is not well now keeps the series that were not (`Verdict.unwell`), and a merged stretch does not clear one.
+- A doubt that only awaited samples was dropped whenever the next verdict knew less. Now it is dropped only if silence is the whole reason.
+
+Both are now paged.

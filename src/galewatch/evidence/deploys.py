@@ -182,7 +182,7 @@ def _notice_renamed(
             for one in getattr(verdict, field)
             for name in names.get(one.condition, ())
         )
-        for field in ("proofs", "headcounts")
+        for field in ("proofs", "unwell", "headcounts")
     }
     fields |= {field: inherited(getattr(verdict, field)) for field in ("failing", "seeming", "doubted")}
     is_traced = verdict.proofs and all(
@@ -451,8 +451,8 @@ def _with_standing_verdicts(history: History) -> History:
 def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
     """Traces blur and instances are forgotten, which is no reason to doubt what was once plain."""
     has_lost_samples = old and any(ts < old.calm_to.get(name, math.inf) for name, ts in new.calm_to.items())
-    if old and old.only_waits and has_lost_samples and new.settles_at == -math.inf:
-        return replace(new, doubted=(), heard=old.heard, calm_to=old.calm_to)  # Silence has ended its rows.
+    if old and old.only_waits and has_lost_samples and new.only_silenced and new.settles_at == -math.inf:
+        return replace(new, doubted=(), unwell=(), heard=old.heard, calm_to=old.calm_to)
     if old is None or old.doubted or not old.heard:
         is_forgotten = new.heard is False and time > new.end + KEPT_S and not (old and old.heard is False)
         return replace(new, heard=None) if is_forgotten else new

@@ -86,6 +86,11 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """With `proofs`, what `failing` is worked out from again after a retraction."""
     only_waits: bool = False
     """Its doubt ends at `settles_at` even if no sample comes."""
+    only_silenced: bool = False
+    """It is in doubt only because silence has ended some rows."""
+    unwell: tuple[Proof, ...] = ()
+    """If it is not well: the series that were not, each `dated` by its last sample. A trace that has blurred
+    since does not clear one."""
     is_final: bool = False
     """It was given under an earlier release or another condition, so the traces cannot give it again."""
 
@@ -348,7 +353,9 @@ def latest_coming(fired: Sequence[float], share: float, on_version: int, in_all:
 def without_proofs(notices: Sequence[Notice]) -> tuple[Notice, ...]:
     """For the arbiter, which needs only what they prove. A wide service has thousands."""
     return tuple(
-        replace(one, before=replace(one.before, proofs=())) if one.before and one.before.proofs else one
+        replace(one, before=replace(one.before, proofs=(), unwell=()))
+        if one.before and (one.before.proofs or one.before.unwell)
+        else one
         for one in notices
     )
 

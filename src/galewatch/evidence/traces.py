@@ -178,6 +178,8 @@ class Word(NamedTuple):
     is_forgotten: bool = False
     """It is unclear because it fired at some time, which may have been then."""
     by_alert: bool = False
+    is_blurred: bool = False
+    """`calm_to` is of a stretch whose samples led several ways, so those in the period may all be bad."""
 
     @property
     def rank(self) -> tuple[bool, bool, Standing, float]:
@@ -213,7 +215,7 @@ def _word_of_samples(
     keeps_state: bool,
     retractions: Sequence[Retraction],
 ) -> Word:
-    fired, bad, calm_to, run = None, 0, -math.inf, 0
+    fired, bad, calm_to, run, is_blurred = None, 0, -math.inf, 0, False
     for at, one in enumerate(before):
         if one.state == FIRING:
             fired = at if fired is None else fired
@@ -233,7 +235,7 @@ def _word_of_samples(
             if is_retracted and fired is None:
                 calm_to, run = min(one.last, end), 0
         elif count >= (rule.samples if one.leads == MIXED and count < one.count else 1):
-            calm_to = min(one.last, end)
+            calm_to, is_blurred = min(one.last, end), one.leads == MIXED
     gap_s = before[-1].gap_s or (before[-1].first - before[-2].last if len(before) > 1 else 0)
     last, run_s = min(before[-1].last, end), (rule.samples - 1) * min(gap_s, trace.interval_s or gap_s)
     if fired is not None:
@@ -250,7 +252,9 @@ def _word_of_samples(
                 fired_ts = max(fired_ts, min(first.first, trace.born))
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
     standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
-    return Word(standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN)
+    return Word(
+        standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN, is_blurred=is_blurred
+    )
 
 
 def _shows_recovery(stretch: Stretch, rule: Rule) -> bool:

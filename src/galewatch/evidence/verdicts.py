@@ -19,6 +19,7 @@ from galewatch.evidence.conditions import Moment
 from galewatch.evidence.ledger import KEPT_S, Ledger, Stay
 from galewatch.evidence.releases import Headcount, Notice, Proof, Shares, Verdict, bounded, failures
 from galewatch.evidence.traces import (
+    DROPPED,
     LATE_S,
     MOMENT_S,
     MOMENT_WAITED_S,
@@ -94,6 +95,7 @@ class Testimony(NamedTuple):
     word: Word
     awaited_until: float
     keeps_version: bool
+    is_dropped: bool = False
 
 
 class Judge:
@@ -144,7 +146,8 @@ class Judge:
     def verdict(self, first: Notice, notice: Notice) -> Verdict:
         """On the time from the notice that began a stint until a later one."""
         start, end = (first.ts, first.position), (notice.ts, notice.position)
-        proofs, unsure, doubts, lasting, unheard = (list[Proof]() for _ in range(5))
+        proofs, unsure, doubts, lasting, unheard, dropped, unwell = (list[Proof]() for _ in range(7))
+        bad_to = self._known_bad(notice.before)
         bad, calm_to = set[str](), dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
         counts = Counter[tuple[str, str | None]]()
         is_heard, may_be_heard, settles_at = False, False, -math.inf
@@ -152,9 +155,13 @@ class Judge:
             period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
             unheard_until, is_old = self._awaits_first_sample(stay, start[0], end[0]), False
             for name in stay.traces:
-                for word, until, keeps_version in self._testimonies(stay, name, *period):
+                for word, until, keeps_version, is_dropped in self._testimonies(stay, name, *period):
                     counts[name, stay.version] += 1
                     until, series = max(until, unheard_until), stay.series[name]
+                    if word.is_blurred and word.calm_to <= bad_to.get((name, series), -math.inf):
+                        word = Word(Standing.UNCLEAR, word.last)
+                    if word.standing in _BAD and is_its and not word.is_forgotten:
+                        unwell.append(Proof(name, series, word.proof, word.last))
                     fired_ts = word.fired_ts if keeps_version else math.inf
                     proof = Proof(name, series, word.proof, word.dated, stay.version, fired_ts, word.by_alert)
                     if until > self._time or word.standing is Standing.UNCLEAR:
@@ -162,7 +169,7 @@ class Judge:
                         settles_at = max(settles_at, until if until < math.inf else -math.inf)
                         may_be_heard |= is_its
                         if word.standing is Standing.UNCLEAR or until == math.inf:
-                            lasting.append(proof)
+                            (dropped if is_dropped else lasting).append(proof)
                     elif word.standing is Standing.FAILING:
                         proofs.append(proof)
                     elif word.standing is Standing.UNHEARD:
@@ -181,12 +188,16 @@ class Judge:
                     may_be_heard, settles_at = True, max(settles_at, until)
         all_bad = {name for name in bad if calm_to.get(name) == -math.inf and first.ts > -math.inf}
         unheard = [one for one in unheard if one.condition in all_bad]
-        doubts, lasting = doubts + unheard, lasting + unheard
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
         failing = tuple(failures(proofs, headcounts, self._shares))
-        seeming, doubted, lastingly_doubted = (
+        seeming, doubted, lastingly_doubted, doubted_anyway = (
             tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
-            for more in (unsure, unsure + doubts, unsure + lasting)
+            for more in (
+                unsure,
+                unsure + doubts + unheard,
+                unsure + lasting + dropped + unheard,
+                unsure + lasting,
+            )
         )
         heard: bool | None = is_heard or not self.reported < first.ts
         if not heard and (may_be_heard or first.sent_ts is None):  # An undated stint may have begun sooner.
@@ -204,7 +215,14 @@ class Judge:
             tuple(proofs) if failing else (),
             headcounts,
             only_waits=bool(doubted) and lastingly_doubted == seeming,
+            only_silenced=not doubted_anyway,
+            unwell=tuple(unwell) if failing or doubted else (),
         )
+
+    def _known_bad(self, earlier: Verdict | None) -> dict[tuple[str, int], float]:
+        retracted = {series for one in self._ledger.retractions for series in one.series}
+        unwell = earlier.unwell if earlier else ()
+        return {(one.condition, one.series): one.dated for one in unwell if one.series not in retracted}
 
     def _sampled_conditions(self, end: float) -> Iterator[str]:
         """Not those that come only as alerts."""
@@ -412,7 +430,7 @@ class Judge:
             is_overdue = word.standing is Standing.WELL and until > max(stay.left, end[0] + MOMENT_WAITED_S)
             if is_overdue and (stay.had_aliases or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
-            yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0))
+            yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
 
 
 def _on_condition(stay: Stay, condition: str) -> Stay:
