@@ -27,3 +27,22 @@ def test_a_version_that_shrank_its_service_to_one_instance_and_failed_is_passed_
     web.wait(1)
     web.update(V3[:1], [] if is_recreated else V2[:1], version="v3")
     assert after_bad_v3(web, V3[:1]) == ("v3", "v1")
+
+
+@pytest.mark.parametrize("spoke", ["a", "b"])
+def test_a_departed_pod_that_never_spoke_does_not_hide_the_only_sample_of_a_version(spoke):
+    def named(names):
+        return [{"id": f"pod-0-{name}", "host": "h0"} for name in names]
+
+    def ids(names):
+        return [one["id"] for one in named(names)]
+
+    web = Web(1, [])
+    web.patch(updates=[{"service": "web", "instances": named("abcd")}])
+    web.scrape(ids(f"cd{spoke}"))
+    hold(web)
+    web.deploy("v2")
+    web.scrape(bad=ids(spoke), times=1)
+    web.patch(updates=[{"service": "web", "instances": named("e"), "remove": ids("ab")}])
+    web.deploy("v3")
+    assert after_bad_v3(web, ids("cde")) is None

@@ -361,6 +361,9 @@ class Judge:
                     new.append(stay)
             lately = min(began, replaced[0].left if replaced and not there else began) - LATE_S
             replaced = [stay for stay in replaced if stay.left >= lately]
+            replaced.sort(
+                key=lambda stay: _last_heard(stay) == -math.inf
+            )  # Silence must crowd out no sample.
             most = max((stay.among for stay in replaced), default=0)
             listed = len(there) + len(older) + sum(bool(version) or stay.since < end for stay in new)
             wanted = max(len(there), min(size, max(listed, most)) if there else max(min(size, listed), most))
