@@ -15,10 +15,12 @@ answered, and the index of the list that had that machine. Members pass it on, a
 - A sighting counts if the machine gave the listed name, or once a majority of the members have shown their lists. Until then it is a trouble.
 - A newer list without that machine refutes it, even after a restart, and the member takes part again.
 
-**Tests.** `tests/system/test_peers.py`. Both of the tester's scripts pass, the first also one machine at a time.
+A removal or replacement is answered only once three members' `roster.json` lacks the machine. Before, all five could stop within the second after it, with no list
+that refuted a drill at that address. Now any majority has one.
+
+**Tests.** `tests/system/test_peers.py`. Five parts of the fix were taken out in turn, and each time a test there failed: the folder's list, the listed name, refutation,
+machines that never answered, and the wait at a removal. Both of the tester's scripts pass, the first also one machine at a time.
 
 **Cost.** A member with no majority in reach does not stand down for a recovered machine of another name, nor does one that has never
 had a `roster.json` and hears none. Neither can act meanwhile. Not timed.
-
-**Limit.** If every member stops within the second after a removal, before any has written its list, and a drill takes that address
-before they return, they still stand down. Stop the drill and the machines, delete every `witness/NAME.sighting`, and start them.
+A removal takes up to a second longer. It gets 503, though it has taken effect, while fewer than three members have a gateway and room to write their list.

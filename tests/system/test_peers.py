@@ -16,6 +16,9 @@ from galewatch.lab.bench.ports import free_ports
 from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, Peers
 from galewatch.wire import machine
 from galewatch.wire.rpc import Server
+from tests.cluster import running_cluster
+from tests.programs import eventually
+from tests.system.repairs import kill_all, new_ports
 
 RECOVERED = 1000
 FOUNDERS = "n1", "n2", "n3", "n4", "n5"
@@ -162,3 +165,20 @@ def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clust
     assert scene.hears(recovered="n7", others=["n3", "n4"], within_s=3) is None
     asyncio.run(unmet_while_n7_is_in(0, []))
     assert scene.hears(recovered="n7", others=["n3", "n4"], within_s=60) == RECOVERED
+
+
+def test_a_removal_is_acknowledged_only_once_a_majority_would_refute_a_drill_at_its_address(tmp_path):
+    def listing_it():
+        return [one for one in sites if any(m.name == "n6" for m in roster.read(one).machines)]
+
+    with running_cluster(tmp_path) as cluster:
+        sites = [Site.load(cluster.folder, name) for name in cluster.names]
+        cluster.json(
+            "POST", "/v1/machines", {"machine": f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "zone": 0}
+        )
+        eventually(lambda: listing_it() == sites, "rosters with n6")
+        with cluster.paused("gateway", "n3", "n4", "n5"):  # It is they that write the rosters.
+            assert cluster.http("DELETE", "/v1/machines/n6", on="n1")[0] == 503
+        cluster.json("DELETE", "/v1/machines/n6")
+        kill_all(cluster)
+        assert len(listing_it()) <= 2

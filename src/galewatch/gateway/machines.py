@@ -21,6 +21,7 @@ from galewatch.wire.fanout import Fanout
 
 MACHINES_MAX = 500
 ROSTER_EVERY_S = 1.0
+UNLISTED_WITHIN_S = 5.0
 
 routes = web.RouteTableDef()
 
@@ -87,6 +88,7 @@ async def remove_machine(request: web.Request) -> web.Response:
     if (machine := (await _enlisted(backend)).get(name)) and machine.holds_log:
         raise Refusal("conflict", f"{name} holds the log, so it can be replaced but not removed")
     await obey(request, records.Enlist(without=[name], author=author, key=key_of(request)))
+    await _wait_until_unlisted(backend, name)
     return json_response({"removed": name})
 
 
@@ -99,6 +101,7 @@ async def replace_machine(request: web.Request) -> web.Response:
     new = parse_machine(address, old.zone if old else 0, holds_log=True)
     if old is None:
         if new.name in machines and machines[new.name].holds_log:
+            await _wait_until_unlisted(backend, name)
             return json_response({"replaced": True})
         raise web.HTTPNotFound(text=f"no machine is named {name!r}")
     if not old.holds_log:
@@ -109,7 +112,28 @@ async def replace_machine(request: web.Request) -> web.Response:
     except Unavailable:
         return json_response({"replaced": False})
     await obey(request, records.Enlist([new], [name], author=author, key=key_of(request)))
+    await _wait_until_unlisted(backend, name)
     return json_response({"replaced": True})
+
+
+async def _wait_until_unlisted(backend: Backend, name: str) -> None:
+    """Its address is free only once any majority of the members has a roster without it.
+
+    Until then, a restore drill there could pass for this cluster's recovery. See `node/peers.py`.
+    """
+    members = [one for one in (await _enlisted(backend)).values() if one.holds_log]
+    with (
+        contextlib.closing(Fanout(backend.site, Port.SUPERVISOR)) as supervisors,
+        contextlib.suppress(TimeoutError),
+    ):
+        async with asyncio.timeout(UNLISTED_WITHIN_S):
+            while True:
+                told = await supervisors.ask(members, supervisor_api.STATUS, None)
+                lists = [one.roster for one in told.values() if one.roster and one.roster.index]
+                if sum(all(one.name != name for one in listed.machines) for listed in lists) > ZONES // 2:
+                    return
+                await asyncio.sleep(ROSTER_EVERY_S / 5)
+    raise Unavailable(f"most members have yet to note on their disks that {name} is gone: ask again")
 
 
 async def keep_roster(backend: Backend) -> NoReturn:
