@@ -26,3 +26,7 @@ The script can also be staged with its precondition, if it looks for the bytes o
 
 **Cost.** One more poll, 0.1 s, in an upgrade. Between the third offer and the end, a marked folder cannot go back. Not
 covered: a log in which *0.6.0* was cut short in this way and 0.5.0 then ran on. Its statements must replay as they did.
+
+**The case `abandoned_upgrade_finishes_unseen`** ends with "the upgrade did not get that far". It times its power cut by the bytes of three binding statements under rules 6, which this release never writes,
+and needs no folder to be marked by then, which the fix rules out. Its stand-ins, both in `tests/gate/server/test_handover.py`, are `test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out`
+and `test_offers_alone_hand_nothing_over_however_long_the_earlier_release_goes_on`.

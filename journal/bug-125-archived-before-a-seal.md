@@ -13,3 +13,6 @@ down.
 no longer be staged: it waits for a segment to go before a seal comes.
 
 **Cost.** Members keep about 20 s more of a burst, and everything while no seal is made. That was not measured.
+
+**The case `burst_is_archived_before_a_seal`** ends with "a seal always came first". It cuts the power only if no seal has come by the time that three members have archived past the last one, or within 15 s of the burst.
+The fix forbids the first, and a seal came within the 15 s in all four of its tries. The test above stands in for it: it holds the seals back, writes 200 entries, and requires that no segment past the older seal has left the disk.

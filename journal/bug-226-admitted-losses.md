@@ -26,6 +26,13 @@ Two parts stay open. For five members on one host, a mount point that fstab does
 lawful archive. And a plain `cp` of a running member can still miss a segment. It fails when that happens
 (`tests/known_bugs/test_leftovers.py`).
 
+**Why the mount point has no fix.** Take a host where the folder is meant as the archive, and one where somebody means to mount a disk on it and has told neither fstab nor Galewatch.
+Every system call answers alike on both, and the first must work. A page would be raised for every lawful archive on one host. If the disk is mounted later, the cluster's folder
+is missing there, so nothing more is written and `archive_failing` pages. The segments are still beneath the mount.
+
+**Why `cp` has none.** It lists names at one time and reads them at any later time, and a member cannot see that it is running. With an archive, a listed segment must be allowed to leave the disk in between,
+or the disk fills. So no layout makes every such copy whole. Without an archive, names that never change, and a start that ignored a snapshot newer than its segments, would do. That changes the log's format, and was not built.
+
 **Tests.**
 `tests/log/test_starting.py::test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write` and
 `tests/log/test_archive.py::test_two_copies_that_upload_one_segment_at_once_do_not_overwrite_each_other`.

@@ -28,6 +28,18 @@ in the order 0, 1 where the log has 1, 0, also when the sender's times differed.
 Folding it in its own place would change decisions that were seen. Leaving out only the failing events was not built: a gate's state is
 undefined after a failure, so each halving is a restart from a seal, on which two gates must agree in the log.
 
+**Why each stays.** These are arguments. Nothing more was built for them.
+
+- *Numbers.* Two restores of one backup into fresh folders start from the same bits, and share nothing afterwards. Each must give N series some of the 2^32 numbers, and can only draw them.
+  So a number from one is valid in the other with a chance of at least N in 2^32, and the two requests are then the same bytes: there is nothing to page about.
+  That floor is 1 in 8,600 for 500,000 series, so today's 1 in 127 could be narrowed, but not closed. Refusing 32-bit numbers after every restore would close it, by cutting off each such sender at every recovery.
+- *Producers.* After k names, a ledger of b bits is in the same state for two different sets of them once k is large enough. Batch 1 under a name in only one set must be stored in one history and not in the other.
+  The whole log does hold the answer. But each new producer's first batch would then wait for a search of it, or of an index that grows for ever, and fail while the archive is down.
+  A page would come for every new name once any had been forgotten. A repeat of any later batch is refused with `gap`.
+- *A batch that is set aside.* Its effect is defined as what the gate's code makes of it, and that code has failed on it on two machines. No rule in the same code can supply the result.
+  Acknowledging only after a fold would break the promise that events are taken with every gate down. The batch stays in the log, actions stop and a person is paged, which is the rule where the evidence cannot tell.
+  The part of a frame that the gates could have folded is lost to them too, and that is not proved to be necessary.
+
 **Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`. The three that remain are
 in `tests/known_bugs/test_gateway.py`.
 

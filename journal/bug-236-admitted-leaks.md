@@ -15,6 +15,12 @@ The manual and the journal admitted them. A model-run tester added the plugin's 
 - A log member that no list in reach names is still believed. Let n1 sleep while n6 and n7 replace n2 and n3, and let n4 and n5 then fail. n1, n6 and n7 are a connected majority,
   and nobody whom n1 knows can vouch for the other two. So is a worker: refusing it [lost a stop](bug-416-snapshots-older-than-a-worker.md), which is worse.
 
+Neither has a fix. For the token, the two histories differ only in messages that the machine did not get, so it answers alike in both. A lease would refuse good tokens during the very outage that metrics are for.
+Making the revocation wait for every machine would let one dead machine keep a stolen token good on all. The machine already pages `no_quorum`, and gives that token nothing but metrics and its status.
+
+For the name, a copy has every file and key, so only the address tells it from the original. Swap the two: in one history the log listed the first address, and in the other the second. Nobody in reach has that entry,
+so both look the same to the machine that is called, and in one the caller must be admitted. A page would come at every such lawful call, and admit the caller all the same.
+
 Both are in `tests/known_bugs/test_operations.py`.
 
 **Cost.** An actuator with a path needs its file in `secrets/`, in backups too. A guess at a short path can be checked against the hash. A path that an earlier release logged stays in the log.
