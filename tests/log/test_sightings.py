@@ -24,7 +24,7 @@ class Log:
     async def entries(self, start, wait_s, max_bytes):
         return [SimpleNamespace(time=self._time)]
 
-    async def begin_generation(self, generation, cause):
+    async def begin_generation(self, generation, cause, above):
         self.causes.append(cause)
 
     def close(self):
@@ -40,7 +40,7 @@ def test_a_worker_judges_only_the_cluster_that_it_saw(tmp_path, monkeypatch, clu
         monkeypatch.setattr(lookout, "LogClient", lambda _: log)
         site = SimpleNamespace(data=tmp_path, machine=machine, cluster=SimpleNamespace(id=cluster))
         with pytest.raises(asyncio.CancelledError):
-            asyncio.run(lookout.until_new_generation(site))
+            asyncio.run(lookout.WorkersLookout(site).until_new_generation())
         return len(log.causes)
 
     assert generations_begun("a", 1.0) == 0

@@ -1,13 +1,22 @@
 """Snapshots of all five members are put back. Whatever outlives them must tell that from a power cut."""
 
 import asyncio
+import contextlib
 import shutil
+import threading
+import time
 
 import pytest
 
-from tests.cluster import running_cluster, webhook
+from galewatch.cluster import roster
+from galewatch.cluster.config import Port, Site
+from galewatch.log import records, sightings
+from galewatch.log.sightings import Sighting
+from galewatch.wire import machine
+from galewatch.wire.rpc import Server
+from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
-from tests.system.repairs import drain, is_stopped, new_ports, put_back, succeeds
+from tests.system.repairs import drain, is_stopped, kill_all, new_ports, put_back, succeeds
 
 
 def generation(cluster):
@@ -16,6 +25,13 @@ def generation(cluster):
 
 def pages(cluster):
     return [page["summary"] for page in cluster.json("GET", "/v1/overview")["pages"]]
+
+
+def add_worker(cluster):
+    succeeds("machine", "add", f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "-c", cluster.folder)
+    cluster.start("n6")
+    cluster.wait_ready()
+    return Site.load(cluster.folder, "n6")
 
 
 def take_snapshots(cluster, folder):
@@ -41,13 +57,11 @@ def test_what_outlives_the_snapshots_stops_the_cluster_and_pages(tmp_path, outli
     extra = [] if has_worker else ["--archive", archive]
     with webhook() as target, running_cluster(tmp_path, actuator=target.url, extra=extra) as cluster:
         if has_worker:
-            succeeds("machine", "add", f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "-c", cluster.folder)
-            cluster.start("n6")
-            cluster.wait_ready()
-        sightings = (cluster.folder, "data/n6/sighting") if has_worker else (archive, "*/sighting-0")
+            add_worker(cluster)
+        kept = (cluster.folder, "data/n6/sighting") if has_worker else (archive, "*/sighting-0")
         take_snapshots(cluster, tmp_path / "snapshots")
         asyncio.run(cluster.start_all())
-        stop_and_wait_for_its_sighting(cluster, *sightings)
+        stop_and_wait_for_its_sighting(cluster, *kept)
         assert generation(cluster) == 0, "a power cut was taken for a loss"
 
         for name in cluster.names if outliver == "a running worker" else cluster.running:
@@ -65,3 +79,54 @@ def test_what_outlives_the_snapshots_stops_the_cluster_and_pages(tmp_path, outli
         drain(cluster, "h1")
         cluster.wait_ready()
         assert generation(cluster) == first and not is_stopped(cluster)
+
+
+@contextlib.contextmanager
+def worker_whose_lookout_is_late(site, seen):
+    """It tells what it saw if it is asked, and never gets round to looking for itself."""
+
+    async def serve():
+        server = Server(site)
+        server.on(sightings.LAST, lambda _: asyncio.sleep(0, seen))
+        server.on(machine.STATUS, lambda _: asyncio.sleep(0, machine.MachineStatus()))
+        serving = asyncio.create_task(server.serve(Port.SUPERVISOR))
+        await asyncio.to_thread(ended.wait)
+        serving.cancel()
+
+    ended = threading.Event()
+    (thread := threading.Thread(target=lambda: asyncio.run(serve()))).start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
+
+
+def test_no_action_gets_ahead_of_a_workers_memory_and_a_dead_worker_prevents_none(tmp_path):
+    with webhook() as target, running_cluster(tmp_path, actuator=target.url) as cluster:
+        worker = add_worker(cluster)
+        members = [Site.load(cluster.folder, name) for name in cluster.names if name != "n6"]
+        eventually(lambda: all(worker.machine in roster.read(one).machines for one in members), "rosters")
+        kill_all(cluster)
+        asyncio.run(cluster.start_all())
+        drain(cluster, "h1")
+
+        kill_all(cluster)
+        with worker_whose_lookout_is_late(worker, Sighting(worker.cluster.id, 0, 10**9, 1.0)):
+            asyncio.run(cluster.start_all())
+            cluster.send(samples("hw_errors", 50, host="h21"))
+            eventually(lambda: generation(cluster) or target.executed[1:], "a generation or an action")
+        assert [call["target"] for call in target.executed] == ["h1"] and is_stopped(cluster)
+
+
+def test_a_worker_that_saw_a_generation_in_the_future_begins_only_one(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        worker, future = add_worker(cluster), int(time.time()) + 10**6
+        cluster.kill("n6")
+        (kept := worker.data / "sighting").write_bytes(
+            records.encode(Sighting(worker.cluster.id, future, 1, 1.0))
+        )
+        cluster.start("n6")
+        first = eventually(lambda: generation(cluster), "a new generation")
+        assert first > future
+        eventually(lambda: sightings.unpack(kept.read_bytes()).generation == first, "its sighting")

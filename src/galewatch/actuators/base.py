@@ -29,6 +29,17 @@ async def unconditionally() -> None:
     """The permit of a caller that has no orders to obey."""
 
 
+Recognise = Callable[[str, int], Awaitable[None]]
+"""Is told the id and fence of the last action that a target remembers, before another is made over it.
+
+It raises `Withheld` if the log should know that action and does not.
+"""
+
+
+async def any_action(action: str, fence: int) -> None:
+    """What a caller that has no log recognises."""
+
+
 @dataclass(frozen=True, slots=True)
 class Attempt:
     """One try at one action. `fence` rises from each action on a target to the next."""

@@ -14,6 +14,7 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.executor.core import Call, Executor
+from galewatch.executor.forgotten import recognise
 from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.settings import Settings
@@ -43,7 +44,9 @@ class ExecutorServer:
         self._gates = GateClient(site, self._log)
         self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
-        self._targets = Targets(site.folder, self._tasks)
+        self._targets = Targets(
+            site.folder, self._tasks, partial(recognise, site.cluster.id, self._log, self._gates)
+        )
         self._settings = Settings(site, self._log)
         self._health = Health(site, self._log, self._gates)
         self._paging = Paging(site, self._log, self._gates, self._settings)

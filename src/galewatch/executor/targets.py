@@ -12,7 +12,16 @@ from pathlib import Path
 from yarl import URL
 
 from galewatch.actuators import credentials
-from galewatch.actuators.base import Actuator, Outcome, Permit, Reply, Standing, Withheld
+from galewatch.actuators.base import (
+    Actuator,
+    Outcome,
+    Permit,
+    Recognise,
+    Reply,
+    Standing,
+    Withheld,
+    any_action,
+)
 from galewatch.actuators.open import open_actuator
 from galewatch.errors import InvalidInput
 from galewatch.executor.core import Call
@@ -63,8 +72,8 @@ class Target:
 
 
 class Targets:
-    def __init__(self, folder: Path, tasks: asyncio.TaskGroup) -> None:
-        self._folder, self._tasks = folder, tasks
+    def __init__(self, folder: Path, tasks: asyncio.TaskGroup, recognise: Recognise = any_action) -> None:
+        self._folder, self._tasks, self._recognise = folder, tasks, recognise
         self._targets: dict[str, Target] = {}
         self._wanted: set[str] = set()
         self._current = ""
@@ -129,7 +138,9 @@ class Targets:
         while target.setting in self._wanted or target.calls:
             if target.unreachable or time.monotonic() - probed >= IDLE_PROBE_EVERY_S:
                 try:
-                    actuator = actuator or await asyncio.to_thread(open_actuator, target.setting, url)
+                    actuator = actuator or await asyncio.to_thread(
+                        open_actuator, target.setting, url, self._recognise
+                    )
                     target.unreachable = await actuator.probe()
                 except Exception as error:
                     target.unreachable = target.surprised_by(error)

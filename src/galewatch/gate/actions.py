@@ -10,6 +10,12 @@ from galewatch.policy.world import Need, target_key
 State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
 
 
+def number_of(action: str) -> int:
+    """Of the decision that an action's id ends in, or 0 if it is no such id."""
+    number = action.rpartition("-")[2]
+    return int(number) if number.isascii() and number.isdigit() and len(number) < 19 else 0
+
+
 class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     id: str
     number: int

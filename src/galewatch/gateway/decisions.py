@@ -9,6 +9,7 @@ from aiohttp import web
 
 from galewatch.errors import InvalidInput
 from galewatch.gate import api, records
+from galewatch.gate.actions import number_of
 from galewatch.gate.decisions import Outcome
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (
@@ -141,9 +142,9 @@ class ActionState(msgspec.Struct):
 
 
 async def read_action(backend: Backend, action: str) -> ActionState:
-    number, index, found = action.rpartition("-")[2], await backend.head_index(), None
-    if number.isascii() and number.isdigit() and len(number) < 19 and int(number):
-        found = await backend.gates.ask_any(api.ACTION, api.ActionLookup(index, action, int(number)))
+    number, index, found = number_of(action), await backend.head_index(), None
+    if number:
+        found = await backend.gates.ask_any(api.ACTION, api.ActionLookup(index, action, number))
     state = msgspec.json.decode(found, type=ActionState) if found else None
     if state is None or state.id != action:
         raise web.HTTPNotFound(text=f"there is no action {action!r}")

@@ -53,6 +53,7 @@ class Replace(msgspec.Struct, frozen=True, array_like=True, tag=True):
 class BeginGeneration(msgspec.Struct, frozen=True, array_like=True, tag=True):
     ended: int
     cause: str
+    above: int = 0
 
 
 Request = Write | Book | Barrier | ListMembers | Replace | BeginGeneration

@@ -28,7 +28,7 @@ from galewatch.log.member import Member
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.log.sightings import LOOK_EVERY_S, Lookout
+from galewatch.log.sightings import ARCHIVE, LOOK_EVERY_S, Lookout, Sighting, unpack
 from galewatch.trouble import Trouble
 
 logger = logging.getLogger(__name__)
@@ -121,6 +121,13 @@ class Archiver:
             tasks.create_task(self._keep_doing(self._moving, self._move))
             tasks.create_task(self._keep_doing(self._gathering, self._gather))
 
+    async def sighting(self) -> Sighting | None:
+        """The archive's, if it can be read now."""
+        if self.archive.archives.created:
+            with contextlib.suppress(Unavailable):
+                return unpack(await _Duty().call(self.archive.sighting, self._member.members.generation))
+        return None
+
     async def keep_looking_out(self) -> NoReturn:
         """See `sightings.py`. A failure of the archive is for `run` to report."""
         duty = _Duty()
@@ -133,13 +140,13 @@ class Archiver:
     async def _look_out(self, duty: _Duty, archive: Archive, log: LogClient) -> None:
         """Each leader checks the log against the archive's sighting before it writes another."""
         member, generation = self._member, self._member.members.generation
-        kept = await duty.call(archive.sighting, generation)
+        kept = unpack(await duty.call(archive.sighting, generation))
 
         async def keep(sighting: bytes) -> None:
             if lookout.generation == generation:
                 await duty.call(archive.keep_sighting, generation, sighting)
 
-        lookout: Lookout = Lookout(log, self._site.cluster.id, "its archive", kept, keep)
+        lookout: Lookout = Lookout(log, self._site.cluster.id, ARCHIVE, kept, keep)
         while member.leads and archive is self.archive and member.members.generation == generation:
             await lookout.look()
 

@@ -151,9 +151,12 @@ class LogClient:
                 raise Unavailable(f"{new.name} has not caught up yet; the replacement goes on by itself")
             await asyncio.sleep(4 * _RETRY_GAP_S)
 
-    async def begin_generation(self, ended: int, cause: str) -> None:
-        """Asks the leader to end that one. Ask again while the head is still of it."""
-        await self._router.call(api.BeginGeneration(ended, cause), True, _now() + api.PATIENCE_S)
+    async def begin_generation(self, ended: int, cause: str, above: int) -> None:
+        """Asks the leader to end that one. Ask again while the head is still of it.
+
+        The new one's number is `above` what was lost, though a fast clock may have put that in the future.
+        """
+        await self._router.call(api.BeginGeneration(ended, cause, above), True, _now() + api.PATIENCE_S)
 
     async def hand_over(self) -> None:
         """If this machine's member leads, it gives that up."""

@@ -160,11 +160,12 @@ class Leader:
             self._change_members(Members(members.voters, new, old))
         return False
 
-    def begin_generation(self, ended: int, cause: str) -> None:
+    def begin_generation(self, ended: int, cause: str, above: int) -> None:
         """Unless that one has ended already. It may have to be asked again."""
         state = self._state
         if state.members.generation == ended and self._may_change_members():
-            for kind, payload in generation.beginning(state.members, cause, state.clock.time(), []):
+            earliest = max(state.clock.time(), above + 1)
+            for kind, payload in generation.beginning(state.members, cause, earliest, []):
                 self._append(kind, payload)
 
     def hand_over(self) -> None:

@@ -148,11 +148,11 @@ class Member:
         self._read_clock()
         return self._role.replace(old, new) if isinstance(self._role, Leader) else self._not_leading()
 
-    def begin_generation(self, ended: int, cause: str) -> Declined | None:
+    def begin_generation(self, ended: int, cause: str, above: int) -> Declined | None:
         self._read_clock()
         if not isinstance(self._role, Leader):
             return self._not_leading()
-        self._role.begin_generation(ended, cause)
+        self._role.begin_generation(ended, cause, above)
         return None
 
     def hand_over(self) -> None:

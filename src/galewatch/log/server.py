@@ -31,6 +31,7 @@ from galewatch.log.member import Member, check_append
 from galewatch.log.requests import Answer, Declined, Unknown
 from galewatch.log.segment import Segment, Span
 from galewatch.log.settings import Settings
+from galewatch.log.start_check import StartCheck
 from galewatch.log.store import Job
 from galewatch.log.thread import DiskThread
 from galewatch.log.tokens import Tokens
@@ -98,6 +99,7 @@ class _Process:
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
         self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
         self._archiver = Archiver(site, self._member, disk, settings, self._propose_archive)
+        self._start_check = StartCheck(site, self._member, self._archiver)
         self._history = History(self._member, disk, self._archiver, self._read_from_peer)
 
     async def run(self) -> None:
@@ -123,6 +125,7 @@ class _Process:
                 self._narrate(),
                 self._archiver.run(),
                 self._archiver.keep_looking_out(),
+                self._start_check.run(),
             )
             tasks = [group.create_task(duty) for duty in duties]
             await terminated.wait()
@@ -293,7 +296,11 @@ class _Process:
         return reply
 
     def _let_write(self, number: int, write: api.Write) -> None:
-        self._member.append(number, write.kind, write.payload, write.batches, write.basis, write.is_modest)
+        member = self._member
+        if member.leads and (declined := self._start_check.objection(write)):
+            self._reply(number, declined)
+            return
+        member.append(number, write.kind, write.payload, write.batches, write.basis, write.is_modest)
         self._stir()
 
     def _propose_archive(self, change: bytes) -> None:
@@ -330,7 +337,7 @@ class _Process:
 
     async def _begin_generation(self, request: api.BeginGeneration) -> api.FromLeader:
         self._stir()
-        return api.FromLeader(self._member.begin_generation(request.ended, request.cause))
+        return api.FromLeader(self._member.begin_generation(request.ended, request.cause, request.above))
 
     async def _on_read(self, read: api.Read) -> list[Entry] | None:
         member, span = self._member, read.span

@@ -2,7 +2,7 @@
 
 To the members that is a power cut. So whatever may outlive their snapshots, a worker or the archive, keeps a
 *sighting* of a committed entry. Within a generation no such entry ever changes or goes. If one has, the log
-begins a new generation, which stops all actions and pages.
+begins a new generation, which stops all actions and pages. `start_check.py` keeps actions from coming first.
 """
 
 import asyncio
@@ -17,7 +17,9 @@ from galewatch.errors import Malformed, Unavailable
 from galewatch.log import records
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
+from galewatch.wire.rpc import Method
 
+ARCHIVE = "its archive"
 LOOK_EVERY_S = 0.5
 KEEP_EVERY_S = 60.0
 """And at the start, and after each stop. Under Object Lock, every one that is kept stays."""
@@ -32,17 +34,48 @@ class Sighting(msgspec.Struct, frozen=True, array_like=True):
 
 
 _SIGHTING = msgspec.msgpack.Decoder(Sighting)
+LAST: Method[None, Sighting | None] = Method("machine.sighting", None, Sighting | None)
+"""Asked of a worker's supervisor."""
+
+
+def unpack(kept: bytes) -> Sighting | None:
+    with contextlib.suppress(Malformed):
+        return records.decode(_SIGHTING, kept)[0]
+    return None
+
+
+async def is_lost(log: LogClient, cluster: str, seen: Sighting, head: Head) -> bool:
+    """`head` must have been asked for after the sighting was made."""
+    if seen.cluster != cluster:
+        return False
+    if seen.generation != head.latest.generation:
+        return seen.generation > head.latest.generation
+    return seen.index > head.index or await _time_at(log, seen.index) != seen.time
+
+
+async def report_loss(log: LogClient, who: str, seen: Sighting, head: Head) -> None:
+    cause = f"the log has lost entries that {who} saw, as when snapshots are put back"
+    await log.begin_generation(head.latest.generation, cause, above=seen.generation)
+
+
+async def _time_at(log: LogClient, index: int) -> float:
+    if not (entries := await log.entries(index, LOOK_EVERY_S, max_bytes=1)):
+        raise Unavailable(f"no member within reach has committed entry {index}")
+    return entries[0].time
 
 
 class Lookout:
     def __init__(
-        self, log: LogClient, cluster: str, who: str, kept: bytes, keep: Callable[[bytes], Awaitable[None]]
+        self,
+        log: LogClient,
+        cluster: str,
+        who: str,
+        last: Sighting | None,
+        keep: Callable[[bytes], Awaitable[None]],
     ) -> None:
-        """`kept` is what `keep` was last given, or empty. `keep` may raise `Unavailable`."""
+        """`keep` is given what `unpack` reads, and may raise `Unavailable`."""
         self._log, self._cluster, self._who, self._keep = log, cluster, who, keep
-        self._last: Sighting | None = None
-        with contextlib.suppress(Malformed):
-            self._last, _ = records.decode(_SIGHTING, kept)
+        self.last = last
         self._kept_stop_index, self._kept_at = -1, -math.inf
         self.generation: int | None = None
         """The log's, when it last held all that was seen of it."""
@@ -51,29 +84,17 @@ class Lookout:
         """Looks once, if the log answers, and waits until the next look is due."""
         with contextlib.suppress(Unavailable):
             head = await self._log.barrier()
-            if await self._has_lost_the_last(head):
-                cause = f"the log has lost entries that {self._who} saw, as when snapshots are put back"
-                await self._log.begin_generation(head.latest.generation, cause)
+            if self.last and await is_lost(self._log, self._cluster, self.last, head):
+                await report_loss(self._log, self._who, self.last, head)
             else:
                 await self._sight(head)
         await asyncio.sleep(LOOK_EVERY_S)
 
-    async def _has_lost_the_last(self, head: Head) -> bool:
-        last, generation = self._last, head.latest.generation
-        if last is None or last.cluster != self._cluster:
-            return False
-        if last.generation != generation:
-            return last.generation > generation
-        return last.index > head.index or await self._time_at(last.index) != last.time
-
     async def _sight(self, head: Head) -> None:
         self.generation = head.latest.generation
-        self._last = Sighting(self._cluster, self.generation, head.index, await self._time_at(head.index))
+        self.last = Sighting(
+            self._cluster, self.generation, head.index, await _time_at(self._log, head.index)
+        )
         if head.stop_index != self._kept_stop_index or time.monotonic() - self._kept_at >= KEEP_EVERY_S:
-            await self._keep(records.encode(self._last))
+            await self._keep(records.encode(self.last))
             self._kept_stop_index, self._kept_at = head.stop_index, time.monotonic()
-
-    async def _time_at(self, index: int) -> float:
-        if not (entries := await self._log.entries(index, LOOK_EVERY_S, max_bytes=1)):
-            raise Unavailable(f"no member within reach has committed entry {index}")
-        return entries[0].time

@@ -5,21 +5,31 @@ import contextlib
 
 from galewatch.cluster.config import Site
 from galewatch.cluster.folder import write_file
+from galewatch.log import sightings
 from galewatch.log.client import LogClient
-from galewatch.log.sightings import Lookout
+from galewatch.log.sightings import Lookout, Sighting
 
 
-async def until_new_generation(site: Site) -> None:
-    path, kept = site.data / "sighting", b""
-    with contextlib.suppress(OSError):
-        kept = path.read_bytes()
+class WorkersLookout:
+    def __init__(self, site: Site) -> None:
+        self._site, self._path = site, site.data / "sighting"
+        self._last: Sighting | None = None
+        with contextlib.suppress(OSError):
+            self._last = sightings.unpack(self._path.read_bytes())
 
-    async def keep(sighting: bytes) -> None:
+    async def tell(self, _: None) -> Sighting | None:
+        return self._last
+
+    async def until_new_generation(self) -> None:
+        site = self._site
+        with contextlib.closing(LogClient(site)) as log:
+            lookout, first = Lookout(log, site.cluster.id, site.machine.name, self._last, self._keep), None
+            while first in (None, lookout.generation):
+                first = lookout.generation
+                await lookout.look()
+                self._last = lookout.last
+
+    async def _keep(self, sighting: bytes) -> None:
+        self._last = sightings.unpack(sighting)
         with contextlib.suppress(OSError):  # With a full disk, it remembers until it restarts.
-            await asyncio.to_thread(write_file, path, sighting)
-
-    with contextlib.closing(LogClient(site)) as log:
-        lookout, first = Lookout(log, site.cluster.id, site.machine.name, kept, keep), None
-        while first in (None, lookout.generation):
-            first = lookout.generation
-            await lookout.look()
+            await asyncio.to_thread(write_file, self._path, sighting)

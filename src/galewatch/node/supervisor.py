@@ -19,9 +19,10 @@ from typing import NoReturn
 from galewatch.cluster import certificates
 from galewatch.cluster.config import STARTED_WITH, Port, Site
 from galewatch.gate.released import old_folder, old_settings
+from galewatch.log import sightings
 from galewatch.node import children
 from galewatch.node.children import Child
-from galewatch.node.lookout import until_new_generation
+from galewatch.node.lookout import WorkersLookout
 from galewatch.node.peers import REVIEW_EVERY_S, Peers
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
@@ -67,6 +68,7 @@ class Supervisor:
         self._discovery = Child("discovery", site)
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
         self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
+        self._lookout = WorkersLookout(site)
         self._expiry = certificates.expiry(site) if site.cluster.tls else None
         self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
         """Where earlier releases noted that they stood down."""
@@ -76,6 +78,7 @@ class Supervisor:
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
+        self._server.on(sightings.LAST, self._lookout.tell)
         old_settings.serve(self._site, self._server)
         await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
 
@@ -118,7 +121,7 @@ class Supervisor:
         site = self._site
         while True:
             running = [child.keep_running() for child in self._children]
-            lookout = [] if site.machine.holds_log else [until_new_generation(site)]
+            lookout = [] if site.machine.holds_log else [self._lookout.until_new_generation()]
             await _first(self._execute_unless_halted(), *running, *lookout)
 
     async def _clear_old_files(self) -> None:

@@ -8,6 +8,7 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 3. Settling an attempt that has left no mark writes a `void` mark in its place. By 1 and 2 it can never run.
 4. Work that follows an edit is done only under a `running` mark. An abort ends that mark, for every machine.
 5. Every write but an abort's waits for the caller's permit.
+6. An edit over another action's mark waits for the caller to recognise that action.
 """
 
 import contextlib
@@ -16,7 +17,17 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from galewatch.actuators.base import Attempt, Outcome, Permit, Reply, Standing, Withheld, unconditionally
+from galewatch.actuators.base import (
+    Attempt,
+    Outcome,
+    Permit,
+    Recognise,
+    Reply,
+    Standing,
+    Withheld,
+    any_action,
+    unconditionally,
+)
 from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
 from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
@@ -26,7 +37,7 @@ from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
 
 T = TypeVar("T")
 
-ACTION_ANNOTATION = "galewatch.io/action"  # For people. It is never read back.
+ACTION_ANNOTATION = "galewatch.io/action"  # The mark has only a hash of the id.
 NOTE_ANNOTATION = "galewatch.io/note"
 NOTE_CHARS_MAX = 1000
 WRITE_TRIES = 8  # Status updates change an object's version too, so a conflict is routine.
@@ -43,11 +54,12 @@ _NOTHING_TO_UNDO = Reply(Outcome.DONE, "the target was deleted, so there is noth
 
 
 class Kubernetes:
-    def __init__(self, kubeconfig_path: Path) -> None:
+    def __init__(self, kubeconfig_path: Path, recognise: Recognise = any_action) -> None:
+        self._recognise = recognise
         self._connector = Connector(kubeconfig_path)
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
-        return await self._call(partial(_execute, attempt), permit)
+        return await self._call(partial(_execute, attempt, self._recognise), permit)
 
     async def settle(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
         return await self._call(partial(_settle, attempt, None), permit)
@@ -94,10 +106,10 @@ class Kubernetes:
         return Reply(reply.outcome, reply.note[:NOTE_CHARS_MAX])
 
 
-async def _execute(attempt: Attempt, api: Api) -> Reply:
+async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
     try:
         change = _change_for(attempt, api)
-        return await _despite_conflicts(partial(_make_edit, change))
+        return await _despite_conflicts(partial(_make_edit, change, recognise))
     except Declined as error:
         return Reply(Outcome.REFUSED, str(error))
     except ApiError as error:
@@ -126,7 +138,7 @@ async def _tend(standing: Standing, api: Api) -> str | None:
     change = _change_for(attempt, api)
     target = await change.read()
     mark = Mark.on(target)
-    if not standing.went_here and not (mark and mark.action == Mark.of(attempt, mark.state).action):
+    if not standing.went_here and not (mark and mark.is_of(attempt.id)):
         return None  # Nothing shows that it was done to this object, so nothing shows that it was undone.
     # Another mark proves nothing: the log may have lost that action. If it has not, the gate drops this news.
     return await change.tend(target, standing)
@@ -149,10 +161,12 @@ async def _despite_conflicts(step: Callable[[], Awaitable[T]]) -> T:
     return await step()
 
 
-async def _make_edit(change: Change) -> Reply:
+async def _make_edit(change: Change, recognise: Recognise) -> Reply:
     target = await change.read()
     mark = Mark.on(target)
     if mark is None or mark.precedes(change.attempt):
+        if mark and (earlier := _action_behind(mark, target)):
+            await recognise(earlier, mark.fence)
         reply = await _record(change, target, await change.edit(target))
         with contextlib.suppress(ApiError, Unreachable, Withheld):
             await _despite_conflicts(change.tidy)
@@ -162,13 +176,19 @@ async def _make_edit(change: Change) -> Reply:
     raise Declined(f"it is fenced off by the label {MARK_LABEL}={mark}")
 
 
+def _action_behind(mark: Mark, target: Object) -> str | None:
+    """None if the annotation is gone, or is an older one that `kubectl rollout undo` has put back."""
+    action = annotations(target).get(ACTION_ANNOTATION, "").partition(" ")[2].rpartition(": ")[0]
+    return action if mark.is_of(action) else None
+
+
 async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
     attempt = change.attempt
     target = await change.read()
     mark = Mark.on(target)
     if mark is None or mark.precedes(attempt):
         return await _record(change, target, Reply(Outcome.VOID))
-    if mark.action != Mark.of(attempt, mark.state).action:
+    if not mark.is_of(attempt.id):
         raise Declined(f"a later action has replaced its mark with {mark}")
     if mark.attempt != attempt.attempt:
         return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.

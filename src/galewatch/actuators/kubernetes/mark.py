@@ -25,7 +25,7 @@ class Mark(NamedTuple):
 
     @classmethod
     def of(cls, attempt: Attempt, state: Outcome) -> "Mark":
-        return cls(attempt.fence, attempt.attempt, xxhash.xxh32_hexdigest(attempt.id.encode()), state)
+        return cls(attempt.fence, attempt.attempt, _hashed(attempt.id), state)
 
     @classmethod
     def on(cls, target: Object) -> "Mark | None":
@@ -36,11 +36,18 @@ class Mark(NamedTuple):
             raise Declined(f"its label {MARK_LABEL}={text} is not one that this version can read")
         return cls(int(match[1]), int(match[2]), match[3], Outcome(match[4]))
 
+    def is_of(self, action: str) -> bool:
+        return self.action == _hashed(action)
+
     def precedes(self, attempt: Attempt) -> bool:
         return (self.fence, self.attempt) < (attempt.fence, attempt.attempt)
 
     def __str__(self) -> str:
         return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"
+
+
+def _hashed(action: str) -> str:
+    return xxhash.xxh32_hexdigest(action.encode())
 
 
 def is_running_on(target: Object) -> bool:

@@ -1,0 +1,47 @@
+"""Compares a target's memory of an earlier action with the log's.
+
+A target outlives snapshots of the members, as a worker or the archive does (`log/sightings.py`). If it bears
+an action of this generation that the log lacks, the log has gone back, and may have lost a stop too.
+"""
+
+import contextlib
+
+import msgspec
+
+from galewatch.actuators.base import Withheld
+from galewatch.errors import Unavailable
+from galewatch.gate import api
+from galewatch.gate.actions import number_of
+from galewatch.gate.client import GateClient
+from galewatch.log.client import LogClient
+
+
+class _Known(msgspec.Struct):
+    id: str
+
+
+async def recognise(cluster: str, log: LogClient, gates: GateClient, action: str, fence: int) -> None:
+    """Raises `Withheld`, having asked for a new generation, if the log has forgotten that action."""
+    number, decided_s = number_of(action), fence // 1000
+    if not number or not cluster.startswith(action.partition("-")[0]):  # Another cluster's.
+        return
+    try:
+        head = await log.barrier()
+        if decided_s < head.latest.generation:  # A person has been told of whatever was lost before that.
+            return
+        await gates.ask(api.REACH, head.index)
+        if await _is_lacking(gates, api.ActionLookup(head.index, action, number)):
+            cause = (
+                f"the log has lost action {action}, which its target bears, as when snapshots are put back"
+            )
+            await log.begin_generation(head.latest.generation, cause, above=decided_s)
+            raise Withheld(cause)
+    except Unavailable as error:
+        raise Withheld(str(error)) from error
+
+
+async def _is_lacking(gates: GateClient, lookup: api.ActionLookup) -> bool:
+    with contextlib.suppress(Unavailable):  # It is in an archive that is down, which must hold nothing up.
+        found = await gates.ask(api.ACTION, lookup)
+        return found is None or msgspec.json.decode(found, type=_Known).id != lookup.id
+    return False

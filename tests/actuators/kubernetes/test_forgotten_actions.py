@@ -1,0 +1,57 @@
+"""With no worker and no archive, only the objects' labels outlive snapshots of the five members."""
+
+import asyncio
+import json
+import shutil
+
+import pytest
+
+from galewatch.actuators.base import Outcome, Withheld
+from galewatch.actuators.kubernetes.actuator import Kubernetes
+from tests.actuators.kubernetes.scene import action, drained
+from tests.cluster import running_cluster, samples
+from tests.programs import eventually
+from tests.system.repairs import drain, is_stopped, kill_all, put_back
+
+
+def test_a_label_that_the_log_lacks_stops_the_cluster_before_it_repeats_the_action(plane, tmp_path):
+    plane.create_node("h7")
+    with running_cluster(tmp_path, actuator=plane.actuator_url) as cluster:
+        kill_all(cluster)
+        shutil.copytree(cluster.folder, tmp_path / "snapshot")
+        asyncio.run(cluster.start_all())
+        lost = drain(cluster, "h7")["action"]["id"]
+        kill_all(cluster)
+        plane.kubectl("uncordon", "h7")
+        for name in cluster.names:
+            put_back(tmp_path / "snapshot", cluster.folder, name)
+        asyncio.run(cluster.start_all())
+
+        cluster.send(samples("hw_errors", 50, host="h7"))
+        eventually(lambda: is_stopped(cluster) or plane.is_cordoned("h7"), "a stop or a second drain")
+        assert not plane.is_cordoned("h7")
+        assert any(lost in page["summary"] for page in cluster.json("GET", "/v1/overview")["pages"])
+
+        generation = eventually(lambda: cluster.status()["generation"], "a new generation")
+        cluster.json("POST", "/v1/resume", {})
+        eventually(
+            lambda: cluster.send(samples("hw_errors", 50, host="h7")) and plane.is_cordoned("h7"), "the drain"
+        )
+        assert cluster.status()["generation"] == generation
+
+
+def test_the_caller_is_told_only_of_an_action_that_the_label_bears_out(plane, name):
+    async def refuse(*told):
+        raise Withheld(*told)
+
+    def undrain():
+        return asyncio.run(Kubernetes(plane.agent_config, refuse).execute(action("undrain_host", name)))
+
+    first = drained(plane, name)
+    with pytest.raises(Withheld) as withheld:
+        undrain()
+    assert (withheld.value.args, plane.is_cordoned(name)) == ((first.id, first.fence), True)
+
+    older = {"metadata": {"annotations": {"galewatch.io/action": "drain_host c-0-1: done"}}}
+    plane.kubectl("patch", "node", name, "-p", json.dumps(older))
+    assert undrain().outcome == Outcome.DONE
