@@ -18,5 +18,5 @@ Not timed: it adds one pass over a service's targets.
 **Across a change of follower.** Only the follower knows an instance's job. A new one now takes instances that come just as the last ready
 ones go to be of their job, so those give way after 30 s. `test_replaced_instances_give_way_across_a_change_of_follower` holds it.
 
-**What is left.** Without Kubernetes service discovery, the old instances still stay for ten minutes if the successors are known to be in
-another job, or were already listed when the follower changed. Such successors are unready only if their scrapes fail.
+**Successors in another job, or across a failover.** If those answer no scrape, the old instances still stay for ten minutes. But the service is then `unconfirmed`
+([438](bug-438-probed-last-instance.md)), so its deploy pages after a minute. The seeded test of bad deploys in `tests/discovery/test_unheard_services.py` holds that.

@@ -15,6 +15,6 @@
 **Pods that cease to be ready.** They stayed ready if all ceased at once. Kubernetes's word now counts for those too.
 `test_pods_that_kubernetes_says_are_no_longer_ready_are_not` holds it.
 
-**What is left.** Without Kubernetes service discovery, successors that never answer a scrape all count as ready, so nobody is paged.
-`_are_replaced` means to do that. The list is the same if they serve and only their scrapes fail, and to call them unready would let a
-drain take their last host.
+**Without Kubernetes service discovery.** The list is the same whether successors are dead or only their scrapes fail, so neither `ready` nor its opposite is safe.
+The service is now `unconfirmed` ([438](bug-438-probed-last-instance.md)): its hosts are kept, and its deploy pages after a minute. So does one whose instances are never listed.
+The seeded test of bad deploys in `tests/discovery/test_unheard_services.py` holds that. A service whose scrapes always fail pages after each deploy.

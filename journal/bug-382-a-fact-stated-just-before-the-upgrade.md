@@ -1,8 +1,12 @@
 # 382. A labelled fact that was stated just before the upgrade is ended under any labels
 
-**Open.** It is what the fix of [339](bug-339-upgrade-strands-labelled-fact.md) left, and that entry has the cause. 0.6.0 does the same with every such fact.
+**Found by** the model that fixed [339](bug-339-upgrade-strands-labelled-fact.md), on a quiet cluster with a fact three seconds old.
 
-**Test.** `tests/known_bugs/test_pooled_facts.py`, expected to fail.
+**Cause.** The hand-over read labels only as far as the last confirmed entry. The new gates folded the rest as pooled, and any labels ended such a fact.
 
-**Options, none built.** Letting no labels end such a fact strands every test that began just before an upgrade, which is bug 339. The labels are in the entry's details, but replicas fold packed
-columns that lack them, so the variant would have to be restored wherever a frame is read.
+**Fix.** A gate that folds a pooled statement takes its labels from the entry's details. The hand-over itself still folds as 0.6.0 did, so that its result does not depend on the seal
+that it began from. A fact whose labels cannot be read now ends only at a statement with no labels, and pages once another series contradicts it.
+
+**Tests.** The two on such facts in `tests/formats/test_pooled_facts.py`. The one that had any labels end an unread fact is replaced.
+
+**Cost.** An unread fact takes a person. Not timed. A replica that is fed those last entries has no details, so it may vote for an action that the gate then refuses.

@@ -17,3 +17,4 @@ last seen to serve, and must be drainable if another is up. That test found one 
 
 **Cost.** While all of a service's scrapes fail, or for the ten minutes after all its targets go, a drain of any of its hosts takes a person. A change of the mark
 logs the whole service. The inventory and the checkpoint have one more field.
+Reading 130 targets took 6 ms of CPU before and 6 to 9 ms after. 55,000 took 2.7 to 2.8 s before and 2.8 to 3.0 s after, at a load of 45.

@@ -8,10 +8,11 @@ import pytest
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.gate import records
+from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.world import Need
-from tests.discovery.test_partial_targets import Following, apps, instances_of, target
+from tests.discovery.test_partial_targets import Following, apps, instances_of, nodes, target
 from tests.gate.rig import Rig
 
 MACHINES = [target("node", f"box{n}:9100") for n in range(20)] + apps()
@@ -56,6 +57,36 @@ def web(job, hosts, health="up", pods=""):
         )
         for n in hosts
     ]
+
+
+@pytest.mark.parametrize("fault", [None, "errors", "all down", "most down", "unlisted"])
+@pytest.mark.parametrize("seed", range(24))
+def test_a_bad_deploy_is_rolled_back_or_pages_and_a_good_one_does_neither(monkeypatch, seed, fault):
+    draw = random.Random(seed)
+    width, has_pods, job = draw.randint(2, 4), seed % 2, draw.choice(["blue", "green"])
+    is_in_place = draw.random() < 0.25
+    old = web("blue", range(width), pods="old" * has_pods)
+    hosts = range(width) if is_in_place else range(width, 2 * width)
+    new = web(job, hosts, pods=("old" if is_in_place else "new") * has_pods)
+    up = {"all down": 0, "most down": (width - 1) // 2}.get(fault, width)
+    new = [one | {"health": "down"} if n >= up else one for n, one in enumerate(new) if fault != "unlisted"]
+    rig = Followed(monkeypatch, MACHINES + old)
+    for _ in range(4):
+        rig.serve(old, 0)
+    rig.send("deploy", None, service="web", text="v2")
+    for _ in range(0 if is_in_place else draw.choice([0, 1, 4])):
+        rig.serve(old + new, 0)
+    fails_over_at, was_proposed = draw.choice([0, 1, 3, None, None]), False
+    for step in range(18):  # A run of three, the step that reads it, and a minute.
+        if step == fails_over_at:
+            rig.following.fail_over()
+            rig.gate = Gate(rig.gate.checkpoint())
+        rig.serve(new, 0.5 if fault == "errors" else 0)
+        was_proposed |= Need("rollback_deploy", "web") in rig.gate.arbiter.cases.open
+    assert bool(was_proposed or rig.deploy_pages) == bool(fault)
+    for _ in range(9):
+        rig.serve(web(job, hosts, pods=("old" if is_in_place else "new") * has_pods), 0)
+    assert not rig.deploy_pages
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -129,3 +160,18 @@ def test_a_job_gives_way_to_as_many_newcomers_unless_prometheus_restarted(monkey
     for listed in blue, blue + green, *restart, green:
         following.read(apps() + listed)
     assert ("box0" in instances_of(following.read(apps() + green, 60), "web")) == stays
+
+
+@pytest.mark.parametrize("named", [1, 20], ids=["alone", "while the loss is held back"])
+@pytest.mark.parametrize("ends_under", ["box0", "10.0.0.0"])
+def test_a_host_under_test_is_not_drained_when_a_target_gives_it_a_name(monkeypatch, named, ends_under):
+    steady = [*nodes(), *(target("db", f"10.0.0.{n}:81", service="db") for n in range(4))]
+    rig = Followed(monkeypatch, steady)
+    rig.send("burn_in", 1, host="10.0.0.0")
+    rig.read(steady + [target("disks", f"10.0.0.{n}:9633", host=f"box{n}") for n in range(named)])
+    rig.fail("box0")
+    assert "act" not in rig.vote("drain_host", "box0")
+    rig.send("burn_in", 0, host=ends_under)
+    if named > 1:
+        rig.patch(remove={"hosts": ["10.0.0.0"]})
+    assert rig.vote("drain_host", "box0")[-1] == "act"

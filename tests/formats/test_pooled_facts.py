@@ -48,6 +48,16 @@ def test_without_the_log_it_pages_and_ends_only_under_no_labels():
     assert not post(stage, 0)
 
 
+@pytest.mark.parametrize("earlier", [[], ["network"]])
+def test_a_fact_that_was_stored_just_before_the_upgrade_ends_only_under_its_labels(earlier):
+    stage = upgraded(*earlier)
+    post(stage, 1, [PLAIN], test="memory")  # 0.6.0 stored it, and the new gates are the first to fold it.
+    assert all(
+        [post(stage, 0, [PLAIN], test="disk"), *(post(stage, 0, test=one) for one in ("disk", *earlier))]
+    )
+    assert not post(stage, 0, test="memory")
+
+
 def test_old_and_new_gateways_may_take_turns():
     stage = upgraded("memory")
     assert all(post(stage, 1, variants, test="memory") for variants in ([], [PLAIN], [], [PLAIN]))

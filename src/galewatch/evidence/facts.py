@@ -256,6 +256,12 @@ def inherited(facts: Facts, old: Facts, holding: Container[float], time: float, 
     return (*doubts, *own.values()) if any(one.in_doubt for one in doubts) else facts
 
 
+def merged(facts: Facts, others: Facts) -> Facts:
+    """Of two series that prove to be one. Each variant keeps what it said last."""
+    newest = {one.labels: one for one in sorted((*others, *facts), key=attrgetter("heard"))}
+    return tuple(sorted(newest.values(), key=attrgetter("heard")))
+
+
 def _holds(fact: Fact, holding: Container[float]) -> bool:
     return fact.value in holding or fact.in_doubt
 

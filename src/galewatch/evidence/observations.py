@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import backlog, edits, facts, forerunners, repeats, silence
+from galewatch.evidence import backlog, edits, facts, forerunners, renames, repeats, silence
 from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
@@ -316,7 +316,7 @@ class Observations:
         world, series, position = self.world, samples.series.item(at), samples.positions.item(at)
         if series == STRAY or world.is_deploy[series]:
             samples.annotate([at], world.policy.signals)
-        variant = 0 if samples.variants is None else samples.variants.item(at)
+        variant = samples.variant_of_statement(at)
         sent_ts, value, version = samples.ts.item(at), samples.value.item(at), samples.version_at(at)
         event = Early(position, time, sent_ts, value, version, UNLABELLED if variant == EARLY else variant)
         if world.present[series]:
@@ -324,7 +324,9 @@ class Observations:
         key: Key | None = samples.strays.get(position) if series == STRAY else self._key_of(series)
         if not (key and (declared := world.policy.signals.get(key[0]))):
             return None
-        if declared.role != "sample":
+        if declared.role == "fact" and (renamed := renames.series_by_alias(key, world)) != STRAY:
+            self._state(renamed, event, position)
+        elif declared.role != "sample":
             self._waiting.add(needed_names(key, declared.of), event)
         elif origin_of(variant) == Origin.ALERT and math.isnan(value):
             self._unjudge(key[0], time, position)
@@ -394,6 +396,9 @@ class Observations:
                 self.note(series, position)  # It starts clear, and no healthy sample will say so.
         self.censuses.follow(touched)
         Rollouts(self, touched, position, time).follow()
+        for old, new in renames.series_of_facts(touched, world) if self.facts else ():
+            if old in self.facts:
+                self.set_facts(new, facts.merged(self.facts.get(new, ()), self.facts[old]), position)
         for signal, slots in self._by_signal(touched.left):
             self._forget(signal, slots, position)
         for signal, slots in self._by_signal(touched.joined) if self._waiting.awaited else ():

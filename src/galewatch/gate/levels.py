@@ -40,6 +40,8 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For a rollback: since when most instances of the current version have fired, however few they are."""
     is_stalled: bool = False
     """For a rollback: the current version's rollout is past its progress deadline."""
+    down_since: float = NEVER
+    """For a rollback: since when most instances have answered no scrape or fired, after a deploy."""
     tally: Tally | None = None
     """Left out while the votes agree and are merely too few."""
 
@@ -51,9 +53,9 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def ailing_since(self) -> float:
         """For a rollback: since when the current version's instances have been failing too soon to fire."""
-        return (
-            min(self.notices[-1].unready_since, self.notices[-1].cut_short_since) if self.notices else NEVER
-        )
+        if not self.notices:
+            return NEVER
+        return min(self.notices[-1].unready_since, self.notices[-1].cut_short_since, self.down_since)
 
     def is_of_another_version(self, other: "Level") -> bool:
         """A deploy begins a new episode, though the old version's pods may keep the symptom from going."""

@@ -9,6 +9,7 @@ dropped. `journal/reopening.md` has the designs that lose something.
 
 import contextlib
 from collections.abc import Iterable
+from dataclasses import replace
 from itertools import groupby
 from typing import Any
 
@@ -107,7 +108,7 @@ class Reopening:
                 self._refold(list(run))
 
     def _refold(self, entries: list[Entry]) -> None:
-        fold_before = self._shard.seen.folding(Samples.read(entries))
+        fold_before = self._shard.seen.folding(replace(Samples.read(entries), ignores_labels=True))
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)

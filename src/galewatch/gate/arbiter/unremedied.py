@@ -104,6 +104,8 @@ class Unremedied:
         no_better = (
             one.because for one in action.unless if one.failing_before_deploy in release.failing_before
         )
+        if level.failing_since == NEVER and level.down_since < NEVER:
+            return "not ready", "too many of its instances answer no scrape, and so show no errors"
         if level.failing_since == NEVER and level.notices[-1].unready_since < NEVER:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:

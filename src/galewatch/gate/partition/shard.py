@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable
 import msgspec
 
 from galewatch.cluster.config import ZONES
-from galewatch.evidence import backlog, redeploys
+from galewatch.evidence import backlog, redeploys, scrapes
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.losses import losses, subject_of
 from galewatch.evidence.observations import Observations, Observed
@@ -195,7 +195,9 @@ class Shard:
             partition.due.update(partition.watches)
         for series in self.seen.notable():
             self.examine(self.seen.world.needs_reading(series))
-        self._examine_rollouts(slot for slot, one in self.seen.world.topology.rollouts.items() if one.stalled)
+        topology = self.seen.world.topology
+        self._examine_rollouts(slot for slot, one in topology.rollouts.items() if one.stalled)
+        self._examine_scrapes([*topology.version_by_label, *topology.unconfirmed])
 
         for series, history in self.seen.histories.by_series.items():
             if Level(notices=history).ailing_since < NEVER:
@@ -206,6 +208,10 @@ class Shard:
         self.examine(
             need for slot in services for need in world.needs_on("service", world.catalog.services[slot])
         )
+
+    def _examine_scrapes(self, services: Iterable[int]) -> None:
+        topology = self.seen.world.topology
+        self._examine_rollouts(one for one in services if scrapes.has_unheard_instances(topology, one))
 
     # Votes
 
@@ -281,6 +287,11 @@ class Shard:
             for need in needs_touched(world, touched, partition.watches):
                 partition.patched(need, position)
         self._examine_rollouts(touched.rollouts)
+        if world.topology.version_by_label or world.topology.unconfirmed:
+            slots = world.targets["service"]
+            self._examine_scrapes(slots[n] for of, n in touched.targets if of == "service" and n in slots)
+            for host in touched.host_readiness:
+                self._examine_scrapes(world.topology.services_of("host", host).tolist())
         # An undo may wait for its target's instances, of which some have come or gone.
         policy = world.policy
         for kind in world.undos.values():

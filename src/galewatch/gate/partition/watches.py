@@ -11,7 +11,7 @@ A symptom stays present while its target has no instances, or only new ones that
 
 import msgspec
 
-from galewatch.evidence import redeploys
+from galewatch.evidence import redeploys, scrapes
 from galewatch.evidence.census import NARROW_SERIES_MAX
 from galewatch.evidence.conditions import State
 from galewatch.evidence.premises import Premises, explaining_fact
@@ -70,6 +70,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
                 went_ts=self.went_ts,
                 notices=without_proofs(found.notices),
                 is_stalled=found.is_stalled(),
+                down_since=self._down_since(found),
             )
         symptoms = found.symptoms()
         seems_gone = symptoms is None and found.has_gone()
@@ -96,7 +97,13 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             persists=is_rollback and found.hold_on_all_versions(),
             failing_since=self._failing_since(found) if is_rollback else NEVER,
             is_stalled=is_rollback and found.is_stalled(),
+            down_since=self._down_since(found) if is_rollback else NEVER,
         )
+
+    def _down_since(self, found: Premises) -> float:
+        is_fresh = found.time <= found.notices[-1].last_ts + (found.action.reverts_deploy_within_s or 0)
+        since = min(self.told.down_since, found.time if is_fresh else NEVER)
+        return since if since < NEVER and scrapes.is_mostly_down(found) else NEVER
 
     def _failing_since(self, found: Premises) -> float:
         is_same_version = self.told.notices and self.told.notices[-1].version == found.notices[-1].version
