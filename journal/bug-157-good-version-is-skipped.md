@@ -39,3 +39,14 @@ healthy ones, and the verdict that had been in doubt became *well*.
 - A doubt that only awaited samples was dropped whenever the next verdict knew less. Now it is dropped only if silence is the whole reason.
 
 Both are now paged.
+
+## A retraction, and then a version that died
+
+In 515623 and 537622 a retraction left a row unknown, and the next version made it fire again. The verdict still cited the retracted run, and so
+took that failure for retracted too. A run that follows a retraction now has its own proof.
+
+## Behind an inventory that lags by a whole version
+
+- In 550584 a verdict was retaken once the version's pods were listed, and found it failing. But it also had a doubt of the version before, so it
+  was thrown away as blurred. A new failure is now always kept.
+- In 551690 an edit made a verdict final because the pods of the version *before* were failing. Only its own failure does that now.

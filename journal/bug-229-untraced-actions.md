@@ -1,19 +1,28 @@
 # 229. Actions against the fleet's script, and missed rollbacks, were never traced
 
-The journal admitted them. **Open.** Those with a hosts-only inventory were reproduced: a gradual rollout can get a good hotfix rolled back, or go back to a version that never served.
-The action at twice the fleet and the eight missed rollbacks were not looked for.
+**Found by** a model-run reading of the journal, which admitted them. **Open in two shapes.** The action at twice the fleet and the eight missed
+rollbacks were not looked for.
 
-**Why the log cannot tell.** An entry of `hosts` has no version, and an in-place deploy changes nothing in the inventory. So each of the two
-stories that go wrong gives the very same log as one in which the present action is required.
+**How it showed.** With an inventory of `hosts` alone, a gradual rollout got a good hotfix rolled back, or a rollback went to a version that never served.
+
+**Cause.** An entry of `hosts` has no version, and every entry was taken to run the latest. Each of these logs fits two stories.
 
 | the log | the script's story | another story |
 |---|---|---|
 | A notice of v3. One host is replaced by a healthy one. The others send errors from then on | v2 has just begun to fail, and the good v3 has reached one host | v3 is everywhere, and is bad |
 | A notice of v2. Two hosts join and never report. The others stay healthy. v3 fails | v2 never started, and the others still ran v1 | v2 went to the others in place, and two new hosts are broken |
 
-Waiting does not part them, since a rollout may pause for any time. To page whenever both fit is to give up every rollback of a service that
-lists only hosts, which the brief requires. The remedy is more evidence: list the instances, or name pods in the telemetry.
+**Fix.** In both, hosts join after the notice. The gate now reads such a deploy both ways: by all entries, and by those that joined
+(`evidence/newcomers.py`, and `_where_they_agree` for verdicts). If the readings disagree it does not act, and pages `deploy cannot tell`. Replicas
+vote as before, so their votes are ready when a new host does fail.
 
-An independent review did not accept this as a proof. In both stories the service's hosts change after the notice, so paging only then would keep its other rollbacks. That has not been tried.
+**Tests.** `tests/gate/test_newcomers.py`, and `tests/fleet/test_scripted_rollbacks.py`, which showed it.
 
-**Test.** `tests/known_bugs/test_checks.py`, expected to fail.
+**Cost.** A rollback waits while most new hosts show no errors. With half of the bad deploys moved host by host while they fail, as in `bench --churn`,
+none of 298 was lost or delayed in the gate. The ledger keeps a new host's date until its deploy has been judged.
+
+**What is left.** `tests/known_bugs/test_hosts_without_versions.py` has both.
+
+- One host is replaced, and the inventory's `version` never follows deploys. `bench` has the same log where a bad deploy spares one instance and
+  churn moves it, and requires the rollback.
+- The old hosts complete their runs before any host has changed. That is the log of every bad deploy in place.

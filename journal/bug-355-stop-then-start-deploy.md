@@ -15,10 +15,14 @@ aliases, or if an instance has samples from before it was listed. So pods with a
 `test_healthy_instances_that_stopped_before_a_deploy_are_waited_for_only_so_long`. `tests/known_bugs/test_stop_then_start.py`
 shows what is left.
 
-**Cost.** The rollback comes about two minutes after the old pods' last samples, and after a page. 0.6.0 did not wait. Late
-samples that name only a host on which the service no longer runs are lost, and the version then counts as well, as in 0.6.0. Not
-timed.
+**Cost.** The rollback comes about two minutes after the old pods' last samples, and after a page. 0.6.0 did not wait.
+
+**Late samples that name only a host which the service has left** were lost, so a version that had failed was gone back to. An entry of `hosts`
+now keeps its rows for two minutes after it leaves, as a listed instance does, and the rollback goes to the right version. A listed instance
+cannot be found by its host once it has left. So if its samples named no instance and its last ones are overdue, the version is unknown, and
+pages. `tests/gate/test_samples_by_host.py` has both. Each entry that leaves keeps about 1 KB more for those two minutes.
 
 **Why the rest is paged.** A series that names its pod only by an alias has no service once the alias has gone, and the gateway drops it. The
 log is then the same whether the old pods stopped while healthy, or failed with their samples delayed. A fix needs the inventory to keep a
 leaver's aliases for two minutes, on every gateway and across their restarts. That was not tried.
+Nor can the two minutes be saved: until they have passed, pods that stopped and pods whose bad samples are late give the same log.

@@ -1,6 +1,6 @@
 # Bug 406: a recording rule's lingering errors rolled back a healthy hotfix
 
-**Found by** a model-run tester of the clients and connectors, on real processes. **Open in one shape.**
+**Found by** a model-run tester of the clients and connectors, on real processes.
 
 **How it showed.** v2 failed under a hold, and v3 was healthy. The rule went on averaging v2's errors, and v3 went back to v1. 0.6.0 does the same.
 
@@ -15,5 +15,7 @@ For `hosts` the notice makes it, if a rule shows enough of them failing for a ro
 **Cost.** In these shapes a bad hotfix is rolled back five minutes later, and `deploy too soon` pages meanwhile. The ledger has one more optional field.
 A notice of a service that lists `hosts` takes one more pass over them. That was not timed.
 
-**What is left.** Pods get new names on the same hosts, and the rule is `by (service, node)`. No fix was tried. To match successors by host would also delay
-every rollback under a rule by pod, so the ledger would have to know what the sample named. The log has that, but a condition's rows do not keep it. `tests/known_bugs/test_versions.py` shows it.
+**A rule by host.** If the rule is `by (service, node)`, the errors also passed to pods with new names on the same hosts. To match every successor by
+host would have delayed rollbacks under a rule by pod. A frame already marks a sample that names no instance, so the fold now keeps that mark
+in the row (`BY_HOST`), and the ledger calls such a pod by its host. Its successor may come in the same patch, a later one or an earlier one.
+`tests/gate/test_samples_by_host.py` holds it. One such successor is enough to make the whole version wait five minutes, as with a StatefulSet.

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import heapq
 import math
+from collections.abc import Iterator
 from itertools import pairwise
 from typing import TYPE_CHECKING, TypeVar
 
@@ -26,11 +27,12 @@ from galewatch.evidence.releases import (
     Standard,
     Verdict,
     bounded,
+    changes,
     failures,
     resets,
 )
 from galewatch.evidence.retraction import Retraction
-from galewatch.evidence.traces import LATE_S, traces_in
+from galewatch.evidence.traces import LATE_S, Trace, traces_in
 from galewatch.evidence.unlisted import Unlisted
 from galewatch.evidence.variants import Origin, origin_of
 from galewatch.evidence.verdicts import Judge
@@ -188,7 +190,8 @@ def _notice_renamed(
     is_traced = verdict.proofs and all(
         one.by_alert and one.condition in same_alerts for one in verdict.proofs
     )
-    is_final = verdict.is_final or bool(verdict.failing and not (verdict.doubted or is_traced))
+    has_failed = any(one.version in (None, verdict.version) for one in verdict.failing)
+    is_final = verdict.is_final or (has_failed and not (verdict.doubted or is_traced))
     calm_to = _renamed(verdict.calm_to, names)
     return replace(notice, before=replace(verdict, **fields, calm_to=calm_to, is_final=is_final))
 
@@ -215,7 +218,7 @@ class Deploys:
             if one.role == "sample" and one.of in ("instance", "service")
         ]
         """Those whose samples speak of a version."""
-        self._window_s = max((one.reverts_deploy_within_s or 0 for one in policy.actions.values()), default=0)
+        self.window_s = max((one.reverts_deploy_within_s or 0 for one in policy.actions.values()), default=0)
 
     # The timeline
 
@@ -234,21 +237,21 @@ class Deploys:
         if not self.shares or topology.lists_instances(slot := topology.targets["service"][service]):
             return []
         slots = topology.instances_of("service", slot).tolist()
-        fired = [ts for one in slots if (ts := self.fired_by_a_rule(one, by_pods=False)) < notice.ts]
+        own = ((one.fired_ts for one in self.fired_by_a_rule(slot) if one.pod <= 0) for slot in slots)
+        fired = [ts for its in own if (ts := min(its, default=math.inf)) < notice.ts]
         is_enough = len(fired) > min(map(min, self.shares.values())) * len(slots)
         return [Echo("", min(fired), notice.ts + RULE_WINDOW_S, has_returned=True)] if is_enough else []
 
-    def fired_by_a_rule(self, slot: int, by_pods: bool = True) -> float:
-        """Since when a recording rule has shown an instance failing, or infinity."""
-        world, seen, since = self._world, self._seen, math.inf
+    def fired_by_a_rule(self, slot: int) -> Iterator[Trace]:
+        """Those in which a recording rule shows an instance failing."""
+        world, seen = self._world, self._seen
         for name in self.shares:
             signal = world.policy.conditions[name].signal
             if world.policy.signals[signal].of == "instance" and seen.fires(world.series[signal].item(slot)):
                 table = seen.tables.by_condition[name]
                 for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)))[slot]:
-                    if origin_of(trace.variant) == Origin.RULE and (by_pods or trace.pod <= 0):
-                        since = min(since, trace.fired_ts)
-        return since
+                    if origin_of(trace.variant) == Origin.RULE and trace.fired_ts < math.inf:
+                        yield trace
 
     def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""
@@ -257,7 +260,7 @@ class Deploys:
         history, shown = timeline.arranged(history, ledger.shown)
         ledger = replace(ledger, shown=shown)
         listed = census if topology.lists_instances(slot) else None
-        history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self._window_s))
+        history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self.window_s))
         is_unjudged = any(_is_stale(first, one) for first, one in _periods(history))
         self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
         if history == old and (series in self._histories.by_series or not shown):
@@ -400,7 +403,10 @@ class Deploys:
         if not (ledger.departed or ledger.joined):
             return ledger
         service, topology = self._world.subject_name(series, "service"), self._world.topology
-        history, census = self._histories.of(service), topology.census(topology.targets["service"][service])
+        history, census = (
+            self._histories.of(service),
+            topology.census(slot := topology.targets["service"][service]),
+        )
         dated = max((at for at, one in enumerate(history) if one.sent_ts is not None), default=0)
         unreplaced = {None, *(one.version for one in history if one.ts > time - KEPT_S)}
         unreplaced |= {one.version for one, later in pairwise(history) if later.ts > time - KEPT_S}
@@ -411,9 +417,15 @@ class Deploys:
             for one in ledger.departed
             if one.left + KEPT_S > last_left.get(one.version, time)
         )
-        joined = {slot: since for slot, since in ledger.joined.items() if since + KEPT_S > time}
-        early = {slot: its for slot, its in ledger.early.items() if slot in joined}
-        is_changing = joined or any(max(one.left, history[-1].ts) + KEPT_S > time for one in departed)
+        unjudged = [] if topology.lists_instances(slot) else _unjudged(history, time)
+        joined = {
+            its: since
+            for its, since in ledger.joined.items()
+            if since + KEPT_S > time or any(start <= since <= start + self.window_s for start in unjudged)
+        }
+        early = {its: traces for its, traces in ledger.early.items() if its in joined}
+        moved = *joined.values(), *(one.left for one in departed)
+        is_changing = any(max(when, history[-1].ts) + KEPT_S > time for when in moved)
         review_at = min(ledger.review_at, time + KEPT_S if is_changing else math.inf)
         return replace(ledger, departed=departed, joined=joined, early=early, review_at=review_at)
 
@@ -425,6 +437,14 @@ def _periods(history: History) -> list[tuple[Notice, Notice]]:
         periods.append((first, notice))
         first = first if notice.version == first.version else notice
     return periods
+
+
+def _unjudged(history: History, time: float) -> list[float]:
+    """When the current stint began, and each whose verdict may still be taken again."""
+    deploys = changes(history)
+    return [
+        one.ts for one, later in pairwise([*deploys, None]) if one and (not later or later.ts + KEPT_S > time)
+    ]
 
 
 def _is_stale(first: Notice, notice: Notice) -> bool:
@@ -457,4 +477,12 @@ def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
         is_forgotten = new.heard is False and time > new.end + KEPT_S and not (old and old.heard is False)
         return replace(new, heard=None) if is_forgotten else new
     has_faded = (new.doubted and new.settles_at < time) or not new.heard
-    return replace(old, start=new.start) if has_faded or old.is_final or time > new.end + KEPT_S else new
+    is_closed = old.is_final or time > new.end + KEPT_S
+    if not (has_faded or is_closed):
+        return new
+    known = {(one.condition, one.version, one.share) for one in old.failing}
+    found = tuple(one for one in new.failing if (one.condition, one.version, one.share) not in known)
+    if found and not is_closed:  # A doubt of some instances hides no failure of others.
+        proofs = tuple(dict.fromkeys(old.proofs + new.proofs))
+        return replace(new, failing=old.failing + found, doubted=(), heard=old.heard, proofs=proofs)
+    return replace(old, start=new.start)

@@ -68,8 +68,8 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Copies of its rows, for as long as late samples are filed in them."""
     passed_at: float = -math.inf
     """When it was given its version in place. Its traces go back further, to the version before."""
-    had_aliases: bool = False
-    """Late samples that name it by one of those no longer find it."""
+    is_lost: bool = False
+    """Its late samples may find no series: they name an alias, or only a host that the service has left."""
     early: dict[str, list[Trace]] = {}
     """By condition: of its samples from before it was listed."""
 
@@ -78,7 +78,7 @@ class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """An instance with no listed version that was replaced while a recording rule showed it failing."""
 
     name: str
-    """Empty for the entries of a service's `hosts`."""
+    """What the rule calls it, as in `lingering`. Empty for the entries of a service's `hosts`."""
     fired_ts: float
     """Only the notices can tell which version's errors these are."""
     until: float
@@ -92,12 +92,13 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     unversioned_ready_until: float = -math.inf
     """As `Rollout.ready_until`, for instances with no listed version."""
     joined: dict[int, float] = {}
-    """By slot: when an instance lately came, or was given another version."""
+    """By slot: when an instance lately came, or was given another version. An entry of `hosts` that came
+    with a deploy is kept until that deploy has been judged."""
     departed: tuple[Stay, ...] = ()
     """Those that ended lately, the oldest first."""
     lingering: tuple[tuple[str, str, float], ...] = ()
-    """The last few instances that left while a recording rule showed them failing: each one's name and
-    version, and until when the rule may go on averaging its errors."""
+    """The last few instances that left while a recording rule showed them failing: what the rule calls each
+    (its id, or `@` and its host), its version, and until when the rule may go on averaging its errors."""
     retractions: tuple[Retraction, ...] = ()
     """The last few that took samples which a rollback rests on."""
     reported: float = math.inf
@@ -111,6 +112,11 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By slot: `Stay.early`, for those of `joined` that have any."""
     echoes: tuple[Echo, ...] = ()
     """As `lingering`, for instances with no listed version."""
+
+    def fewest_in_a_rollout(self, version: str) -> int:
+        """How many new entries of `hosts` suggest that a version is being rolled out by replacing them. One
+        alone is an ordinary move, unless the inventory follows the deploy."""
+        return 1 if any(one.version == version for one in self.shown) else 2
 
     def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
         """One that has returned is kept until no run can still begin before its end."""

@@ -131,7 +131,7 @@ class Rollouts:
             ledger = _with_rollout(ledger, version, progress=max(before, min(rollout.progress, self._time)))
         if move.left or move.joined or reversioned:
             ledger = self._with_moves(ledger, slot, move, reversioned)
-            ledger = self._with_lingering_errors(self._with_echoes(ledger, move), move, reversioned)
+            ledger = self._with_lingering_errors(ledger, slot, move, reversioned)
         if topology.lists_instances(slot):
             ledger = self._with_cut_short(ledger, slot, current, move.left)
             if (census := self._touched.old_census.get(slot)) is not None:
@@ -159,7 +159,7 @@ class Rollouts:
                     among=max(totals.get(version, 0), len(move.left) * (version is None)),
                     rows={} if stay.slot in touched.reversioned else self._rows_of(stay),
                     passed_at=passed.pop(stay.slot, -math.inf),
-                    had_aliases=stay.slot not in touched.reversioned and move.service in self._realiased,
+                    is_lost=stay.slot not in touched.reversioned and self._is_lost(service, stay),
                     early=early.pop(stay.slot, {}),
                 )
             )
@@ -177,6 +177,11 @@ class Rollouts:
             ],
             reported=min(ledger.reported, first_heard(stays)),
         ).due_by(self._time if is_news else self._time + KEPT_S)
+
+    def _is_lost(self, service: int, stay: Stay) -> bool:
+        by_host = any(trace.by_host for its in stay.traces.values() for trace in its)
+        is_realiased = self._world.catalog.services[service] in self._realiased
+        return is_realiased or (by_host and not self._on_its_host(service, stay.slot))
 
     def _early_traces(self, move: Move) -> dict[int, dict[str, list[Trace]]]:
         """Of those that join, by slot and condition."""
@@ -202,9 +207,8 @@ class Rollouts:
         )
 
     def _rows_of(self, stay: Stay) -> dict[str, bytes]:
-        """Only a listed instance is named by its late samples alone."""
         found = {}
-        for name in stay.traces if stay.is_named else ():
+        for name in stay.traces:
             rows = self._seen.tables.by_condition[name].copy_rows(np.array([stay.slot], np.int64))
             rows["base_resets_owed"] = 0
             found[name] = rows.tobytes()
@@ -280,41 +284,46 @@ class Rollouts:
         since = min(rollout.cut_short_since, self._time) if are_many else math.inf
         return _with_rollout(ledger, current.version, cut_short=count, cut_short_since=since)
 
-    def _with_lingering_errors(self, ledger: Ledger, move: Move, reversioned: list[int]) -> Ledger:
-        """A failing instance may pass to another version under the same name, as a StatefulSet's does,
-        in one patch or in two. A recording rule goes on averaging the old pod's errors."""
-        ids, version_of = self._world.catalog.instance_ids, self._topology.instance_version
-        new = [
-            (
-                ids[slot],
-                bounded(self._touched.reversioned.get(slot, version_of(slot)) or ""),
-                self._time + RULE_WINDOW_S,
-            )
-            for slot in (*move.left, *reversioned)
-            if ids[slot] and self._deploys.fired_by_a_rule(slot) < math.inf
-        ]
-        lingering = tuple(one for one in (*ledger.lingering, *new) if one[2] > self._time)
-        for slot in (*move.joined, *reversioned) if lingering else ():
-            version = bounded(version_of(slot) or "")
-            for until in (until for name, was, until in lingering if name == ids[slot] and was != version):
+    def _with_lingering_errors(
+        self, ledger: Ledger, service: int, move: Move, reversioned: list[int]
+    ) -> Ledger:
+        """A recording rule goes on averaging a failing pod's errors, and they pass to a successor that it
+        calls the same, in one patch or in two. That has the pod's name, as in a StatefulSet, or its host."""
+        topology, until = self._topology, self._time + RULE_WINDOW_S
+        lingering, echoes = [one for one in ledger.lingering if one[2] > self._time], list(ledger.echoes)
+        successors = [*move.joined, *reversioned]
+        for slot in filter(topology.is_listed, (*move.left, *reversioned)):
+            was = self._touched.reversioned.get(slot, topology.instance_version(slot))
+            for trace in self._deploys.fired_by_a_rule(slot):
+                name = self._names_in_rules(slot)[trace.by_host]
+                lingering.append((name, bounded(was or ""), until))
+                echoes += [Echo(name, trace.fired_ts, until)] * (
+                    was is None and slot not in self._touched.reversioned
+                )
+                successors += self._on_its_host(service, slot) if trace.by_host else []
+        versions = {
+            name: bounded(topology.instance_version(slot) or "")
+            for slot in (successors if lingering or echoes else ())
+            for name in self._names_in_rules(slot)
+        }
+        for name, was, until in lingering:
+            if (version := versions.get(name, was)) != was:
                 counts_from = max(until, ledger.rollouts.get(version, NO_ROLLOUT).counts_from)
                 ledger = _with_rollout(ledger, version, counts_from=counts_from)
-        return replace(ledger, lingering=lingering[-LINGERING_MAX:])
+        # Without a listed version, a name that returns counts for any deploy since its errors began.
+        echoes = [replace(one, has_returned=True) if one.name in versions else one for one in echoes]
+        return replace(ledger, lingering=tuple(lingering[-LINGERING_MAX:])).with_echoes(echoes, self._time)
 
-    def _with_echoes(self, ledger: Ledger, move: Move) -> Ledger:
-        """Without a listed version, a name that returns counts for any deploy since its errors began."""
-        ids = self._world.catalog.instance_ids
-        new = [
-            Echo(name, fired_ts, self._time + RULE_WINDOW_S)
-            for slot in move.left
-            if (name := ids[slot]) and self._topology.instance_version(slot) is None
-            if (fired_ts := self._deploys.fired_by_a_rule(slot)) < math.inf
-        ]
-        joined = {ids[slot] for slot in move.joined}
-        echoes = [
-            replace(one, has_returned=True) if one.name in joined else one for one in (*ledger.echoes, *new)
-        ]
-        return ledger.with_echoes(echoes, self._time)
+    def _names_in_rules(self, slot: int) -> tuple[str, str]:
+        """Of an instance: in a rule by pod, and in one by host."""
+        catalog = self._world.catalog
+        return catalog.instance_ids[slot], f"@{catalog.hosts[catalog.instance_hosts[slot]]}"
+
+    def _on_its_host(self, service: int, slot: int) -> list[int]:
+        """The service's instances that are now on the host of this one."""
+        catalog = self._world.catalog
+        slots = self._topology.instances_of("host", catalog.instance_hosts[slot]).tolist()
+        return [one for one in slots if catalog.instance_services[one] == service]
 
     # Its instances' series
 

@@ -80,7 +80,7 @@ class Samples:
     frames: Sequence[Frame] = ()
     """One for each span, if the run was read from the log. Then `annotate` fills the dictionaries."""
     pods: Integers | None = None
-    """As in `Rows`. Once the run has been resolved, each is a `pod_number` or 0."""
+    """As in `Rows`. Once the run has been resolved, none is `NO_HOST`."""
     stray_instances: dict[int, str] = field(default_factory=dict)
     """The instances that `strays` named, by position."""
     ignores_labels: bool = False
@@ -259,7 +259,7 @@ class Resolver:
         self._variants = np.zeros(count, np.int64) if samples.variants is None else samples.variants.copy()
         self._pods = np.zeros(count, np.int64)
         if samples.pods is not None:
-            np.copyto(self._pods, samples.pods, where=samples.pods > NO_HOST)
+            np.copyto(self._pods, samples.pods, where=samples.pods != NO_HOST)
         self.samples = replace(samples, series=self._series, variants=self._variants, pods=self._pods)
         """Right as far as they have been resolved. The original's columns stay as they were sent."""
         self._done = 0
@@ -325,5 +325,5 @@ def _series_and_pod(signal: str, names: Names, pod: int, world: World) -> tuple[
     if series == STRAY or world.policy.signals[signal].of != "instance":
         return series, 0
     if topology.is_listed(world.instance_of(series)):
-        return STRAY if pod and not id_ else series, 0
+        return (series, 0) if id_ else (STRAY, 0) if pod else (series, NO_INSTANCE)
     return series, pod_number(id_) if id_ else pod

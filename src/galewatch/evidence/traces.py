@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions import Moment
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.variants import Origin
-from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, Records
+from galewatch.native.layouts import BY_HOST, CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, UNKNOWN, Records
 from galewatch.native.library import Integers
 from galewatch.native.table import Rule, Table
 
@@ -63,18 +63,23 @@ class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
     variant: int = 0
     born: float = -math.inf
     """If it fired before this, that was an instance whose place it took."""
+    by_host: bool = False
+    """Its instance is listed, and its samples do not name it."""
 
 
 def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
     """Of copies of a table's rows, by slot."""
     found = defaultdict[int, list[Trace]](list)
-    columns = rows["variant"].tolist(), rows["born"].tolist(), table.pasts(rows)
-    for variant, born, past in zip(*columns, strict=True):
+    marked = (rows["flags"] & BY_HOST != 0).tolist()
+    columns = rows["variant"].tolist(), rows["born"].tolist(), marked, table.pasts(rows)
+    for variant, born, by_host, past in zip(*columns, strict=True):
         slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed = past
         stretches = tuple([Stretch(*one) for one in STRETCH.iter_unpack(packed) if one[4]][::-1])
         is_alert = origin == Origin.ALERT
         found[slot].append(
-            Trace(stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant, born)
+            Trace(
+                stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant, born, by_host
+            )
         )
     return found
 
@@ -223,6 +228,10 @@ def _word_of_samples(
             fired = None
         elif one.state == CLEAR and fired is not None and before[fired].first < start[0]:
             fired = None  # It had fired under the version before.
+        elif one.state == UNKNOWN and fired is not None:
+            since = before[max(0, fired - 1)].position
+            if any(its.overlaps((since, one.position)) for its in retractions):
+                fired = None  # That run was retracted, so a later one has a proof of its own.
         if (one.last, one.position) < start:
             continue
         count = one.samples_within(start[0], end)

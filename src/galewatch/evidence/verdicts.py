@@ -104,6 +104,7 @@ class Judge:
     def __init__(self, seen: Observations, service: int, ledger: Ledger, shares: Shares, time: float) -> None:
         self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
         slots = seen.world.topology.instances_of("service", service).tolist()
+        self._lists_instances = seen.world.topology.lists_instances(service)
         present = [
             replace(
                 one,
@@ -145,13 +146,32 @@ class Judge:
 
     def verdict(self, first: Notice, notice: Notice) -> Verdict:
         """On the time from the notice that began a stint until a later one."""
+        found = self._verdict_by(self._speakers(first, notice), first, notice)
+        if len(newcomers := self._newcomers(first, notice)) < self._ledger.fewest_in_a_rollout(first.version):
+            return found
+        return _where_they_agree(found, self._verdict_by(newcomers, first, notice))
+
+    def _newcomers(self, first: Notice, notice: Notice) -> list[Stay]:
+        """The entries of `hosts` that came with a deploy, and not with the next. See `newcomers.py`."""
+        if self._lists_instances or first.sent_ts is None:
+            return []
+        shown = (one.time for one in self._ledger.shown if one.version == notice.version != first.version)
+        end = min(notice.ts, next((time for time in shown if time > first.ts), math.inf))
+        return [
+            stay
+            for stay in self._stays
+            if first.ts <= stay.since <= first.ts + self._seen.deploys.window_s
+            and stay.since + MOMENT_S < end <= stay.left
+        ]
+
+    def _verdict_by(self, speakers: list[Stay], first: Notice, notice: Notice) -> Verdict:
         start, end = (first.ts, first.position), (notice.ts, notice.position)
         proofs, unsure, doubts, lasting, unheard, dropped, unwell = (list[Proof]() for _ in range(7))
         bad_to = self._known_bad(notice.before)
         bad, calm_to = set[str](), dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
         counts = Counter[tuple[str, str | None]]()
         is_heard, may_be_heard, settles_at = False, False, -math.inf
-        for stay in *self._speakers(first, notice), *self._whole:
+        for stay in *speakers, *self._whole:
             period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
             unheard_until, is_old = self._awaits_first_sample(stay, start[0], end[0]), False
             for name in stay.traces:
@@ -431,9 +451,32 @@ class Judge:
             word, trace = words[pod]
             until = awaited_until(word, trace, rule, end[0]) if newest.heard < end[0] else -math.inf
             is_overdue = word.standing is Standing.WELL and until > max(stay.left, end[0] + MOMENT_WAITED_S)
-            if is_overdue and (stay.had_aliases or self._misfiled_from < stay.left):
+            if is_overdue and (stay.is_lost or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
+
+
+def _where_they_agree(by_all: Verdict, by_newcomers: Verdict) -> Verdict:
+    """The rest is in doubt. One that either never served or was failing is passed over all the same."""
+    theirs = by_newcomers.failing + by_newcomers.doubted
+    standards = {(one.condition, one.share) for one in theirs}
+    failing = tuple(
+        one for one in by_all.failing if not by_newcomers.heard or (one.condition, one.share) in standards
+    )
+    failed = {(one.condition, one.share) for one in failing}
+    more = [one for one in by_all.failing + theirs if (one.condition, one.share) not in failed]
+    heard = None if by_all.heard and not (by_newcomers.heard or failing) else by_all.heard
+    if not more and heard == by_all.heard:
+        return by_all
+    return replace(
+        by_all,
+        failing=failing,
+        doubted=tuple(dict.fromkeys([*by_all.doubted, *more])),
+        heard=heard,
+        settles_at=max(by_all.settles_at, by_newcomers.settles_at),
+        proofs=by_all.proofs if failing else (),
+        only_waits=False,
+    )
 
 
 def _on_condition(stay: Stay, condition: str) -> Stay:

@@ -38,6 +38,8 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For a rollback: its premises would hold if instances were not told apart by version."""
     failing_since: float = NEVER
     """For a rollback: since when most instances of the current version have fired, however few they are."""
+    may_be_old: bool = False
+    """For a rollback: it has no `symptoms` only because the hosts that came with the deploy show none."""
     is_stalled: bool = False
     """For a rollback: the current version's rollout is past its progress deadline."""
     down_since: float = NEVER

@@ -16,6 +16,8 @@ enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
 enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
 
+enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
+
 #define GAP_STAMP UINT32_MAX
 #define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
 #define ALERT_DOUBTED_S 5.0  // Copies of one notification come closer together than this.
@@ -28,6 +30,7 @@ struct sample {
     double sent_ts, value;
     double ts;  // What it counts as dated.
     double time;  // The log's.
+    bool by_host;
 };
 
 // Finding a sample's row
@@ -378,7 +381,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 
     int news = row->pod != s->pod || row->born != born ? CHANGED : END;
     if (ORIGIN(row->variant) != RULE || !FAMILY(row->variant)) row->variant = s->variant;
-    row->pod = s->pod;
+    row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
     struct series *series = &t->series[row->slot];
     if (has_one_sample(t, row) && leads_to(&t->rule, row->value[DEPTH - 1]) == FIRING && series->strangers)
@@ -471,7 +474,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
 static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(&t->rule, s->value);
-    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR)) && !row->base.resets_owed && !row->base.stands_in;
+    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (row->variant != s->variant || is_alert(s->variant) || row->pod != s->pod) return false;
     if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
@@ -555,10 +558,11 @@ int64_t fold(struct cursor *c) {
 
         const double time = c->spans[c->span].time, sent_ts = c->ts[at];
         const int64_t variant = marked & (((int64_t)1 << MARK_SHIFT) - 1);
+        const int64_t pod = c->pods ? c->pods[at] : 0;
         const struct sample sample = {
-            .position = position, .variant = variant, .pod = c->pods ? c->pods[at] : 0, .stamp = hash_of(sent_ts),
+            .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
             .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
-            .time = time,
+            .time = time, .by_host = pod == NO_INSTANCE,
         };
         int news = END;
         for (struct table *const *t = &c->tables[route->table]; *t; t++)

@@ -32,6 +32,7 @@ enum {
     APART = 128,  // It read healthy while one of its family read bad, so it measures something else.
     POOLED = 256,  // An earlier release may have filed several series in it. See evidence/upgrade_debts.py.
     HEIR = 512,  // One of those has taken it over with a debt, which may be another's.
+    BY_HOST = 1024,  // Its instance is listed, and its samples do not name it.
 };
 
 struct row {

@@ -110,6 +110,8 @@ class Unremedied:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
             return "cut short", "its instances send bad samples, and are replaced before those make a run"
+        if level.may_be_old:
+            return "cannot tell", "the hosts that came with it show no errors, and the others may not run it"
         if release.in_doubt:
             return "cannot tell", f"the samples do not show whether {release.in_doubt} was good to go back to"
         if release.last_good is None:

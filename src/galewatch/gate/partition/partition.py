@@ -190,6 +190,9 @@ class Partition:
         level = watch.told
         if level.repeats:
             return found.time + RUN_EVERY_S
+        if level.may_be_old:  # A newcomer's first samples change no state.
+            waited_s = found.time - min(found.time, level.failing_since)
+            return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
         if watch.absent_since < NEVER:  # A bad run takes as long as a healthy one, so this misses none.
             return found.time + min(max(RUN_EVERY_S, (found.time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
         if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():

@@ -11,7 +11,7 @@ A symptom stays present while its target has no instances, or only new ones that
 
 import msgspec
 
-from galewatch.evidence import redeploys, scrapes
+from galewatch.evidence import newcomers, redeploys, scrapes
 from galewatch.evidence.census import NARROW_SERIES_MAX
 from galewatch.evidence.conditions import State
 from galewatch.evidence.premises import Premises, explaining_fact
@@ -73,6 +73,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
                 down_since=self._down_since(found),
             )
         symptoms = found.symptoms()
+        may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
+        symptoms = None if may_be_old else symptoms
         seems_gone = symptoms is None and found.has_gone()
         has_gone = seems_gone and (self.told.has_gone or not found.is_unobserved())
         if not seems_gone:
@@ -96,6 +98,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             repeats=tuple(redeploys.repeats(found)) if symptoms else (),
             persists=is_rollback and found.hold_on_all_versions(),
             failing_since=self._failing_since(found) if is_rollback else NEVER,
+            may_be_old=may_be_old,
             is_stalled=is_rollback and found.is_stalled(),
             down_since=self._down_since(found) if is_rollback else NEVER,
         )

@@ -1,4 +1,4 @@
-"""Wrong actions that only the fleet's script can tell."""
+"""Only the fleet's script knows which rollbacks are right."""
 
 from collections import deque
 from random import Random
@@ -12,10 +12,6 @@ from galewatch.lab.check.policy import REFERENCE
 from galewatch.lab.fleet.script import Script
 from tests.check.rehearsed import START, Recorded
 from tests.fleet.test_rollouts import WORKLOAD, unfold
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
 
 
 def stories_rolled_back_wrongly(workload, samples_late_s):
@@ -42,8 +38,8 @@ def stories_rolled_back_wrongly(workload, samples_late_s):
     ("named", "samples_late_s"),
     [
         pytest.param(True, 5, id="patches overtake samples"),
-        pytest.param(False, 0, id="hosts only", marks=known("229: hosts do not say which version fails")),
+        pytest.param(False, 0, id="hosts only"),
     ],
 )
-def test_229_no_rollback_goes_against_the_fleets_script(named, samples_late_s):
+def test_no_rollback_goes_against_the_fleets_script(named, samples_late_s):
     assert stories_rolled_back_wrongly(replace(WORKLOAD, named=named), samples_late_s) == []
