@@ -446,3 +446,9 @@ Redesigns and checks that came of them:
 | [441](bug-441-late-live-lifts-shadow.md) | a bare `live` that came 2 s late lifted a newer `shadow` |
 | [442](bug-442-tenants-add-up.md) | tenants that came and went added up to a large loss |
 | [443](bug-443-done-by-an-old-status.md) | a StatefulSet's rollback was called done while its last pod was starting |
+| [445](bug-445-local-stop-on-a-stalled-disk.md) | `stop --local` on a stalled disk stops nothing (open) |
+| [446](bug-446-second-local-stop-is-lost.md) | a second `stop --local` on a halted machine is lost (open) |
+| [448](bug-448-no-abort-on-full-disks.md) | a stop on full disks leaves a blocking call running (open) |
+| [449](bug-449-a-stop-reorders-a-budgets-queue.md) | a stop costs a need its place in a budget's queue (open) |
+| [450](bug-450-waiting-actions-overdraw-a-timed-budget.md) | actions that wait for approval overdraw a timed budget (open) |
+| [451](bug-451-veto-outlives-a-halt.md) | a veto outlives a recovery that came while the gates were halted (open) |
