@@ -1,4 +1,4 @@
-# Bug 417: a leader whose link of 50 Mbit/s was full kept leading (open in part)
+# Bug 417: a leader whose link of 50 Mbit/s was full kept leading
 
 **Found by** the model-run fixer of bug 350. It is what the fixes of bugs 187 and 350 left.
 
@@ -7,7 +7,7 @@
 
 **Cause.** A leader gave way only if it committed under 1 MiB/s. At 50 Mbit/s it commits about 1.5, and a storm needs more.
 
-**Fix.** This was the third bug in one mechanism, so the rate is gone. Time in which the log is late counts against the
+**The first fix.** This was the third bug in one mechanism, so the rate is gone. Time in which the log is late counts against the
 leader, other time counts three times for it, and at 4 s it gives another member a trial. A trial that does no better is
 followed by one three times as long. These keep a busy host from moving the lead:
 
@@ -19,13 +19,11 @@ followed by one three times as long. These keep a busy host from moving the lead
 |---|---|
 | A higher rate | The same bug comes back at the next link speed. |
 | Tell the leader's full link from everybody's | The leader sends four copies, so its link fills first either way, and it sees the same. A storm's frames are about as large as bulky senders'. |
-| Let followers measure their links to each other | Not built. It needs probe traffic just when links are full, and shows nothing of a starved core. |
+| Let followers measure their links to each other | Put off until the second fix. It needs probe traffic just when links are full, and shows nothing of a starved core. |
 
 **Tests.** `tests/log/test_slow_leaders.py`, seeded over links of 1 to 100 Mbit/s and over loads. Four of its cases fail on the old rule.
 The test of bulky senders in `tests/log/test_overload.py` required that a leader with a full link of 100 Mbit/s stay, which is this
 bug seen from the other side. It now holds the leader in place, and a second test allows one change.
-
-What is left is in `tests/known_bugs/test_narrow_leader.py`.
 
 **On real processes.** Storms at the brief's size, in a network namespace on 32 shared cores. The fault begins 12 s before the storm's
 peak, which lasts 10 s. A starved machine runs for 25 ms in every 250, and a dead one is frozen. Each row is one run.
@@ -50,6 +48,24 @@ not known: followers whose writes took over 0.1 s would explain it. The comparis
 A cluster with 15,000 events a second kept its first leader for 100 s at a load of 77 to 124. The cases of the narrow leader, the bulky
 senders and the slow disks pass, at loads of 85 to 115.
 
-**Cost.** Senders that fill every link now move the lead too: after 4 s, then 20 s, 1, 3 and 9 minutes later, and then every 10 minutes.
+**Its cost.** Senders that filled every link moved the lead too: after 4 s, then 20 s, 1, 3 and 9 minutes later, and then every 10 minutes.
 Bursts with calm between them can move it once each. Writes then in flight get 503 unless they can be resent. An heir that turns slow
 during its trial stays until that ends. A slow leader also stays if its followers' writes take over 0.1 s.
+
+## The second fix: a race
+
+**What was left.** At 50 Mbit/s the link fills only when the storm begins. A trace showed commits late from 1.2 s into it, and the
+handover at 5.8 s. In a storm with no fault, at a load of 42, no commit took over 0.05 s. So the wait was not needed to tell a fault from a
+busy host, but only to spare a cluster whose links are all full. A link that was full half of the time never moved the lead.
+
+**Fix.** The leader now asks for evidence (`log/race.py`). It challenges a follower to send two others, in 0.15 s, what the leader commits in
+0.5 s, and gives way only to a winner. With that, half a second of a standing queue of bytes is enough. A starved leader still takes 4 s.
+The trials stay, for links that allow short bursts and so mislead a race.
+
+**Tests.** In `tests/log/test_slow_leaders.py`: a narrow leader goes within 2 s of a storm's start, or if its link is full half of the time.
+The lead does not go to a second narrow member, and where all links are full it does not move at all.
+
+**Cost.** Four more messages between members. Where all links are full, a follower sends ballast every 5 s, and more often at first. A leader
+stays if no follower's link is about 2.5 times as wide as its own.
+
+**What is left.** An heir that turns slow in its first 20 s stays until they end. A slow leader stays if its followers' writes take over 0.1 s.

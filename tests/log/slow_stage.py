@@ -4,7 +4,7 @@ import heapq
 import itertools
 from collections import defaultdict
 
-from galewatch.log.messages import Append
+from galewatch.log.messages import Append, Ballast
 from tests.log.stage import MemoryDisk, Stage
 
 _UNDER_A_BEAT_S = 0.01
@@ -23,11 +23,11 @@ class _CountingDisk(MemoryDisk):
 
 
 class SlowStage(Stage):
-    """`sync_s` and `bytes_per_s` are by member. Only entries take up a link, which carries one at a time."""
+    """`sync_s` and `bytes_per_s` are by member. Only bulk takes up a link, which carries one at a time."""
 
     def __init__(self, size=5, **settings):
         super().__init__(size, **settings)
-        self.sync_s, self.bytes_per_s = {}, {}
+        self.sync_s, self.bytes_per_s, self.bulk = {}, {}, Append | Ballast
         self.disks = {name: _CountingDisk() for name in self.names}
         self.witnesses = {name: _CountingDisk() for name in self.names}
         self._job_ends_at, self._link_free_at = {}, defaultdict(float)
@@ -44,7 +44,9 @@ class SlowStage(Stage):
         super().settle()
 
     def _deliver(self, to, message):
-        if to in self.members and to not in self.frozen and (message.sender, to) not in self.cut:
+        if self.hold(to, message):
+            self.held.append((to, message))
+        elif to in self.members and to not in self.frozen and (message.sender, to) not in self.cut:
             self.members[to].receive(message)
 
     def _work(self, name):
@@ -59,8 +61,13 @@ class SlowStage(Stage):
         if work.chore:
             member.chore_done(work.chore())
         for to, message in work.messages:
-            if isinstance(message, Append) and name in self.bytes_per_s:
-                size = sum(len(entry.payload) for entry in message.entries)
+            if isinstance(message, self.bulk) and name in self.bytes_per_s:
+                loads = (
+                    [message.load]
+                    if isinstance(message, Ballast)
+                    else [one.payload for one in message.entries]
+                )
+                size = sum(map(len, loads))
                 at = max(self.now, self._link_free_at[name]) + size / self.bytes_per_s[name]
                 self._link_free_at[name] = at
                 heapq.heappush(self._on_the_way, (at, next(self._serials), to, message))

@@ -1,11 +1,10 @@
 """A leader takes no more than it can commit, and one that is slow gives way."""
 
-import math
-
 import pytest
 
 from galewatch.log import api
 from galewatch.log.entries import Appended, Batch, Kind, Stored
+from galewatch.log.messages import Append
 from galewatch.log.requests import Declined
 from tests.log.slow_stage import SlowStage
 from tests.log.stage import Stage
@@ -30,7 +29,6 @@ def seconds_to_store(stage, *arguments, **options):
 def test_bulky_senders_wait_or_are_declined_and_the_rest_goes_on():
     stage = with_links(100)
     leader, requests = stage.leader, []
-    stage.members[leader].state.on_trial_until = math.inf  # The next test has the change of leader.
     for _ in range(8):
         requests += [stage.submit(FRAME, [Batch(1)]) for _ in range(10)]
         assert seconds_to_store(stage, b"modest", [Batch(1)]) < 1
@@ -193,6 +191,7 @@ def test_a_leader_whose_link_is_full_gives_way_though_senders_wait_for_their_ans
 def test_each_heir_that_does_no_better_stays_longer_than_the_last():
     """With trials that all lasted 2 s, there would be nine changes."""
     stage = with_links(6, heirs_trial_s=2)
+    stage.bulk = Append  # So every race is won.
     term = stage.members["a"].state.term
     send_twelve_at_a_time(stage, 40)
     assert term < stage.members["a"].state.term <= term + 4

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from galewatch.log.entries import Appended, Batch
+from galewatch.log.messages import Append
 from tests.log.test_overload import MBIT, with_links
 
 STEP_S, FOLLOWERS = 0.04, 4
@@ -73,6 +74,41 @@ def test_417_a_leader_whose_link_of_50_mbit_is_full_gives_way():
     assert stage.leader != narrow
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("mbit", [10, 50])
+def test_417_a_narrow_leader_gives_way_within_two_seconds_of_a_storms_start(mbit, seed):
+    rng, stage = random.Random(seed), linked(1000)
+    narrow, before = stage.leader, term(stage)
+    stage.bytes_per_s[narrow] = mbit * MBIT
+    Senders(rng, mbit, 0.2).run(stage, 2)
+    Senders(rng, 100, 1).run(stage, 2)
+    assert stage.leader not in (narrow, None)
+    assert term(stage) == before + 1
+
+
+def test_417_a_leader_whose_link_is_full_half_of_the_time_gives_way():
+    rng, stage = random.Random(0), linked(10_000)
+    narrow = stage.leader
+    stage.bytes_per_s[narrow] = 6 * MBIT
+    for _ in range(5):
+        Senders(rng, 6, 1.5).run(stage, 2)
+        Senders(rng, 6, 0.05).run(stage, 3)
+    assert stage.leader != narrow
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+@pytest.mark.parametrize("other", range(1, 5))
+def test_the_lead_does_not_go_to_a_second_member_that_is_narrow_or_dead(other, is_dead):
+    stage = linked(1000)
+    narrow = stage.leader, stage.cast[other]
+    stage.bytes_per_s |= dict.fromkeys(narrow, 10 * MBIT)
+    stage.kill(*narrow[1:] * is_dead)
+    before = term(stage)
+    Senders(random.Random(other), 10, 2).run(stage, 4)
+    assert stage.leader not in (*narrow, None)
+    assert term(stage) == before + 1
+
+
 @pytest.mark.parametrize("mbit", [10, 50])
 def test_a_leader_whose_link_is_full_of_a_storms_large_frames_gives_way(mbit):
     stage = linked(10_000)
@@ -139,12 +175,23 @@ def test_one_entry_that_takes_long_to_send_does_not_move_the_lead():
     assert term(stage) == before
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_when_every_link_is_full_the_leader_stays(seed):
+    rng = random.Random(seed)
+    mbit = rng.choice([1, 2, 4, 20])
+    stage = linked(mbit, heirs_trial_s=5)
+    before = term(stage)
+    Senders(rng, mbit, rng.uniform(1.5, 4)).run(stage, 40)
+    assert term(stage) == before
+
+
 @pytest.mark.parametrize("seed", SEEDS[:3])
-def test_when_every_link_is_full_each_leader_stays_three_times_as_long_as_the_last(seed):
+def test_when_every_race_misleads_each_leader_stays_three_times_as_long_as_the_last(seed):
+    """As where a link allows short bursts."""
     rng = random.Random(seed)
     mbit = rng.choice([1, 2, 4])
     stage, changed_at = linked(mbit, heirs_trial_s=5), []
-    senders = Senders(rng, mbit, rng.uniform(1.5, 4))
+    senders, stage.bulk = Senders(rng, mbit, rng.uniform(1.5, 4)), Append
     for _ in range(80):
         before = term(stage)
         senders.run(stage, 1)

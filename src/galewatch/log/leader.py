@@ -27,7 +27,7 @@ from galewatch.log.admission import OVERLOADED, Admission, Write
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
 from galewatch.log.ledger import Members
-from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver
+from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver, Won
 from galewatch.log.ration import Ration
 from galewatch.log.replication import Stream
 from galewatch.log.requests import Declined
@@ -180,7 +180,7 @@ class Leader:
         for read in self._reads:
             self._state.requests.answer(read.request, declined)
 
-    def on_reply(self, reply: Accepted | Rejected | HeartbeatReply) -> None:
+    def on_reply(self, reply: Accepted | Rejected | HeartbeatReply | Won) -> None:
         stream = self._streams.get(reply.sender)
         if stream is None:
             return
@@ -190,6 +190,8 @@ class Leader:
                 stream.on_accepted(reply)
             case Rejected():
                 stream.on_rejected(reply)
+            case Won():
+                self._sluggishness.on_won(reply.sender)
             case HeartbeatReply():
                 stream.round = max(stream.round, reply.round)
                 stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
@@ -363,14 +365,8 @@ class Leader:
         ]
 
     def _give_way_if_sluggish(self) -> None:
-        """What is uncommitted would take too long to drain, so the heir goes on from what it has."""
-        state, streams = self._state, self._streams
-        quick = [name for name in self._heirs() if not streams[name].slow_disk]
-        is_sluggish = self._sluggishness.is_shown(len(quick))
-        if is_sluggish and state.now - self._heir_asked_at >= state.settings.hand_over_s:
-            self._heir_asked_at = state.now
-            heir = max(quick, key=lambda name: streams[name].durable)
-            state.send(heir, TakeOver(state.name, state.term, self._sluggishness.next_trial_s))
+        quick = {name: its.durable for name in self._heirs() if not (its := self._streams[name]).slow_disk}
+        self._sluggishness.tick(quick)
 
     def _outpaced(self) -> bool:
         """Whether a follower has synced entries that came after those we are stuck on.

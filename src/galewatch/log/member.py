@@ -26,6 +26,7 @@ from galewatch.log.health import Health, describe
 from galewatch.log.leader import Leader
 from galewatch.log.ledger import Members
 from galewatch.log.messages import LogEnd, Message
+from galewatch.log.race import Race
 from galewatch.log.rejoin import Rejoin
 from galewatch.log.requests import Answer, Declined
 from galewatch.log.segment import Segment, Span
@@ -64,6 +65,7 @@ class Member:
         self._rejoin = Rejoin(self.state)
         self._election = Election(self.state, self._rejoin)
         self._relay = Relay(self.state)
+        self._race = Race(self.state)
         self.census = Census(self.state, self._rejoin.incarnation)
         self._upkeep = Upkeep(self.state, disk, self.census)
         self._health = Health(self.state, self.census, self._upkeep)
@@ -279,7 +281,13 @@ class Member:
                 if message.trial_s:
                     state.on_trial_until, state.trial_s = state.now + message.trial_s, message.trial_s
                 self._election.stand()
-            case messages.Accepted() | messages.Rejected() | messages.HeartbeatReply():
+            case messages.Challenge():
+                self._race.on_challenge(message)
+            case messages.Ballast():
+                self._race.on_ballast(message)
+            case messages.Landed():
+                self._race.on_landed(message)
+            case messages.Accepted() | messages.Rejected() | messages.HeartbeatReply() | messages.Won():
                 if isinstance(self._role, Leader):
                     self._role.on_reply(message)
             case messages.Heartbeat() | messages.Append() | messages.Install():

@@ -46,6 +46,27 @@ class TakeOver(_Message, frozen=True):
     """Unless 0, the leader gives way because it is slow. See `sluggishness.py`."""
 
 
+class Challenge(_Message, frozen=True):
+    """A slow leader asks a follower to send so many bytes to each of the others. See `race.py`."""
+
+    number: int
+    size: int
+    within_s: float
+
+
+class Ballast(_Message, frozen=True):
+    number: int
+    load: bytes
+
+
+class Landed(_Message, frozen=True):
+    number: int
+
+
+class Won(_Message, frozen=True):
+    """It has met the leader's challenge."""
+
+
 class Heartbeat(_Message, frozen=True):
     commit: int
     round: int
@@ -187,6 +208,10 @@ Message = (
     Canvass
     | Vote
     | TakeOver
+    | Challenge
+    | Ballast
+    | Landed
+    | Won
     | Heartbeat
     | HeartbeatReply
     | Append

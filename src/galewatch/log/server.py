@@ -44,7 +44,12 @@ _FULL_DISK_RETRY_S = 0.25
 _HAND_OVER_PATIENCE_S = 1.5
 _INTRODUCTION_S = 1.0
 _PEER_READ_S = 1.5
-_LANES = {messages.Append: "entries", messages.Install: "entries", messages.Piece: "copies"}
+_LANES = {
+    messages.Append: "entries",
+    messages.Install: "entries",
+    messages.Ballast: "entries",
+    messages.Piece: "copies",
+}
 """Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
 
 
