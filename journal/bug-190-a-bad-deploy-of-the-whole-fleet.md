@@ -20,13 +20,29 @@ An unrelated host became faulty every 3 s. These are single runs on 32 shared co
 
 In the run at 33 a stop, sent after 46 s, answered in 17 ms.
 
+**Why so few ended in votes.** A vote takes two or three surveys, and a worker makes about 230 a second. All waited in one queue, head starts
+and repeats too, and a need that was stirred could take the turn of one that was called. So thousands of needs advanced together, and few finished
+before their slots were escalated. Now a vote that an open slot waits for goes first, head starts go last, and a turn cannot be taken.
+
+Repeats were also booked ever further ahead, by minutes. Long after the deploy, any vote that waited for a witness would have been held for 30 s.
+The booking now ends 30 s ahead. That was found by reading, and is shown only by a test.
+
+Samples come every 4.2 s, so the first symptoms hold about 9 s after the deploy. Times are from the deploy, and each row is one run.
+
+| | load | slowest of 14 unrelated drains | actions by 20 s | by 50 s | escalated by 50 s | a stop |
+|---|---|---|---|---|---|---|
+| Before | 37 | 16.2 s | 35 | 1,582 | 8,178 | 30 ms |
+| A failed attempt: a repeat at once when its witnesses are due | 43 | 12.7 s | 73 | 1,299 | 8,057 | 20 ms |
+| After | 34 | 8.0 s | 599 | 4,014, which is the whole budget | 4,685 | 10 ms |
+
+Nothing was changed that should speed the first unrelated drains, so that column shows the host's noise.
+
 **What is open.**
 
-- The first seconds are late. The 40,000 notices are one entry, and the 120,000 series that then fire are each folded in
+- The first seconds are near the limit. The 40,000 notices are one entry, and the 120,000 series that then fire are each folded in
   Python. Carrying those over would leave decisions to be taken on evidence that lacks part of the log, so it was not tried.
-- Failing services are looked at 250 a second, so the last of 40,000 has its slot after 150 s. Before, all had been
-  escalated after 60 s. The first escalation pages after 15 s.
-- Only 25 to 45 rollbacks a second commit, and the other slots are escalated. The replicas are busy with surveys then.
-  Why so few end in votes was not traced. Repeats of a survey are booked at 100 a second, which is the first suspect.
+- Failing services are looked at 250 a second, so the last of 40,000 has its slot after 150 s. Each costs a gate about a millisecond, so
+  all of them in 15 s would take several cores.
+- About 120 rollbacks a second commit, so half of the slots are escalated until the budget is spent.
 
-**Tests.** `tests/gate/test_storms.py` for what is fixed, and `tests/known_bugs/test_storms.py` for the second point.
+**Tests.** `tests/gate/test_storms.py` and `tests/replica/test_pace.py` for what is fixed, and `tests/known_bugs/test_storms.py` for the second point.

@@ -90,7 +90,7 @@ class Stances:
     @property
     def wakes_at(self) -> float:
         """The log time at which a replica's turn next comes, even if nothing else happens."""
-        if self._pace.queued:
+        if self._pace.has_queued:
             return self._time
         return min(math.inf if self._alarms.is_quiet else self._vigil.wakes_at, self._alarms.next_at)
 
@@ -345,7 +345,8 @@ class Stances:
             return NOTHING_SUSPECTED
         if stance.survey is None or is_urgent or self._time >= stance.survey_at:
             # A vote that the gate has may decide at once, so that survey cannot be put off.
-            if not ((is_urgent and stance.is_told) or self._pace.admits(need)):
+            is_told = is_urgent and stance.is_told
+            if not (is_told or self._pace.admits(need, need in self._open, stance.is_held)):
                 stance.survey_at = 0.0
                 return None
             if (survey := self.beliefs.surroundings.survey(need)) is None:

@@ -9,7 +9,7 @@ reads it. None counts while the worker is new, and lacks what others have learnt
 
 import math
 from collections.abc import Collection, Iterable
-from itertools import islice
+from itertools import chain, islice, product
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,29 +40,40 @@ class Pace:
         self._booked = {False: 0.0, True: 0.0}
         """The log time up to which repeats have been booked, apart for those that a rollback waits for."""
         self._allowance, self._time = float(SURVEYS_AT_ONCE), 0.0
-        self.queued: dict[Need, None] = {}
+        self._queues: tuple[dict[Need, None], ...] = {}, {}, {}
+        self._called: set[Need] = set()
 
-    def admits(self, need: Need) -> bool:
-        """If not, the need is queued."""
-        if self._allowance < 1:
-            self.queued[need] = None
+    @property
+    def has_queued(self) -> bool:
+        return any(self._queues)
+
+    def admits(self, need: Need, is_open: bool, holds_a_vote: bool) -> bool:
+        """If not, the need is queued. Votes that open slots wait for go first, and head starts last."""
+        if need in self._called:
+            self._called.remove(need)
+        elif self._allowance >= 1:
+            self._allowance -= 1
+        else:
+            self._queues[2 - is_open - (is_open and holds_a_vote)][need] = None
             return False
-        self._allowance -= 1
         return True
 
-    def advance(self, time: float) -> list[Need]:
-        """Returns the queued needs whose turn has come."""
-        self._allowance = min(self._allowance + SURVEYS_PER_S * max(time - self._time, 0), SURVEYS_AT_ONCE)
-        self._time, due = time, list(islice(self.queued, int(self._allowance)))
-        for need in due:
-            del self.queued[need]
-        return due
+    def advance(self, time: float) -> set[Need]:
+        """Returns the queued needs whose turn has come. Nothing else can take those turns."""
+        earned = len(self._called) + SURVEYS_PER_S * max(time - self._time, 0)
+        self._allowance = min(self._allowance + earned, SURVEYS_AT_ONCE)
+        self._time, self._called = time, set(islice(chain(*self._queues), int(self._allowance)))
+        self._allowance -= len(self._called)
+        for need, queue in product(self._called, self._queues):
+            queue.pop(need, None)
+        return self._called
 
     def next_at(self, survey: Survey, may_decide: bool, time: float) -> float:
         is_pressing = may_decide and survey.bearing is None
         due = time + min(PRESSING_EVERY_S if is_pressing else SURVEY_EVERY_S, survey.awaits_s or math.inf)
-        self._booked[is_pressing] = max(self._booked[is_pressing], time) + 1 / REPEATS_PER_S[is_pressing]
-        return min(max(due, self._booked[is_pressing]), time + SURVEY_APART_S_MAX)
+        booked = max(self._booked[is_pressing], time) + 1 / REPEATS_PER_S[is_pressing]
+        self._booked[is_pressing] = min(booked, time + SURVEY_APART_S_MAX)
+        return max(due, self._booked[is_pressing])
 
 
 class Surroundings:
