@@ -316,7 +316,9 @@ class Observations:
         world, series, position = self.world, samples.series.item(at), samples.positions.item(at)
         if series == STRAY or world.is_deploy[series]:
             samples.annotate([at], world.policy.signals)
-        variant = samples.variant_of_statement(at)
+            variant = 0 if samples.variants is None else samples.variants.item(at)
+        else:
+            variant = samples.variant_of_statement(at)
         sent_ts, value, version = samples.ts.item(at), samples.value.item(at), samples.version_at(at)
         event = Early(position, time, sent_ts, value, version, UNLABELLED if variant == EARLY else variant)
         if world.present[series]:

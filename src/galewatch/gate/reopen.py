@@ -108,7 +108,8 @@ class Reopening:
                 self._refold(list(run))
 
     def _refold(self, entries: list[Entry]) -> None:
-        fold_before = self._shard.seen.folding(replace(Samples.read(entries), ignores_labels=True))
+        samples = replace(Samples.read(entries), ignores_labels=self.ignored_labels)
+        fold_before = self._shard.seen.folding(samples)
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)
