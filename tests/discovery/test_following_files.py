@@ -195,7 +195,7 @@ def test_init_takes_the_fleet_from_prometheuss_targets(tmp_path):
     assert [(host["id"], host["rack"]) for host in found["hosts"]] == [("a", "r1"), ("b", "default")]
     assert found["services"] == [
         {"id": "web", "group": "front", "tenant": "shop", "hosts": ["a", "b"], "version": "v7"}
-        | {"version_by_label": True}
+        | {"version_by_label": True, "unconfirmed": True}  # Nothing listens at its targets.
     ]
 
 
