@@ -15,6 +15,7 @@ gate used 123 s of CPU where 0.6.0 used 18 s. At a load of 195, three unrelated 
 
 - A repeat is only noted, with a stand-in verdict, if the last one was calm and no symptom has fired since (`evidence/repeats.py`).
   Late samples or a retraction still have it judged in full.
+- Stand-ins also outlast a review, unless something has lately fired. Before, each instance that moved had 23 verdicts taken.
 - A gateway remembers each service's last version, and books a repeat at half the price of a new version. The ration's credit covers
   a whole scrape of 40,000 ([434](bug-434-copies-of-a-batch-each-booked-the-ration.md)).
 

@@ -49,6 +49,23 @@ def test_whatever_its_past_a_service_that_is_well_has_its_repeats_only_noted(pas
     assert rig.gate.seen.notices(service)[-1].ts == pytest.approx(rig.time - 15)
 
 
+@pytest.mark.parametrize(("value", "is_judged"), [(0, False), (0.5, True)])
+def test_an_instance_that_moves_has_the_repeats_judged_only_if_it_was_failing(value, is_judged, monkeypatch):
+    rig, judged, verdict = Rig(), [], Judge.verdict
+    service = min(topology := rig.gate.world.topology)
+    for _ in range(14):
+        rig.errors(service, 0, instances=3)
+        rig.send("deploy", None, text=topology.version_of(service), service=service)
+        rig.wait(15)
+    rig.errors(service, value, instances=1)
+    rig.wait(1)
+    monkeypatch.setattr(Judge, "verdict", lambda *its: judged.append(its) or verdict(*its))
+    hosts = topology[service].hosts
+    rig.move(service, *hosts[1:], min({host.id for host in topology.inventory().hosts} - set(hosts)))
+    rig.wait(1)
+    assert bool(judged) == is_judged
+
+
 @pytest.mark.parametrize(
     "seed", [seed for seed in range(80) if "repeat" in str(histories.story(seed).events)]
 )

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence import timeline
+from galewatch.evidence import repeats, timeline
 from galewatch.evidence.census import NARROW_SERIES_MAX, listing
 from galewatch.evidence.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger, Stay
 from galewatch.evidence.releases import (
@@ -29,6 +29,7 @@ from galewatch.evidence.releases import (
     bounded,
     changes,
     failures,
+    is_mere_repeat,
     resets,
 )
 from galewatch.evidence.retraction import Retraction
@@ -375,11 +376,22 @@ class Deploys:
         service, judge = self._world.subject_name(series, "service"), None
         symptoms = [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
         has_ailed = ledger.departed or any(self._seen.changed_at(one) for its in symptoms for one in its)
+        # A scraped service has a dozen stand-ins, and each instance that comes or goes brings a review.
+        is_well = (
+            has_ailed
+            and not is_urgent
+            and is_mere_repeat(history)
+            and not repeats.has_fired_since((time - KEPT_S - LATE_S, 0), service, ledger, self._seen)
+        )
         judged = [history[0]]
         for previous, (first, notice) in zip(history, _periods(history), strict=False):
             calm = Verdict(first.version, first.ts, notice.ts)
             is_unquestioned = notice.before is None or (notice.before == calm and not is_urgent)
-            if notice.version == previous.version and is_unquestioned and not has_ailed:
+            if (
+                notice.version == previous.version
+                and is_unquestioned
+                and (not has_ailed or (is_well and notice.before))
+            ):
                 # It could only follow a rollback, and nothing has failed.
                 notice = replace(notice, before=calm)
             elif _is_stale(first, notice) or _is_open(notice.before, time):

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from galewatch.evidence import timeline
+from galewatch.evidence.conditions import Moment
 from galewatch.evidence.ledger import BLANK, NO_ROLLOUT, Ledger
 from galewatch.evidence.releases import History, Notice, Verdict, is_mere_repeat
 from galewatch.evidence.traces import Trace, traces_of
@@ -52,36 +53,38 @@ def _follows_a_calm_repeat(history: History, new: Notice) -> bool:
 
 def _has_rested(series: int, last: Notice, ledger: Ledger, seen: Observations) -> bool:
     """Whether its rollout is in order, and no symptom of the service has fired since that notice."""
-    world, service = seen.world, seen.world.subject_name(series, "service")
-    slot, topology = world.targets["service"][service], world.topology
-    rollout = ledger.rollouts.get(last.version, NO_ROLLOUT)
-    if (
-        min(rollout.unready_since, rollout.cut_short_since) < math.inf
-        or (ledger.shown and ledger.shown[-1].time >= last.ts)
-        or (
-            topology.lists_instances(slot)
-            and not timeline.is_mostly_ready(topology.census(slot), last.version)
-        )
-        or (
-            ledger.departed
-            and _has_fired(last.ts, (its for one in ledger.departed for its in one.traces.values()))
-        )
-    ):
+    service, topology = seen.world.subject_name(series, "service"), seen.world.topology
+    slot, rollout = topology.targets["service"][service], ledger.rollouts.get(last.version, NO_ROLLOUT)
+    if min(rollout.unready_since, rollout.cut_short_since) < math.inf:
         return False
+    if ledger.shown and ledger.shown[-1].time >= last.ts:
+        return False
+    if topology.lists_instances(slot) and not timeline.is_mostly_ready(topology.census(slot), last.version):
+        return False
+    return not has_fired_since((last.ts, last.position), service, ledger, seen)
+
+
+def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Observations) -> bool:
+    """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
+    (ts, position), world = since, seen.world
+    if ledger.departed or ledger.early:
+        kept = [*ledger.early.values(), *(its for one in ledger.departed for its in (one.traces, one.early))]
+        if _show_firing(ts, (traces for its in kept for traces in its.values())):
+            return True
     for name in seen.deploys.shares:
-        its = world.series_about(world.policy.conditions[name].signal, "service", service)
-        if not (changed_at := max(map(seen.changed_at, its), default=0)):
+        series = world.series_about(world.policy.conditions[name].signal, "service", service)
+        if not (changed_at := max(map(seen.changed_at, series), default=0)):
             continue
-        if any(map(seen.fires, its)):
-            return False
-        table = seen.tables.by_condition[name]
-        if changed_at > last.position and _has_fired(
-            last.ts, traces_of(table, seen.tables.slots_of(its)).values()
+        if any(map(seen.fires, series)):
+            return True
+        tables = seen.tables
+        if changed_at > position and _show_firing(
+            ts, traces_of(tables.by_condition[name], tables.slots_of(series)).values()
         ):
-            return False
-    return True
+            return True
+    return False
 
 
-def _has_fired(since: float, traces: Iterable[list[Trace]]) -> bool:
+def _show_firing(since: float, traces: Iterable[list[Trace]]) -> bool:
     stretches = (one for its in traces for trace in its for one in trace.stretches)
     return any(one.last >= since and one.state in (FIRING, FORGOTTEN) for one in stretches)
