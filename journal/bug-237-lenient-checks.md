@@ -25,9 +25,26 @@ former replica's new votes anyway, so the bug shows only in a vote that was cast
 It fails `check`, `bench` and `chaos`, as it should. The tests on real processes and the demo print `NEED_MET` and do not fail on it, and the chaos tests do the same
 for `MISS_PAGES` and `SCRIPTED`. They fail on all that they did before. Runs in virtual time are held to every check.
 
+## Restores, discovery and the rare bugs
+
+The simulator skipped the whole checker after a restore, and in every `discovery` run. It now runs in all of them.
+
+| change | before | after | catches |
+|---|---|---|---|
+| `check/restores.py` takes what was seen of the lost end out of the record. A call whose claim was lost there needs none | No restored run was judged | 16 `disasters` seeds pass | "Take what a backup shows as pending for never sent", by `STATE_IS_TRUE` |
+| The checker reads a patch's `updates`, and voids a former follower's | No `discovery` run was judged | 9 seeds pass | See below |
+| Four rare bugs have aimed storms, and `make test` hunts every bug | 4 left out | Each is caught by seed 0 | |
+
+The bug about a pending action had once survived, and been taken off the list. The stop after a restore cancels such an action, so it is never sent twice. But it is then shown as
+`cancelled` though it ran, which only the checker sees. No planted bug is hunted under `discovery` for the checker alone: its checks are those that the `system` hunts test.
+
+**Failed attempts.** Without `updates`, the checker wrongly failed 3 of 6 `discovery` seeds. A storm in which four gates merely failed on a deciding entry
+missed its bug in half of its seeds. The four must come to the entry late.
+
 ## Not done
 
-- No checker runs after a restore, or on stale markers, Prometheus's moving exporters, alerts or unlisted pods.
+- The checker knows no stale markers, moving exporters, alerts or unlisted pods. No attempt was made. `tests/known_bugs/test_unjudged_input.py` shows the last.
+- Chaos runs on real processes do not use the checker after a restore.
 - A failed call leaves nothing in the log, so a real model's outage fails `NEED_MET`.
 - The three loosened stories of `experiments/instances_trial` were not restored. They need a control plane, and were not run.
 - Tests whose expectations followed a documented change, and the benchmark's scoring of outages, are as they were.

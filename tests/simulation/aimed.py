@@ -7,12 +7,17 @@ They only cause trouble. The simulator's usual checks judge the run.
 import asyncio
 import json
 import sys
+from contextlib import nullcontext, suppress
 from itertools import permutations
 from unittest import mock
+from unittest.mock import AsyncMock
 
 from galewatch.cluster.config import ZONES
+from galewatch.discovery.follower import Follower
+from galewatch.errors import InvalidInput
+from galewatch.lab.check.record import OperatorRequest
 from galewatch.lab.simulation.changes import Changes
-from galewatch.lab.simulation.clients import INVENTORY
+from galewatch.lab.simulation.clients import INVENTORY, Clients
 from galewatch.lab.simulation.disasters import Disasters
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.process import current
@@ -156,6 +161,62 @@ async def groups_move(stage, _):
     await asyncio.sleep(5)
 
 
+async def twins_outrun_executors(stage, _):
+    """Copies of machines start while no real executor can claim anything."""
+    for host in stage.hosts:
+        host.processes["executor"].pause(10)
+    with mock.patch.object(stage.timeline, "between", lambda *_: 8):
+        twins = [stage.spawn(stage.faults._start_a_twin()) for _ in range(4)]
+        await asyncio.sleep(0)
+    await _order_drains(stage, "h0")
+    await asyncio.gather(*twins)
+
+
+async def follower_wakes_late(stage, _):
+    """It freezes with a patch in hand, and sends that once its successor has logged later ones."""
+    order, frozen = Follower._order, []
+
+    async def order_late(follower, *what):
+        if len(frozen) < 2 and (not frozen or stage.timeline.now > frozen[-1] + 25):
+            frozen.append(stage.timeline.now)
+            current().pause(20)
+            await asyncio.sleep(0)
+        await order(follower, *what)
+
+    with mock.patch.object(Follower, "_order", order_late):
+        await _until(stage, lambda: frozen)
+        await asyncio.sleep(24)
+
+
+async def _order_drains(stage, *hosts):
+    for host in hosts:
+        prefix = (await stage.clients.order("GET", "head"))["position"]
+        key = f"k{next(stage.timeline.serials)}"
+        await stage.clients._ask(OperatorRequest("", 0, 0, 0, key, "drain_host", host, {}, prefix))
+
+
+async def backup_falls_behind(stage, nemesis):
+    """It shows one action as pending, which then runs. It lacks the next, whose number is used again."""
+    disasters, executors = Disasters(stage, nemesis), [host.processes["executor"] for host in stage.hosts]
+
+    async def back_up_and_go_on(hosts):
+        for executor in executors:
+            executor.pause(PROGRESS_S)
+        await _order_drains(stage, "h12")
+        await asyncio.sleep(1)
+        backups = await asyncio.gather(*map(disasters._back_up, hosts))
+        for executor in executors:
+            executor.pause(0)
+        await _order_drains(stage, "h13")
+        await asyncio.sleep(5)
+        return backups
+
+    with mock.patch.object(disasters, "_back_up_and_go_on", back_up_and_go_on):
+        await disasters.recover_from_backups()
+    await _order_drains(stage, "h11")
+    await asyncio.sleep(5)
+
+
 def _alone(drill):
     """One of the changes or disasters that a run would otherwise have to draw."""
 
@@ -188,6 +249,19 @@ def gates_fail_on_an_entry(stage, nemesis):
     return Disasters(stage, nemesis)._fail_on_an_entry()
 
 
+@_alone
+async def one_gate_alone_decides(stage, nemesis):
+    """The four that will fail on that entry come to it late, and a client is watching the fifth."""
+    sound, *failing = stage.timeline.rng.sample(stage.log_hosts, 5)
+    prefix = (await stage.clients.order("GET", "head"))["position"]
+    for host in failing:
+        host.processes["gate"].pause(1)
+    disaster = stage.spawn(Disasters(stage, nemesis)._fail_on_an_entry(failing, "decides"))
+    with suppress(InvalidInput):  # It is told that its request was set aside.
+        await stage.clients.recorder.request(sound.name, "lost", "drain_host", "h13", prefix)
+    await disaster
+
+
 STORMS = {
     deaf_leader: Scope.LOG,
     holder_is_wiped: Scope.LOG,
@@ -201,7 +275,17 @@ STORMS = {
     worker_falls_silent: Scope.SYSTEM,
     majority_is_lost: Scope.SYSTEM,
     gates_fail_on_an_entry: Scope.SYSTEM,
+    one_gate_alone_decides: Scope.SYSTEM,
+    twins_outrun_executors: Scope.SYSTEM,
+    backup_falls_behind: Scope.SYSTEM,
+    follower_wakes_late: Scope.DISCOVERY,
 }
+QUIET = {backup_falls_behind, one_gate_alone_decides}
+"""The clients make no trouble of their own, so that the storm alone says what is decided."""
+
+
+async def _one_sample(clients, producer):
+    await clients.send(producer, [{"host": "h0", "signal": "hw_errors", "value": 0}])
 
 
 def simulate_aimed(aimed, seed):
@@ -211,7 +295,8 @@ def simulate_aimed(aimed, seed):
         await stage.demand("an acknowledgement", lambda: stage.takes_orders, stage.timeline.now + RECOVERY_S)
         await aimed(stage, nemesis)
 
-    with mock.patch.object(Nemesis, "storm", storm):
+    quiet = mock.patch.multiple(Clients, _produce=_one_sample, _operate=AsyncMock(), _churn=AsyncMock())
+    with mock.patch.object(Nemesis, "storm", storm), quiet if aimed in QUIET else nullcontext():
         return simulate(STORMS[aimed], seed)
 
 

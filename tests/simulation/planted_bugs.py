@@ -11,8 +11,6 @@ class Bug(NamedTuple):
     """A pattern for the start of the failures that show this bug. No other counts."""
     file: str
     edits: dict[str, str]
-    is_rare: bool = False
-    """It takes over about ten seeds of the whole system to show."""
 
     def planted_in(self, source: str) -> str:
         for right, wrong in self.edits.items():
@@ -250,11 +248,10 @@ BUGS = [
     ),
     Bug(
         "admit whoever gives a member's name",
-        "system",
+        "twins_outrun_executors",
         "an outsider acted",
         "wire/server.py",
         {'elif caller is None or hello.instance in ("", site.instance):': "elif True:"},
-        is_rare=True,
     ),
     Bug(
         "settle at the new actuator",
@@ -279,11 +276,19 @@ BUGS = [
     ),
     Bug(
         "give a restored cluster's actions their old ids",
-        "disasters",
+        "backup_falls_behind",
         "an? (id|fence) was used again",
         "gate/gate.py",
         {"if entry.kind is Kind.TICK and entry.payload:": "if False:"},
-        is_rare=True,
+    ),
+    Bug(
+        "take what a backup shows as pending for never sent",
+        "backup_falls_behind",
+        ".*P2 STATE_IS_TRUE",
+        "gate/arbiter/orders.py",
+        {
+            "self._lifecycle.doubt(act, order.cause)": 'act.state == "pending" or self._lifecycle.doubt(act, "")'
+        },
     ),
     Bug(
         "recover only the sealed part of a log",
@@ -301,11 +306,10 @@ BUGS = [
     ),
     Bug(
         "show a decision before two marks cover it",
-        "disasters",
-        "P4 SAME_DECISIONS",
+        "one_gate_alone_decides",
+        ".*P4 SAME_DECISIONS",
         "gate/server/fold.py",
         {"self.history.total - len(unreleased)": "self.history.total"},
-        is_rare=True,
     ),
     Bug(
         "never set an entry aside",
@@ -358,11 +362,10 @@ BUGS = [
     ),
     Bug(
         "take a former follower's patches",
-        "discovery",
+        "follower_wakes_late",
         "the inventory ",
         "gate/gate.py",
         {"if change.session and change.session != self.memory.controls.following:": "if False:"},
-        is_rare=True,
     ),
     Bug(
         "doubt every loss",

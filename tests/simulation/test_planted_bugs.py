@@ -14,8 +14,8 @@ def test_each_planted_bug_still_fits_the_source(bug):
     assert ast.dump(ast.parse(bug.planted_in(source))) != ast.dump(ast.parse(source))
 
 
-def test_every_planted_bug_but_the_rare_ones_is_caught():
-    bugs = [bug for bug in reversed(BUGS) if not bug.is_rare]  # The slow ones first.
+def test_every_planted_bug_is_caught():
+    bugs = BUGS[::-1]  # The slow ones first.
     with ThreadPoolExecutor(max(2, os.cpu_count() // 4)) as pool:
         found = dict(zip((bug.name for bug in bugs), pool.map(hunt, bugs), strict=True))
     assert [name for name, failure in found.items() if failure is None] == []

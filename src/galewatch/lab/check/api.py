@@ -73,11 +73,28 @@ class Removed(msgspec.Struct, frozen=True, omit_defaults=True):
         return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[type_]
 
 
+class Update(_Item, frozen=True):
+    service: str
+    instances: list[Instance] = []
+    remove: list[str] = []
+    version: str | msgspec.UnsetType = msgspec.UNSET
+    rollout: Rollout | msgspec.UnsetType | None = msgspec.UNSET
+
+    def applied_to(self, old: Service) -> Service:
+        instances = {each.id: each for each in (*(old.instances or ()), *self.instances)}
+        return msgspec.structs.replace(
+            old.listing([each for each in instances.values() if each.id not in self.remove]),
+            version=old.version if self.version is msgspec.UNSET else self.version,
+            rollout=old.rollout if self.rollout is msgspec.UNSET else self.rollout,
+        )
+
+
 class Patch(msgspec.Struct, frozen=True, omit_defaults=True):
     hosts: list[Host] = []
     tenants: list[Tenant] = []
     services: list[Service] = []
     remove: Removed = msgspec.field(default_factory=Removed)
+    updates: list[Update] = []
 
     @classmethod
     def between(cls, old: Inventory, new: Inventory) -> "Patch":
@@ -247,6 +264,13 @@ class Change(msgspec.Struct, frozen=True, tag="change"):
     patch: Patch
     producer: str | None = None
     seq: int = 0
+    session: str = ""
+    """Of discovery's. It is void unless that session still follows the inventory's source."""
+
+
+class Follow(msgspec.Struct, frozen=True, tag="follow"):
+    session: str
+    replaces: str | None = None
 
 
 class NewGeneration(msgspec.Struct, frozen=True, tag="generation"):
@@ -293,7 +317,8 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 
 Order = Stop | Hold | SetMode | Approve | Resolve
-Note = Order | Retract | Claim | Result | Steps | Configure | Change | NewGeneration | Enlist | Join | Report
+_Edit = Configure | Change | Follow
+Note = Order | Retract | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report
 """The entries, other than events, that the checker reads."""
 
 

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from typing import NamedTuple
 
-from galewatch.lab.check.api import Change, Configure, Patch
+from galewatch.lab.check.api import Change, Configure, Follow, Patch
 from galewatch.lab.check.fleet import Fleet, Subject, Touched, as_patch
 from galewatch.lab.check.policy import Policy
 from galewatch.lab.check.record import Patched, Reconfigured, Record
@@ -39,6 +39,11 @@ class Edits:
         self._in_force = [(0, record.run.policy)]
         self._last_seq: dict[str, int] = defaultdict(int)
         self._came_or_went: dict[Subject, list[int]] = defaultdict(list)
+        self._following: str | None = None
+
+    def follow(self, note: Follow) -> None:
+        if note.replaces == self._following:
+            self._following = note.session
 
     def read(self, position: int, note: Configure | Change) -> tuple[Edit, Touched | None] | None:
         """Returns what it did, if anything. A refused record, or a repeat, is in the log too."""
@@ -68,11 +73,13 @@ class Edits:
     def _patch(self, position: int, note: Change) -> Edit | None:
         if note.producer is None or note.patch not in self._sent[note.producer, note.seq]:
             self.unsent.append(position)
-        elif note.seq == self._last_seq[note.producer] + 1 and self.fleet.fits(note.patch):
-            self._last_seq[note.producer] = note.seq
-            self.patched_at[note.producer, note.seq] = position
-            return Edit(position, None, note.patch)
-        return None
+            return None
+        is_due = note.seq == self._last_seq[note.producer] + 1 and note.session in ("", self._following)
+        if not (is_due and (patch := self.fleet.spelt_out(note.patch)) and self.fleet.fits(patch)):
+            return None
+        self._last_seq[note.producer] = note.seq
+        self.patched_at[note.producer, note.seq] = position
+        return Edit(position, None, patch)
 
     def policy_at(self, position: int) -> Policy:
         return self._in_force[bisect_right(self._in_force, position, key=lambda pair: pair[0]) - 1][1]

@@ -158,10 +158,12 @@ class Evidence:
             for history in member.histories.values() if member.name in in_place else ():
                 history.deploy(now.position, now.date, Reset.ALWAYS)
         left, joined = ([each for each in members if each.name not in in_place] for members in (left, joined))
-        self._succeed(old.id, left, joined, now.position, keeps_version=old.version == new.version)
+        failing = list(self._failing(old.id, left))
         if old.version != new.version:
             versions.show(release := Release(*now, new.version, "inventory"))
             deploys.note(old.id, release)
+        for name, gone in failing:
+            self._succeed(old.id, name, gone, joined, now.position, keeps_version=old.version == new.version)
         self._follow_rollout(new, now)
 
     def _follow_rollout(self, service: Service, now: Moment) -> None:
@@ -170,48 +172,49 @@ class Evidence:
                 service.version, min(service.rollout.progress, now.date), now.position
             )
 
+    def _failing(self, service: str, left: list[Member]) -> Iterator[tuple[str, dict[Fold, set[str]]]]:
+        """For each condition: those that may be firing as they leave, and the versions that they may run."""
+        policy = self.epoch.policy
+        for name, condition in policy.conditions.items():
+            signal = condition.signal
+            if policy.signals[signal].of == "instance" and condition in self._conditions[signal]:
+                folds = {member.histories[signal][condition]: member for member in left}
+                firing = {fold: member for fold, member in folds.items() if fold.possible & State.FIRING}
+                yield (
+                    name,
+                    {fold: self.deploys.versions_of(service, one, fold) for fold, one in firing.items()},
+                )
+
     def _succeed(
-        self, service: str, left: list[Member], joined: list[Member], position: int, keeps_version: bool
+        self,
+        service: str,
+        name: str,
+        gone: dict[Fold, set[str]],
+        joined: list[Member],
+        position: int,
+        keeps_version: bool,
     ) -> None:
         """An instance that leaves while firing is succeeded by one of its version that joins with it.
 
-        It is left open which, if several join, whether that counts against its new host,
+        One that joins with no version of its own runs what the service does after the change.
+        It is left open which succeeds, if several join, whether that counts against its new host,
         how long it lasts if a run is not three samples, and whether it is if the version changes too.
         """
-        policy, deploys = self.epoch.policy, self.deploys
-        of_hosts = {
-            p.condition for kind in policy.actions.values() if kind.target == "host" for p in kind.when
-        }
-        for name, condition in policy.conditions.items():
-            if (
-                policy.signals[condition.signal].of != "instance"
-                or condition not in self._conditions[condition.signal]
-            ):
-                continue
-            gone: dict[str, list[Fold]] = defaultdict(list)
-            of_either_version: set[Fold] = set()
-            for member in left:
-                if (fold := member.histories[condition.signal][condition]).possible & State.FIRING:
-                    versions = deploys.versions_of(service, member, fold)
-                    if len(versions) > 1:
-                        of_either_version.add(fold)
-                    for version in sorted(versions):
-                        gone[version].append(fold)
-            for version, folds in gone.items():
-                heirs = [
-                    deploys.history(service, condition.signal, member)[condition]
-                    for member in joined
-                    if version == (member.version or self.versions(service).latest.version)
-                ]
-                for heir, fold in zip(heirs, itertools.cycle(folds)):
-                    heir.succeed(fold)
-                    is_plain = len(heirs) <= len(folds) and condition.samples == 3 and name not in of_hosts
-                    if (
-                        not (is_plain and keeps_version)
-                        or fold.possible != State.FIRING
-                        or fold in of_either_version
-                    ):
-                        heir.doubt(State.CLEAR | State.FIRING, position)
+        policy, running = self.epoch.policy, self.versions(service).latest.version
+        condition, kinds = policy.conditions[name], policy.actions.values()
+        is_of_hosts = any(p.condition == name for kind in kinds if kind.target == "host" for p in kind.when)
+        for version in sorted(set[str]().union(*gone.values())):
+            folds = [fold for fold, versions in gone.items() if version in versions]
+            heirs = [
+                self.deploys.history(service, condition.signal, member)[condition]
+                for member in joined
+                if version == (member.version or running)
+            ]
+            for heir, fold in zip(heirs, itertools.cycle(folds)):
+                heir.succeed(fold)
+                is_plain = len(heirs) <= len(folds) and condition.samples == 3 and not is_of_hosts
+                if not (is_plain and keeps_version) or fold.possible != State.FIRING or len(gone[fold]) > 1:
+                    heir.doubt(State.CLEAR | State.FIRING, position)
 
     def versions(self, service: str) -> Versions:
         return self.deploys.versions(service)

@@ -76,6 +76,15 @@ class Fleet:
     def inventory(self) -> Inventory:
         return Inventory([*self.hosts.values()], [*self.tenants.values()], [*self.services.values()])
 
+    def spelt_out(self, patch: Patch) -> Patch | None:
+        """With whole services in the place of its updates. None if one is of no service with instances."""
+        services = list(patch.services)
+        for update in patch.updates:
+            if (old := self.services.get(update.service)) is None or old.instances is None:
+                return None
+            services.append(update.applied_to(old))
+        return Patch(patch.hosts, patch.tenants, services, patch.remove)
+
     def fits(self, patch: Patch) -> bool:
         """Whether every service would still have its hosts and its tenant."""
         given = {"host": {host.id for host in patch.hosts}, "tenant": {tenant.id for tenant in patch.tenants}}
@@ -186,7 +195,10 @@ def as_patch(inventory: Inventory) -> Patch:
 def names_in(patch: Patch, of: Owner) -> Iterable[Name]:
     """Those that it gives."""
     if of == "instance":
-        return (name for service in patch.services for name in instances_of(service))
+        added = (
+            InstanceName(one.service, its.host, its.id) for one in patch.updates for its in one.instances
+        )
+        return chain((name for service in patch.services for name in instances_of(service)), added)
     return (item.id for item in _items(patch)[of])
 
 

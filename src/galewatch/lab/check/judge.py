@@ -15,6 +15,7 @@ from galewatch.lab.check.paged import check_paged
 from galewatch.lab.check.promises import Findings
 from galewatch.lab.check.record import Excuse, Record, uncollected
 from galewatch.lab.check.replay import Replay
+from galewatch.lab.check.restores import surviving
 from galewatch.lab.check.saved import check_saved
 from galewatch.lab.check.stamps import read_stamps
 from galewatch.lab.check.verdict import Verdict
@@ -24,7 +25,7 @@ from galewatch.lab.check.votes import check_votes
 @uncollected()
 def judge(record: Record, workers: int = 1) -> Verdict:
     """Judges a run on a new cluster. `workers` processes read the log."""
-    findings = Findings()
+    findings, record = Findings(), surviving(record)
     log = Log(record, workers, findings)
     history = History(record, log, findings)
     stamps = read_stamps(record, log, history)

@@ -12,6 +12,7 @@ from galewatch.lab.check.api import (
     Configure,
     Culprit,
     Enlist,
+    Follow,
     Join,
     Note,
     Report,
@@ -125,6 +126,8 @@ class Log:
                     placed.append((position, number, value, event.ts, item.time, variant_of(event)))
                 elif event.service and (event.instance or event.host not in fleet.hosts_of(event.service)):
                     self.unplaced[event.service, event.signal, event.instance or event.host].append(event.ts)
+            elif isinstance(item, Follow):
+                self.edits.follow(item)
             elif isinstance(item, Retract):
                 edited[self.series.retracted(item)] = True
             elif isinstance(item, Configure | Change) and (done := self.edits.read(position, item)):

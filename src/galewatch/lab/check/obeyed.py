@@ -11,7 +11,7 @@ from galewatch.lab.check.history import History
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import ControlsRead, Execute, OrderSent, Reconfigured, Record
+from galewatch.lab.check.record import ControlsRead, Execute, OrderSent, Reconfigured, Record, Restore
 
 
 def check_obeyed(record: Record, log: Log, history: History, outages: Outages, findings: Findings) -> None:
@@ -20,10 +20,13 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
     _check_shown(record, log, history, findings)
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
     taken = {sent.order for sent in record.all(OrderSent) if sent.status == 200}
+    lost = [(log.time_at(each.kept) - slack, each.time) for each in record.all(Restore)]
     for call in record.all(Execute):
         if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
             continue
         claim = history.claims.get((call.id, call.attempt))
+        if claim is None and any(since <= call.time < until for since, until in lost):
+            continue
         findings.expect(
             Check.CLAIMED_FIRST,
             claim is not None

@@ -209,6 +209,14 @@ class SetAside(msgspec.Struct, frozen=True, tag="set_aside"):
     stops: bool
 
 
+class Restore(msgspec.Struct, frozen=True, tag="restore"):
+    """The cluster was started on a log that had lost its end. No request was under way."""
+
+    time: float
+    kept: int
+    """The last position that was kept."""
+
+
 class Scripted(msgspec.Struct, frozen=True, tag="scripted"):
     """What whoever staged the fleet's incidents gave cause for."""
 
@@ -239,6 +247,7 @@ Observation = (
     | Excuse
     | Scripted
     | SetAside
+    | Restore
 )
 Kind = TypeVar("Kind", bound=Observation)
 Loaded = TypeVar("Loaded")

@@ -21,7 +21,7 @@ from galewatch.lab.check.api import Decision, Host, Inventory, Patch, Service, T
 from galewatch.lab.check.client import TIMEOUT_S, RecordingClient
 from galewatch.lab.check.history import ENDED
 from galewatch.lab.check.live import ACTION_END_S
-from galewatch.lab.check.record import Answer, Batch, Call, Patched
+from galewatch.lab.check.record import Answer, Batch, Call, OperatorRequest, Patched
 from galewatch.lab.fleet.random_policy import random_patch
 from galewatch.lab.fleet.random_rollouts import random_flag, rollout_step
 from galewatch.lab.simulation.stage import PORT, Stage
@@ -63,11 +63,17 @@ def _patched(old: Inventory, patch: Patch) -> Inventory:
 
 
 class Clients:
-    def __init__(self, stage: Stage, token: str, inventory: Inventory, suffix: str = "") -> None:
+    def __init__(
+        self, stage: Stage, token: str, inventory: Inventory, before: "Clients | None" = None
+    ) -> None:
+        """Give the clients that a restore has ended, and these go on with their record."""
         self._stage, self._timeline, self._rng = stage, stage.timeline, stage.timeline.rng
         access = Access({f"n{n}": f"http://127.0.0.{n}:{PORT}" for n in range(1, 255)}, token)
         self._access, self._session = access, access.session(TIMEOUT_S)
         self.recorder = RecordingClient(access, self._session)
+        self._restores: int = before._restores + 1 if before else 0
+        self._unanswered: OperatorRequest | None = before._unanswered if before else None
+        self.recorder.seen += before.recorder.seen if before else []
         self.decisions: list[Decision] = []
         self.hosts = stage.hosts
         """Those that they try."""
@@ -83,7 +89,7 @@ class Clients:
         """The last position that was acknowledged."""
         self._seqs: dict[str, int] = {}
         self._versions = itertools.count(1)
-        spawn = stage.spawn
+        spawn, suffix = stage.spawn, str(self._restores or "")
         self._writers = [*(spawn(self._produce(name + suffix)) for name in "ab"), spawn(self._operate())]
         if inventory != INVENTORY or self._timeline.chance(0.5):
             self._writers.append(spawn(self._churn("churn" + suffix)))
@@ -301,23 +307,28 @@ class Clients:
 
     async def _operate(self) -> None:
         rng = self._rng
+        if asked := self._unanswered:  # Only an answer tells the checker that a decision was a person's.
+            self.recorder.seen.append(asked)
+            with contextlib.suppress(InvalidInput):  # Its prefix may have been lost.
+                await self._ask(asked)
         while True:
+            self._unanswered = None
             await asyncio.sleep(rng.expovariate(1 / 4))
             if not self.troubled:
                 return
             kind, target = rng.choice(
                 [("drain_host", rng.choice(_HOSTS[:8])), ("throttle_tenant", rng.choice(_TENANTS))]
             )
-            request = partial(
-                self.recorder.request,
-                key=f"k{next(self._timeline.serials)}",
-                kind=rng.choice([kind, f"un{kind}"]),
-                target=target,
-                prefix=self.head // 2 if self._timeline.chance(0.2) else self.head,
-            )
+            key, kind = f"k{next(self._timeline.serials)}", rng.choice([kind, f"un{kind}"])
+            prefix = self.head // 2 if self._timeline.chance(0.2) else self.head
+            self._unanswered = OperatorRequest("", time.time(), time.time(), 0, key, kind, target, {}, prefix)
             try:
                 for _ in range(rng.randint(1, 2)):
-                    await self.insist(request)
+                    await self._ask(self._unanswered)
             except InvalidInput as refusal:
                 if "set aside" not in str(refusal):
                     raise
+
+    async def _ask(self, asked: OperatorRequest) -> None:
+        what = asked.key, asked.kind, asked.target, asked.prefix
+        await self.insist(lambda machine: self.recorder.request(machine, *what))

@@ -208,11 +208,12 @@ class Disasters:
 
     # An entry that gates fail on
 
-    async def _fail_on_an_entry(self) -> None:
+    async def _fail_on_an_entry(self, failing: list[Host] | None = None, wanted: str = "") -> None:
         """Some gates raise an error on one entry, whenever they come to it. The rest fold it."""
         stage, timeline = self._stage, self._timeline
-        failing = self._rng.sample(stage.log_hosts, self._rng.choice([1, 2, 3, 4, 4, 4, 5]))
-        wanted, after = self._rng.choice(["decides", "decides", "events", "record"]), stage.audit.head.index
+        failing = failing or self._rng.sample(stage.log_hosts, self._rng.choice([1, 2, 3, 4, 4, 4, 5]))
+        wanted = wanted or self._rng.choice(["decides", "decides", "events", "record"])
+        after = stage.audit.head.index
         timeline.mark("disaster: gates fail on an entry", f"{wanted}, on {' '.join(map(str, failing))}")
         chosen: list[Entry] = []
         apply = Gate.apply

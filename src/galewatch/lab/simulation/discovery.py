@@ -14,6 +14,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from galewatch.lab.check import api
+from galewatch.lab.check.record import Patched
 from galewatch.lab.simulation.gates import Era
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.stage import PORT
@@ -88,6 +89,13 @@ class Source:
                 reached, before = next(at for at in shown if at >= reached), logged
                 self._timeline.marks["inventory: discovery logged a change"] += bool(reached)
                 self._timeline.marks["inventory: a loss was held back"] += logged != states[reached]
+
+
+def discovered(pages: list[bytes]) -> list[Patched]:
+    """What the followers sent. `Source.check` holds that to the source, and the checker goes on from there."""
+    entries = (entry for page in pages for entry in msgspec.json.Decoder().decode_lines(page))
+    changes = (msgspec.convert(entry, api.Change) for entry in entries if entry["type"] == "change")
+    return [Patched(str(one.producer), one.seq, 0.0, one.patch, []) for one in changes]
 
 
 def _items(text: bytes) -> Items:

@@ -27,7 +27,7 @@ from galewatch.lab.fleet.target import MockTarget, Quirk
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.calls import check_calls
 from galewatch.lab.simulation.clients import CANARY, INVENTORY, Clients
-from galewatch.lab.simulation.discovery import Source
+from galewatch.lab.simulation.discovery import Source, discovered
 from galewatch.lab.simulation.gates import GateAudit, check_partitions, check_voters, entries_set_aside, eras
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.process import Process
@@ -52,6 +52,12 @@ def _set_aside(entries: list[Entry]) -> Iterator[record.SetAside]:
     indexes = entries_set_aside(entries)
     for number, entry in enumerate(one for one in entries if one.index in indexes):
         yield record.SetAside(entry.first, entry.count, stops=bool(number) or not records.reporter(entry))
+
+
+def _generations(entries: list[Entry]) -> dict[int, int]:
+    """The position at which each began."""
+    logged = ((records.unpack_record(entry.payload), entry) for entry in entries if entry.kind is Kind.STOP)
+    return {one.generation: entry.first for one, entry in logged if isinstance(one, records.NewGeneration)}
 
 
 @contextlib.contextmanager
@@ -100,7 +106,8 @@ class SystemStage(Stage):
             SystemFaults(self),
         )
         self.folder, self._record = folder, folder / "record"
-        self._restores = 0
+        self._restores: list[tuple[float, int]] = []
+        """When each was, and the generation that it ended."""
         self.is_upgraded = False
         """Machines that are added from then on run the later release."""
         for _ in range(rng.choice([0, 0, 0, 0, 1, ZONES])):
@@ -144,11 +151,11 @@ class SystemStage(Stage):
 
     def start_over(self, index: int) -> None:
         """Starts every machine on a history that is the old one as far as that entry, at least."""
-        self._restores += 1
+        self._restores.append((time.time(), max(_generations(self.audit.entries), default=0)))
         self.audit.rewind(index)
         self.gates.forget()
         self.replicas.forget()
-        self.clients = Clients(self, self.cluster.token, self.inventory, suffix=str(self._restores))
+        self.clients = Clients(self, self.cluster.token, self.inventory, self.clients)
         for host in self.hosts:
             host.start()
 
@@ -226,17 +233,17 @@ class SystemStage(Stage):
             await self.source.await_last()
         deadline = self.timeline.now + _LAST_READS_S
         targets = record.Record.load(self._record)
-        pages = [] if self._restores else await self.demand_end("the log", clients.read_log(), deadline)
+        pages = await self.demand_end("the log", clients.read_log(), deadline)
         outages = [record.Fault("storm", EPOCH, whole_at, targets.run.log_machines)]
         if jumps := self.timeline.marks["fault: clock jump"]:
             outages.append(record.Fault("clock", EPOCH, whole_at, [], clocks=jumps))
         entries = self.audit.entries
         set_aside = list(_set_aside(entries))
-        if self._restores or self.source:  # The checker judges one history, with its clients' patches.
+        if self._restores:
             check_calls(targets.all(record.Execute))
-        else:
-            seen = [*targets.seen, *clients.recorder.seen, *outages, *set_aside]
-            self._judge(record.Record(targets.run, seen, pages))
+        seen = [*targets.seen, *clients.recorder.seen, *outages, *set_aside, *self._losses()]
+        if self.source:
+            seen += discovered(pages)
         for era in eras(entries):
             check_voters(era)
             self.gates.check(era)
@@ -246,12 +253,19 @@ class SystemStage(Stage):
             if not (set_aside or era.attested.taken_over_at or era.is_later):
                 check_partitions(era, self.timeline)
             self.timeline.marks["upgrade: a later release took over"] += era.start is not None
+        self._judge(record.Record(targets.run, seen, pages))
         self._count_records()
+
+    def _losses(self) -> Iterator[record.Restore]:
+        began = _generations(self.audit.entries)
+        for restored_at, ended in self._restores:
+            yield record.Restore(restored_at, min(at for number, at in began.items() if number > ended) - 1)
 
     def _judge(self, seen: record.Record) -> None:
         marks, verdict = self.timeline.marks, judge(seen)
-        for violation in verdict.violations:
-            raise Broken(f"{violation.promise} {violation.check}: {violation.evidence}")
+        if verdict.violations:
+            broken = dict.fromkeys(f"{each.promise} {each.check}" for each in verdict.violations)
+            raise Broken(f"{', '.join(broken)}: {verdict.violations[0].evidence}")
         answers = [answer for batch in seen.all(record.Batch) for answer in batch.answers]
         for call in *answers, *seen.seen:
             if isinstance(call, record.Call) and call.status == 500:

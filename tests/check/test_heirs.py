@@ -1,4 +1,4 @@
-"""A rollback on which the gate and the checker disagree."""
+"""A new pod with no listed version runs what the service does after the change that it joins in."""
 
 from random import Random
 
@@ -11,16 +11,12 @@ from galewatch.lab.check.policy import REFERENCE
 from tests.check.rehearsed import Recorded
 from tests.check.scene import INVENTORY
 
-DISPUTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 432: the gate counts the heir, and the checker does not"
-)
-
 
 def web(version, pods):
     return replace(INVENTORY.services[0], version=version).listing([Instance(pod, "h0") for pod in pods])
 
 
-@pytest.mark.parametrize("shown", ["v2", pytest.param("v3", marks=DISPUTED)])
+@pytest.mark.parametrize("shown", ["v2", "v3"])
 def test_432_a_failing_pod_is_replaced_after_the_inventory_showed_another_version(shown):
     cluster = Recorded(REFERENCE, replace(INVENTORY, services=[web("v1", "abcdef")]), Random(1))
 
@@ -37,4 +33,5 @@ def test_432_a_failing_pod_is_replaced_after_the_inventory_showed_another_versio
     for _ in range(3):
         fail("cd")
     cluster.run_until(cluster.time + 20)
+    assert [act.params for act in cluster.actions.values()][:1] == [{"from": "v2", "to": "v1"}]
     assert judge(cluster.record()).violations == []
