@@ -33,7 +33,7 @@ The simulator skipped the whole checker after a restore, and in every `discovery
 |---|---|---|---|
 | `check/restores.py` takes what was seen of the lost end out of the record. A call whose claim was lost there needs none | No restored run was judged | 16 `disasters` seeds pass | "Take what a backup shows as pending for never sent", by `STATE_IS_TRUE` |
 | The checker reads a patch's `updates`, and voids a former follower's | No `discovery` run was judged | 9 seeds pass | See below |
-| Four rare bugs have aimed storms, and `make test` hunts every bug | 4 left out | Each is caught by seed 0 | |
+| Four rare bugs have aimed storms, and `make test` hunts every bug | 4 left out | Each is caught within three seeds, in under a minute | |
 
 The bug about a pending action had once survived, and been taken off the list. The stop after a restore cancels such an action, so it is never sent twice. But it is then shown as
 `cancelled` though it ran, which only the checker sees. No planted bug is hunted under `discovery` for the checker alone: its checks are those that the `system` hunts test.
@@ -41,10 +41,17 @@ The bug about a pending action had once survived, and been taken off the list. T
 **Failed attempts.** Without `updates`, the checker wrongly failed 3 of 6 `discovery` seeds. A storm in which four gates merely failed on a deciding entry
 missed its bug in half of its seeds. The four must come to the entry late.
 
+On first meeting restores, the checker wrongly failed two things that the manual allows. An action that had begun may be `unknown` afterwards. And a later release that takes over
+a backup decides afresh past its last marks, so decisions there count as lost.
+
+## The trial's stories
+
+The three loosened stories of `experiments/instances_trial` are as they first were. In one run on a real control plane, at a load of 36, `blips` and `stuck_again` passed.
+`bad_on_bad` failed before it reached the restored check, which is [bug 453](bug-453-two-bad-releases.md).
+
 ## Not done
 
 - The checker knows no stale markers, moving exporters, alerts or unlisted pods. No attempt was made. `tests/known_bugs/test_unjudged_input.py` shows the last.
 - Chaos runs on real processes do not use the checker after a restore.
 - A failed call leaves nothing in the log, so a real model's outage fails `NEED_MET`.
-- The three loosened stories of `experiments/instances_trial` were not restored. They need a control plane, and were not run.
 - Tests whose expectations followed a documented change, and the benchmark's scoring of outages, are as they were.

@@ -237,7 +237,7 @@ def bad_on_bad(s):
     s.apply("bad-2")
     s.acted()
     s.runs("v1")
-    return None, False  # On a slow host the first has its three scrapes, and a rollback of its own.
+    return ["v1"], False
 
 
 @story()
@@ -570,8 +570,7 @@ def stuck_again(s):
     time.sleep(15)
     before = len(s.pages())
     s.apply("v2-crash", progressDeadlineSeconds=20)
-    time.sleep(20)
-    s.until(lambda: len(s.pages()) > before, "another page")
+    s.until(lambda: len(s.pages()) > before and any("v2-crash" in page for page in s.pages()), "another page")
     return [], True
 
 
@@ -710,7 +709,7 @@ def faulty(s):
 def blips(s):
     """Errors that last for less than two scrapes."""
     (node,) = s.nodes(1)
-    s.reads(node, lambda: 50 * (time.time() % (6.3 * s.week.scrape_s) < 1.4 * s.week.scrape_s))
+    s.reads(node, lambda: 50 * (time.time() % (6.3 * s.week.scrape_s) < 1.8 * s.week.scrape_s))
     time.sleep(120)
     return [], False
 

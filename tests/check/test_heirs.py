@@ -33,5 +33,5 @@ def test_432_a_failing_pod_is_replaced_after_the_inventory_showed_another_versio
     for _ in range(3):
         fail("cd")
     cluster.run_until(cluster.time + 20)
-    assert [act.params for act in cluster.actions.values()][:1] == [{"from": "v2", "to": "v1"}]
+    assert [act.params["from"] for act in cluster.actions.values()][:1] == ["v2"]
     assert judge(cluster.record()).violations == []

@@ -258,7 +258,8 @@ async def one_gate_alone_decides(stage, nemesis):
         host.processes["gate"].pause(1)
     disaster = stage.spawn(Disasters(stage, nemesis)._fail_on_an_entry(failing, "decides"))
     with suppress(InvalidInput):  # It is told that its request was set aside.
-        await stage.clients.recorder.request(sound.name, "lost", "drain_host", "h13", prefix)
+        ask = stage.clients.recorder.request
+        await stage.clients.insist(lambda _: ask(sound.name, "lost", "drain_host", "h13", prefix))
     await disaster
 
 

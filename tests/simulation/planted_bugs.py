@@ -286,9 +286,7 @@ BUGS = [
         "backup_falls_behind",
         ".*P2 STATE_IS_TRUE",
         "gate/arbiter/orders.py",
-        {
-            "self._lifecycle.doubt(act, order.cause)": 'act.state == "pending" or self._lifecycle.doubt(act, "")'
-        },
+        {"self._lifecycle.doubt(act,": 'act.state == "pending" or self._lifecycle.doubt(act,'},
     ),
     Bug(
         "recover only the sealed part of a log",

@@ -7,7 +7,7 @@ from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Scripted, Settle
+from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Restore, Scripted, Settle
 from galewatch.lab.check.rules import Taken
 
 
@@ -89,6 +89,8 @@ def _check_states(
     refused = {id_ for id_, made in calls.items() if any(400 <= call.status < 500 for call in made)}
     started = {(id_, call.attempt) for id_, made in calls.items() for call in made if call.status == 202}
     forgotten = {s.id for s in record.all(Settle) if s.state == "void" and (s.id, s.attempt) in started}
+    kept = max((restore.kept for restore in record.all(Restore)), default=0)
+    doubted = {id_ for id_, (decision, _) in history.acts.items() if decision.position <= kept}
     for read in record.all(ActionRead):
         if (view := read.view) is None:
             continue
@@ -98,7 +100,7 @@ def _check_states(
             "done": bool(ends) and ends[0] <= read.returned + record.run.clock_error_s,
             "failed": read.id in failed or ((read.id in refused or resolved == "failed") and not ends),
             "cancelled": not ends,
-            "unknown": record.run.target == "cannot_settle" or read.id in forgotten,
+            "unknown": record.run.target == "cannot_settle" or read.id in forgotten or read.id in doubted,
             "shadow": record.run.target == "shadow"
             or (read.id not in calls and _rehearsed(log, history, read.id)),
         }.get(view.state, True)

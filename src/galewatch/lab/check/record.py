@@ -215,6 +215,8 @@ class Restore(msgspec.Struct, frozen=True, tag="restore"):
     time: float
     kept: int
     """The last position that was kept."""
+    decided: int
+    """The same for decisions. It is less if a later release took over, and the last marks were lost."""
 
 
 class Scripted(msgspec.Struct, frozen=True, tag="scripted"):

@@ -1,4 +1,4 @@
-"""After a restore: the one history that is left, which is the log as far as it was kept and all that followed.
+"""After a restore: the one history that is left, the log as far as it was kept and all that followed.
 
 A restore may lose the log's end, and then uses its positions and decision numbers again. What had been seen
 of that end is taken out of the record. All else is held to every check, before the restore and after it.
@@ -32,14 +32,14 @@ def surviving(record: Record) -> Record:
             for read in seen
             if isinstance(read, DecisionsRead)
             for decision in read.decisions
-            if decision.action and decision.position <= restore.kept
+            if decision.action and decision.position <= restore.decided
         }
         seen = [left for each in seen for left in _left_of(each, restore, decided)]
     return Record(record.run, seen, record.log)
 
 
 def _left_of(seen: Observation, restore: Restore, decided: set[str]) -> Iterator[Observation]:
-    kept = restore.kept
+    kept, last = restore.kept, restore.decided
     match seen:
         case Batch() | Patched() if seen.scheduled < restore.time:
             lost = any(each.status == 200 and each.first > kept for each in seen.answers)
@@ -50,11 +50,11 @@ def _left_of(seen: Observation, restore: Restore, decided: set[str]) -> Iterator
             match seen:
                 case LogRead() if seen.count and seen.start + seen.count - 1 <= kept:
                     yield replace(seen, limit=seen.count)
-                case DecisionsRead() if decisions := [d for d in seen.decisions if d.position <= kept]:
+                case DecisionsRead() if decisions := [d for d in seen.decisions if d.position <= last]:
                     yield replace(seen, limit=len(decisions), decisions=decisions)
-                case ActionRead(view=view) if view and 0 < (view.finished_position or 0) <= kept:
+                case ActionRead(view=view) if view and 0 < (view.finished_position or 0) <= last:
                     yield seen
-                case OperatorRequest(decision=decision) if not decision or decision.position <= kept:
+                case OperatorRequest(decision=decision) if not decision or decision.position <= last:
                     yield seen
         case _:
             yield seen

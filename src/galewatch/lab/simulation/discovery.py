@@ -92,7 +92,7 @@ class Source:
 
 
 def discovered(pages: list[bytes]) -> list[Patched]:
-    """What the followers sent. `Source.check` holds that to the source, and the checker goes on from there."""
+    """What the followers sent. `Source.check` holds that to the source."""
     entries = (entry for page in pages for entry in msgspec.json.Decoder().decode_lines(page))
     changes = (msgspec.convert(entry, api.Change) for entry in entries if entry["type"] == "change")
     return [Patched(str(one.producer), one.seq, 0.0, one.patch, []) for one in changes]

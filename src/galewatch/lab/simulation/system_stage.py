@@ -37,6 +37,7 @@ from galewatch.lab.simulation.stage import PORT, PROGRESS_S, Fault, Stage
 from galewatch.lab.simulation.system_faults import TARGET_PORTS, SystemFaults, address
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log import server
+from galewatch.log.attestations import Attested
 from galewatch.log.entries import Entry, Kind
 from galewatch.node.children import MODULES
 from galewatch.node.supervisor import Supervisor
@@ -257,9 +258,13 @@ class SystemStage(Stage):
         self._count_records()
 
     def _losses(self) -> Iterator[record.Restore]:
-        began = _generations(self.audit.entries)
+        began = _generations(entries := self.audit.entries)
         for restored_at, ended in self._restores:
-            yield record.Restore(restored_at, min(at for number, at in began.items() if number > ended) - 1)
+            kept, attested = min(at for number, at in began.items() if number > ended) - 1, Attested()
+            for entry in (one for one in entries[1:] if one.last <= kept):
+                attested.apply(entry)
+            decided = entries[attested.confirmed].last if self.is_upgraded else kept
+            yield record.Restore(restored_at, kept, decided)
 
     def _judge(self, seen: record.Record) -> None:
         marks, verdict = self.timeline.marks, judge(seen)
