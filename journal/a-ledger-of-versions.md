@@ -25,7 +25,7 @@ while samples are awaited. The verdict is stored, because traces blur. Rollbacks
 
 ## Results
 
-`python -m tests.evidence.histories FIRST LAST` gives one history for each seed to the real fold. It has noise, alerts, unlisted
+`python -m tests.evidence.histories FIRST LAST LONGEST_LAG_S` gives one history for each seed to the real fold. It has noise, alerts, unlisted
 pods, edits, retractions, repeats, and 1 to 20 instances.
 
 | | histories | wrong | silent | paged instead | paged, then right |
@@ -34,17 +34,17 @@ pods, edits, retractions, repeats, and 1 to 20 instances.
 | 0.6.0, lags to 120 s | 200 | 37 | 7 | 1 | 0 |
 | The first ledger, lags to 3 s | 4,100 | 0 | 0 | 0 | 28 |
 | The first ledger, lags to 120 s | 4,100 | 2 | 2 | 85 | 1 |
-| **Now, lags to 120 s** | 54,000 | 4 | 0 | 130 | 97 |
+| Seeds from 300,000, lags to 120 s | 54,000 | 4 | 0 | 130 | 97 |
+| With those mended, from 400,000 | 41,500 | 2 | 0 | 90 | 90 |
+| With those mended, from 500,000 | 100,000 | 4 | 0 | 196 | 188 |
+| **Now, from 600,000** | 14,000 | 0 | 0 | 35 | 20 |
+| **Now, lags to 3 s** | 2,000 | 0 | 0 | 0 | 16 |
 
-"Now" is seeds 300,000 to 353,999, which no fix had seen. Time ran out there. Only the fixes of 146 and 371 came afterwards. Three earlier runs, of
-about 7,000, 13,000 and 7,000, each found one wrong rollback, and those were mended.
+No fix had seen a run's seeds. The 100,000 took 31 minutes on 8 cores, at a load of about 40. Every history that went wrong is now right or paged,
+and is in `tests/evidence/test_any_order.py`. [Bug 157](bug-157-good-version-is-skipped.md) has their causes.
 
-The goal was none wrong or silent in 100,000, and at most 1% paged. The pages are 0.24%, but **the goal is not met**.
-`tests/known_bugs/test_versions.py` has the four:
-
-- In 304436 and 326297, an entry of `hosts` sent a run of bad samples that its trace does not show as firing. The first has a policy edit. Neither was traced further.
-- In 320501 an alert's end came late, and the version was not judged again. Why not was not found.
-- In 333215, noise kept a version that heals from ever having a healthy run, so it was firing to its end. The oracle may be wrong there, and was left as it is.
+The goal was none wrong or silent in 100,000, and at most 1% paged. None was silent and the pages are 0.2%, but **the goal is not shown to be
+met**: there was no time for another 100,000 after the last fixes, and each long run so far has found a new cause.
 
 A page before the right rollback comes when listed instances fail and fall silent. Their silence is waited out as a delay.
 

@@ -19,7 +19,8 @@ vote as before, so their votes are ready when a new host does fail.
 **Tests.** `tests/gate/test_newcomers.py`, and `tests/fleet/test_scripted_rollbacks.py`, which showed it.
 
 **Cost.** A rollback waits while most new hosts show no errors. With half of the bad deploys moved host by host while they fail, as in `bench --churn`,
-none of 298 was lost or delayed in the gate. The ledger keeps a new host's date until its deploy has been judged.
+none of 298 was lost or delayed in the gate. The ledger keeps a new host's date until its deploy has been judged. With a quarter of
+2,000 hosts replaced, the patch went from 202 to 223 ms of CPU time and ten scrapes from 732 to 815 ms. With 10 hosts neither rose. The load was 42.
 
 **What is left.** `tests/known_bugs/test_hosts_without_versions.py` has both.
 
