@@ -65,6 +65,28 @@ The trials stay, for links that allow short bursts and so mislead a race.
 **Tests.** In `tests/log/test_slow_leaders.py`: a narrow leader goes within 2 s of a storm's start, or if its link is full half of the time.
 The lead does not go to a second narrow member, and where all links are full it does not move at all.
 
+**On real processes,** staged as above, except that a dead machine is killed. Each row is one run. The last fix is that of
+[bug 452](bug-452-senders-stay-with-a-slow-machine.md). A new leader is seen up to a second after its election, and its time is from the storm's start.
+
+| fault | fixes | seed | load | new leader, s | p50, p99 to a decision, s | later than 15 s | missed |
+|---|---|---|---|---|---|---|---|
+| None | Race | 9103 | 11 | none | 1.7, 4.3 | 0 | 0 |
+| Dead | Race | 9103 | 41 | -11 | 2.7, 7.7 | 0 | 0 |
+| Dead | Race | 9104 | 19 | -11 | 1.7, 4.0 | 0 | 0 |
+| 50 Mbit/s | Neither | 9104 | 9 | 6.5 | 3.9, 21.3 | 5.7% | 0 |
+| 50 Mbit/s | Race | 9102 | 57 | 2.8 | 6.1, 14.8 | 1.0% | 7 |
+| 50 Mbit/s | Race | 9103 | 34 | 3.3 | 3.1, 20.8 | 3.0% | 0 |
+| 50 Mbit/s | Race | 9104 | 25 | 2.0 | 1.3, 19.6 | 3.0% | 1 |
+| 50 Mbit/s | Both | 9103 | 10 | 2.4 | 1.6, 4.8 | 0 | 0 |
+| 50 Mbit/s | Both | 9104 | 9 | 2.7 | 2.0, 4.6 | 0 | 0 |
+| 10 Mbit/s | Race | 9103 | 40 | -9.3 | 3.2, 7.9 | 0 | 0 |
+| 10 Mbit/s | Race | 9104 | 9 | -8.4 | 1.8, 7.6 | 0 | 0 |
+| Starved | Race | 9103 | 48 | -2.9 | 2.4, 17.4 | 3.3% | 0 |
+| Starved | Race | 9104 | 10 | -5.3 | 1.6, 6.4 | 0 | 0 |
+
+That is fewer than three seeds of each fault on the final code. With neither fix, two other seeds at 50 Mbit/s were 0.7% and 0.2% late. A dead leader
+at a load of 68 had 22% late and 266 missed, so a busy host outweighs any of these faults.
+
 **Cost.** Four more messages between members. Where all links are full, a follower sends ballast every 5 s, and more often at first. A leader
 stays if no follower's link is about 2.5 times as wide as its own.
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from itertools import repeat
 from typing import cast
 
@@ -56,7 +57,9 @@ async def post_events(request: web.Request) -> web.Response:
     sender = authorize_sender(request)
     backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
     intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
+    intake.crowding.admit(producer, began := time.monotonic())
     body = await read_body(request, BODY_BYTES_MAX)
+    intake.crowding.arrived(producer, began, time.monotonic())
     bits, digest = NUMBER_BITS.get(media_type_of(request)), xxhash.xxh3_64_intdigest(body) if producer else 0
 
     async def store(columns: Columns | None) -> Stored:

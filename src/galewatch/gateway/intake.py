@@ -21,6 +21,7 @@ from galewatch.bell import Bell
 from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frame import Rows, pack_frame
 from galewatch.gateway.backend import Backend
+from galewatch.gateway.crowding import Crowding
 from galewatch.gateway.pace import Pace
 from galewatch.gateway.shares import Shares
 from galewatch.gateway.statements import Statements
@@ -97,6 +98,7 @@ class Intake:
         self._held_bytes = 0
         self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
         self._statements = Statements(backend)
+        self.crowding = Crowding()
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:

@@ -1,0 +1,18 @@
+# Bug 452: senders stayed with a machine whose link was narrow
+
+**Found by** the model-run fixer of [bug 417](bug-417-a-full-link-of-50-mbit.md).
+
+**How it showed.** In a storm with one machine's link at 50 Mbit/s, some batches were acknowledged 11 to 23 s after they were due. It made
+no difference whether that machine had ever led. With the lead handed over in 2 s, 3% of decisions were still later than 15 s.
+
+**Cause.** A client stays with the machine that last answered, and tries another only after four times its usual wait. That wait grows with
+the machine's slowness. A dead machine loses its senders at once, and a slow one kept them.
+
+**Fix.** A gateway times each numbered batch's arrival (`gateway/crowding.py`). After three slow ones in a row, and if another producer is slow
+there too, the next gets 503 unread, and the client moves on. The client and the benchmark are unchanged.
+
+**Tests.** `tests/gateway/test_crowding.py` holds the rule. Bug 417 has the storms.
+
+**Cost.** Several producers whose own links are slow each get a 503 once a minute at each machine.
+
+**What is left.** A lone slow producer is not moved, and nor are senders with no `producer`, such as Prometheus.
