@@ -83,6 +83,7 @@ The lead does not go to a second narrow member, and where all links are full it 
 | 10 Mbit/s | Race | 9104 | 9 | -8.4 | 1.8, 7.6 | 0 | 0 |
 | Starved | Race | 9103 | 48 | -2.9 | 2.4, 17.4 | 3.3% | 0 |
 | Starved | Race | 9104 | 10 | -5.3 | 1.6, 6.4 | 0 | 0 |
+| Starved | Both | 9103 | 8 | -5.0 | 1.7, 3.8 | 0 | 0 |
 
 That is fewer than three seeds of each fault on the final code. With neither fix, two other seeds at 50 Mbit/s were 0.7% and 0.2% late. A dead leader
 at a load of 68 had 22% late and 266 missed, so a busy host outweighs any of these faults.
