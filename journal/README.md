@@ -365,7 +365,7 @@ Redesigns and checks that came of them:
 | [362](bug-362-a-successor-paid-with-copies.md) | a successor paid a debt with copies of one reading |
 | [363](bug-363-another-exporter-paid.md) | after a reboot, a healthy exporter paid another's debt |
 | [364](bug-364-a-mapped-rename-stranded-debts.md) | renaming a signal by `labels.signals` left a debt that could never be paid |
-| [364](bug-364-mapped-look-alike-never-ends.md) | a look-alike that was renamed by `labels.signals` never ended |
+| [364](bug-364-mapped-look-alike-never-ends.md) | # Bug 364, for facts: a look-alike that was renamed by `labels.signals` never ended |
 | [365](bug-365-servers-whose-values-differ.md) | servers with no replica label fired on one or two scrapes, if their values differed |
 | [366](bug-366-switched-look-alike-forgets.md) | a look-alike that was switched to a fact that had spoken forgot a running test |
 | [367](bug-367-early-fact-under-alias-with-port.md) | an early fact under an alias with a port was lost |
@@ -419,7 +419,7 @@ Redesigns and checks that came of them:
 | [414](bug-414-resumed-producer-drops-everything.md) | a producer that resumed from far back dropped every batch |
 | [415](bug-415-sibling-cleared-a-version.md) | a healthy series spoke for a failing sibling whose past had blurred |
 | [416](bug-416-snapshots-older-than-a-worker.md) | Members whose snapshots were older than a worker refused it, so a lost stop went unnoticed |
-| [417](bug-417-a-full-link-of-50-mbit.md) | a leader whose link of 50 Mbit/s was full kept leading (open in part) |
+| [417](bug-417-a-full-link-of-50-mbit.md) | a leader whose link of 50 Mbit/s was full kept leading |
 | [418](bug-418-sighting-from-another-cluster.md) | A worker that came from another cluster stopped all actions |
 | [419](bug-419-loan-starves-a-job.md) | a stalled rollout's loan shut a Job out of its own room |
 | [420](bug-420-kept-reading-and-addresses.md) | a kept reading missed that a service had begun to list addresses |
@@ -427,28 +427,32 @@ Redesigns and checks that came of them:
 | [422](bug-422-two-renames-refund-a-budget.md) | renaming both a kind and its timed budget refunded the budget |
 | [423](bug-423-returned-resolves-by-itself.md) | `returned KIND` resolved by itself after an hour |
 | [424](bug-424-a-hold-during-a-catch-up.md) | a hold that came while an executor waited for its gate was missed |
-| [425](bug-425-a-new-need-takes-freed-room.md) | a new need takes freed room ahead of older ones |
+| [425](bug-425-a-new-need-takes-freed-room.md) | a new need took freed room ahead of older ones |
 | [426](bug-426-generation-before-the-tokens.md) | A new cluster answered 503 for good if a generation began before its tokens existed |
 | [427](bug-427-samples-of-unlisted-instances-stopped-decisions.md) | many samples of unlisted instances stopped every decision |
-| [428](bug-428-one-share-for-each-condition.md) | a shadow kind's `on_more_than` decides the real kind's verdicts (open) |
+| [428](bug-428-one-share-for-each-condition.md) | a shadow kind's `on_more_than` decided the real kind's verdicts |
 | [429](bug-429-a-second-condition-cleared-a-failing-version.md) | a second rollback kind on a healthy condition cleared a failing version |
 | [430](bug-430-a-rollback-to-an-older-version.md) | In one simulated run, the checker wants another version for a rollback |
 | [431](bug-431-listing-instances-with-early-samples-stalled.md) | the patch that listed instances with early samples stalled every decision |
-| [432](bug-432-disputed-heir.md) | The gate and the checker disagree on the heir of a failing pod |
-| [433](bug-433-scraped-versions-hold-back-samples.md) | repeats of unchanged versions hold back a scraper's samples (open, half fixed) |
+| [432](bug-432-disputed-heir.md) | The gate and the checker disagreed on the heir of a failing pod |
+| [433](bug-433-scraped-versions-hold-back-samples.md) | repeats of unchanged versions hold back a scraper's samples |
 | [434](bug-434-copies-of-a-batch-each-booked-the-ration.md) | `galewatch send` of many notices crawled, or gave up half way |
 | [435](bug-435-silent-heirs.md) | Pods that sent nothing make the restored version "no better" |
 | [436](bug-436-storm-on-a-busy-host.md) | on a busy host, a storm at the brief's size is decided late with no fault (open) |
-| [437](bug-437-blue-outvotes-green.md) | a removed job's instances outvote their failing successors (open) |
-| [438](bug-438-probed-last-instance.md) | a service's last live host is drained if it is only probed (open) |
+| [437](bug-437-blue-outvotes-green.md) | a removed job's instances outvote their failing successors |
+| [438](bug-438-probed-last-instance.md) | a service's last live host is drained if it is only probed |
 | [439](bug-439-agent-takes-a-persons-drain.md) | the agent took over a person's drain, and undid it |
-| [440](bug-440-named-host-loses-facts.md) | a host under test is drained when a target gives it a name (open) |
+| [440](bug-440-named-host-loses-facts.md) | a host under test is drained when a target gives it a name |
 | [441](bug-441-late-live-lifts-shadow.md) | a bare `live` that came 2 s late lifted a newer `shadow` |
 | [442](bug-442-tenants-add-up.md) | tenants that came and went added up to a large loss |
 | [443](bug-443-done-by-an-old-status.md) | a StatefulSet's rollback was called done while its last pod was starting |
-| [445](bug-445-local-stop-on-a-stalled-disk.md) | `stop --local` on a stalled disk stops nothing (open) |
-| [446](bug-446-second-local-stop-is-lost.md) | a second `stop --local` on a halted machine is lost (open) |
-| [448](bug-448-no-abort-on-full-disks.md) | a stop on full disks leaves a blocking call running (open) |
-| [449](bug-449-a-stop-reorders-a-budgets-queue.md) | a stop costs a need its place in a budget's queue (open) |
-| [450](bug-450-waiting-actions-overdraw-a-timed-budget.md) | actions that wait for approval overdraw a timed budget (open) |
-| [451](bug-451-veto-outlives-a-halt.md) | a veto outlives a recovery that came while the gates were halted (open) |
+| [444](bug-444-restart-renews-the-token-budget.md) | a restart renewed a model's hourly token budget |
+| [445](bug-445-local-stop-on-a-stalled-disk.md) | `stop --local` on a stalled disk stops nothing |
+| [446](bug-446-second-local-stop-is-lost.md) | a second `stop --local` on a halted machine is lost |
+| [447](bug-447-silent-pod-crowds-out-a-sample.md) | A departed pod that never spoke hid the only sample of a version |
+| [448](bug-448-no-abort-on-full-disks.md) | a stop on full disks leaves a blocking call running |
+| [449](bug-449-a-stop-reorders-a-budgets-queue.md) | a stop costs a need its place in a budget's queue |
+| [450](bug-450-waiting-actions-overdraw-a-timed-budget.md) | actions that wait for approval overdraw a timed budget |
+| [451](bug-451-veto-outlives-a-halt.md) | a veto outlives a recovery that came while the gates were halted |
+| [452](bug-452-senders-stay-with-a-slow-machine.md) | senders stayed with a machine whose link was narrow |
+| [453](bug-453-two-bad-releases.md) | Two bad releases in quick succession are not rolled back |

@@ -1,7 +1,7 @@
 # Earlier fault runs
 
 What the chaos runs and the simulator gave on earlier commits, as it was recorded then. The figures for the present code
-are in [Chaos](../docs/chaos.md#results) and [Simulation](../docs/simulation.md#results).
+are in [Chaos](../docs/chaos.md) and [Simulation](../docs/simulation.md).
 
 ## Chaos
 

@@ -1,4 +1,4 @@
-"""Resident memory of real processes under ordinary load: `python -m benchmarks.beliefs.soak FOLDER`.
+"""Resident memory of real processes under load and churn: `python -m benchmarks.beliefs.soak FOLDER`.
 
 Prints a JSON line a minute, and then compares the last minute with the one a quarter of the way in.
 """
@@ -18,7 +18,7 @@ from galewatch.lab.bench.local import LocalCluster, statuses
 from galewatch.lab.check.record import Run, start_record
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.target import MockTarget
-from galewatch.lab.fleet.workload import Workload
+from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Workload
 
 ROLES = {"log", "gate", "replicas", "executor", "gateway"}
 SAMPLES_PER_MINUTE = 12
@@ -37,7 +37,8 @@ def resident_mb(cluster: LocalCluster) -> Counter[str]:
 
 
 async def soak(folder: Path, minutes: int) -> None:
-    workload, record = Workload(duration_s=60.0 * minutes + 60), folder / "record"
+    workload = Workload(duration_s=60.0 * minutes + 60, changes_per_s=CHANGES_PER_S, rollouts=ROLLOUTS)
+    record = folder / "record"
     inventory, cluster = Script(workload).fleet.inventory(), LocalCluster(folder / "cluster")
     start_record(record, Run(1, inventory, "settles", cluster.names))
     rows = []
