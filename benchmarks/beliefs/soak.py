@@ -46,7 +46,7 @@ async def soak(folder: Path, minutes: int) -> None:
         await cluster.init(inventory, target.url)
         await cluster.start_all()
         async with Load(workload, cluster.client, record) as load:
-            start = time.time() + 1
+            start, target.on_rollback = time.time() + 1, load.roll_back
             sending = asyncio.create_task(load.run(start))
             for minute in range(1, minutes + 1):
                 samples = []
