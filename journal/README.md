@@ -158,6 +158,7 @@ Redesigns and checks that came of them:
 - [Model-run testers of 0.7.0, and their leads](testers-of-0.7.0.md)
 - [The testers' leads on causes and votes](leads-of-causes.md)
 - [Rations of work](rations.md)
+- [A verdict on each failure that 0.6.0 admitted](admitted-failures.md)
 
 | bug | what it was |
 |---|---|
@@ -301,7 +302,7 @@ Redesigns and checks that came of them:
 | [235](bug-235-clocks-full-disks-and-gates-down.md) | Three fast clocks blind the agent, a stop can wait for room, and with the gates down a patch stopped evidence |
 | [236](bug-236-admitted-leaks.md) | An actuator URL's path was logged, a revoked token reads metrics in a minority, and an unknown name was taken at its word |
 | [237](bug-237-lenient-checks.md) | The checks could not see missed actions, retractions or labelled series |
-| [238](bug-238-documents-promise-less.md) | The documents promise less than the brief, and contradict one another |
+| [238](bug-238-documents-promise-less.md) | the documents promised less than the brief, and contradicted one another |
 | [301](bug-301-token-made-again-is-the-revoked-one.md) | A token that is made again under the same key brings the revoked secret back |
 | [302](bug-302-group-churn-keeps-dead-claim.md) | a dead executor's action was never taken over while groups came and went |
 | [303](bug-303-changing-errors-keep-claim.md) | a claimant that got only errors kept its action, if their text changed |

@@ -9,7 +9,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 
 | item | what was admitted | verdict | test, argument or reason |
 |---|---|---|---|
-| 1 | A power cut or a machine's rollback loses an entry | Fixed | The power cut: [226](bug-226-admitted-losses.md), `tests/log/test_mount_points.py`. A machine that is rolled back with its witness, while both other holders are away, is three faults of five: the three that are up never saw the entry |
+| 1 | A power cut or a machine's rollback loses an entry | Fixed | The power cut: [226](bug-226-admitted-losses.md), `test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write`. A machine that is rolled back with its witness, while both other holders are away, is three faults of five: the three that are up never saw the entry |
 | 2 | Snapshots of all five are put back | Tried, open | [109](bug-109-machine-snapshots.md). Fixed with a worker or an archive. With only a webhook, it is the same state as after a power cut |
 | 3 | An archive that was never mounted | Impossible | Fixed if `/etc/fstab` lists it ([226](bug-226-admitted-losses.md)). Otherwise, on one host, every system call answers as for a lawful folder |
 | 4 | Two copies overwrite a segment | Fixed | [226](bug-226-admitted-losses.md), `test_two_copies_that_upload_one_segment_at_once_do_not_overwrite_each_other`. AWS itself has not been run |
@@ -20,7 +20,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 9 | An entry that is set aside has no effect | Tried, open | Patches are fixed. A batch of events is not, and stops all actions with a page ([227](bug-227-acknowledged-without-effect.md)) |
 | 10 | Facts of subjects that have not joined are dropped | No broken promise | They stay in the log. Beliefs must be bounded, so some limit is needed, and it is stated. A subject that returns is a new one, and its actions in force page `returned` |
 | 11 | Pages of a 0.4.0 log hash differently | Not tried, open | On the fixture it is `1.0` shown as `1`, and numbers are promised equal, not spelt alike. The run under load was not traced |
-| 12 | A rollback to a version whose samples came late | Fixed | [152](bug-152-samples-after-their-instances-left.md), `tests/gate/test_versions.py` |
+| 12 | A rollback to a version whose samples came late | Fixed | [152](bug-152-samples-after-their-instances-left.md), `test_samples_count_for_their_version_after_its_instances_have_left` |
 | 13 | An action against the script, never traced | Tried, open | [229](bug-229-untraced-actions.md). The overtaken samples are [152](bug-152-samples-after-their-instances-left.md). The run at twice the fleet was not repeated |
 | 14 | Unplanned actions with only `hosts` | Tried, open | [229](bug-229-untraced-actions.md). It now pages if the hosts change after the notice |
 | 15 | Innocent deploys in outages | Tried, open | [231](bug-231-scores-in-outages.md): from 34 of 2,230 to 5 of 1,257, on other seeds |
@@ -28,15 +28,15 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 17 | Poor judgement on public faults | No broken promise | Judging a cause is the reasoner's part, and the figures are published. No rule is broken, and the budget bounds it |
 | 18 | Missed actions with every promise kept | Tried, open | They now fail the run ([237](bug-237-lenient-checks.md)). Those in outages are [231](bug-231-scores-in-outages.md), and twice the fleet is beyond the brief |
 | 19 | Three bad deploys missed on Kubernetes | Tried, open | Not traced. A deploy whose pods answer no scrape now pages ([368](bug-368-departed-pods-outvote-successors.md), [375](bug-375-pods-that-never-start-count-as-ready.md)) |
-| 20 | A version with only bad samples counts as good | Fixed | [153](bug-153-only-bad-samples.md), `tests/gate/test_versions.py` |
+| 20 | A version with only bad samples counts as good | Fixed | [153](bug-153-only-bad-samples.md), `test_a_version_whose_few_samples_were_all_bad_is_not_gone_back_to_and_a_person_is_told` |
 | 21 | A redeploy while the first pods still fire | No broken promise | Pods that failed before it say nothing of the redeploy, so it pages (`test_pods_that_failed_on_the_restored_version_say_nothing_of_a_redeploy`). A vote must be of this deploy |
 | 22 | A recording rule delays a rollback by 5 minutes | Impossible | For its window, the rule's output is the same for a good fix and a bad one. It pages `too soon`. A lone canary is not the declared majority |
 | 23 | A version that nobody saw | No broken promise | The actuator refuses to skip it, and pages. Nothing in the log tells how it stood |
 | 24 | A controller is fought three times | No broken promise | Each is a new deploy, which looks the same as a person's retry. `attempts` bounds it and pages, and Kubernetes refuses the second |
-| 25 | A raised threshold misses a bad deploy | Not tried, open | A series that was firing now counts as failing before a deploy only if its newest sample meets the new `fires` ([159](bug-159-hotfix-is-blamed.md)). The rates were not measured again |
+| 25 | A raised threshold misses a bad deploy | Not tried, open | A series that was firing now counts as failing before a deploy only if its newest sample meets the new `fires`. The rates were not measured again |
 | 26 | Five rollbacks missed after an upgrade from 0.4.0 | Tried, open | Not traced. Four faults of that upgrade are fixed ([176](bug-176-evidence-lost-at-an-upgrade.md)) |
 | 27 | Copies pass for readings | Impossible | [230](bug-230-copies-pass-for-readings.md): evenly spaced copies give the same log as a faster scrape. [365](bug-365-servers-whose-values-differ.md) narrows the rest |
-| 28 | Uneven gaps hide a run | Fixed | [170](bug-170-runs-that-never-fired.md), `test_a_constant_skew_changes_no_run` |
+| 28 | Uneven gaps hide a run | Fixed | [170](bug-170-runs-that-never-fired.md), `test_readings_that_differ_make_a_run_however_unevenly_they_come`. Equal values at very uneven gaps still pass for copies |
 | 29 | Late samples, and counters that stay at zero | No broken promise | A sample that is older than four others changes no run. Silence is no recovery, and pages `silent under` |
 | 30 | Limits on pods, variants and statements | No broken promise | Beliefs must be bounded. Past each limit it holds back and pages |
 | 31 | An alert that fires again waits for a repeat | Impossible | It is the same notification as a late copy. It pages if no repeat comes. A running Grafana has not been tried |
@@ -45,7 +45,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 34 | A replica votes on a partial view | Fixed | [233](bug-233-votes-on-a-partial-view.md), `tests/replica/test_hearing_witnesses.py`. Peers are trusted not to lie |
 | 35 | Fixed thresholds on public traces | No broken promise | It did what those policies declare |
 | 36 | Old members act after `recover` | Impossible | Three that hear from no recovered machine are in the same state as a lawful majority. Those that can hear stand down ([105](bug-105-old-members-miss-a-recovery.md)) |
-| 37 | 0.5.0 starts on a member that missed the upgrade | Fixed | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md) |
+| 37 | 0.5.0 starts on a member that missed the upgrade | Fixed | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md), `test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out` |
 | 38 | A paused executor calls late | Fixed | [134](bug-134-calls-after-a-stop.md), `tests/executor/test_permits.py`. A pause between the last check and the write cannot be seen, and only the target's fence stops it |
 | 39 | Calls on their way after a stop | Impossible | A sent request cannot be recalled, and only the target can abort its work. All that is not yet sent is withheld ([134](bug-134-calls-after-a-stop.md), [424](bug-424-a-hold-during-a-catch-up.md)) |
 | 40 | A delayed `resume` | Tried, open | [138](bug-138-a-delayed-resume.md). Only a request with no `prefix` is left |
@@ -90,7 +90,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 79 | Old connections outlive certificates | No broken promise | They were authenticated when made, and expiry pages 60 days ahead |
 | 80 | Keys in the log, and in copies | Fixed | [236](bug-236-admitted-leaks.md), `tests/actuators/test_secret_paths.py`. Also [127](bug-127-recovery-revives-tokens.md). A copy starts stopped, and `--keep-tokens` does as it says |
 | 81 | A restart renews a model's budget | Fixed | [444](bug-444-restart-renews-the-token-budget.md), `test_the_budget_outlasts_a_restart`. The benchmark's mock target is no part of a cluster |
-| 82 | A slot that closes counts as a decision | Tried, open | The checker's half is fixed: `NEED_MET` fails a missed or late action (`tests/check/test_misses.py`). The manual's narrower promise is bug 238, and tests on real processes print `NEED_MET` without failing on it |
+| 82 | A slot that closes counts as a decision | Tried, open | The checker's half is fixed: `NEED_MET` fails a missed or late action (`tests/check/test_misses.py`). So is the manual's ([238](bug-238-documents-promise-less.md)). Tests on real processes print `NEED_MET` without failing on it |
 | 83 | Freshness bounds only the rechecked prefix | No broken promise | Reasoning takes up to 8 s, so no prefix from its start can be 2 s old. The gate checks the premises at the commit |
 | 84 | Only summaries and traces diverge | No broken promise | That is what the brief asks to differ |
 | 85 | Missed goals of speed | No broken promise | They were goals. The promise is 15 s |
