@@ -182,3 +182,15 @@ def test_a_removal_is_acknowledged_only_once_a_majority_would_refute_a_drill_at_
         cluster.json("DELETE", "/v1/machines/n6")
         kill_all(cluster)
         assert len(listing_it()) <= 2
+
+
+def test_a_removal_that_is_sent_again_gets_its_first_answer_though_the_machine_is_back(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        n6 = {"machine": f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "zone": 0}
+        sites, key = [Site.load(cluster.folder, name) for name in cluster.names], {"Idempotency-Key": "k"}
+        cluster.json("POST", "/v1/machines", n6)
+        eventually(lambda: cluster.http("DELETE", "/v1/machines/n6", headers=key)[0] == 200, "the removal")
+        cluster.json("POST", "/v1/machines", n6)
+        eventually(lambda: all(len(roster.read(one).machines) == 6 for one in sites), "rosters with n6")
+        assert cluster.http("DELETE", "/v1/machines/n6", headers=key)[0] == 200
+        assert "n6" in str(cluster.json("GET", "/v1/machines"))

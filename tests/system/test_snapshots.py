@@ -123,7 +123,7 @@ def test_a_worker_that_saw_a_generation_in_the_future_begins_only_one(tmp_path):
     with running_cluster(tmp_path) as cluster:
         worker, future = add_worker(cluster), int(time.time()) + 10**6
         cluster.kill("n6")
-        (kept := worker.data / "sighting").write_bytes(
+        (kept := worker.data / "sighting-0").write_bytes(
             records.encode(Sighting(worker.cluster.id, future, 1, 1.0))
         )
         cluster.start("n6")

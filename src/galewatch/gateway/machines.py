@@ -121,7 +121,9 @@ async def _wait_until_unlisted(backend: Backend, name: str) -> None:
 
     Until then, a restore drill there could pass for this cluster's recovery. See `node/peers.py`.
     """
-    members = [one for one in (await _enlisted(backend)).values() if one.holds_log]
+    if name in (machines := await _enlisted(backend)):
+        return  # The request is a repeat, and the machine has since been added again.
+    members = [one for one in machines.values() if one.holds_log]
     with (
         contextlib.closing(Fanout(backend.site, Port.SUPERVISOR)) as supervisors,
         contextlib.suppress(TimeoutError),

@@ -12,7 +12,8 @@ from galewatch.log.sightings import Lookout, Sighting
 
 class WorkersLookout:
     def __init__(self, site: Site) -> None:
-        self._site, self._path = site, site.data / "sighting"
+        self._site, self._path = site, site.data / f"sighting-{site.cluster.generation}"
+        """One for each recovery's bundle: what it saw in a drill says nothing of the original."""
         self._last: Sighting | None = None
         with contextlib.suppress(OSError):
             self._last = sightings.unpack(self._path.read_bytes())
