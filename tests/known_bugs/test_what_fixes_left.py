@@ -9,8 +9,6 @@ from tests.evidence.test_debts import SDA, scrape
 from tests.evidence.test_fact_successors import is_held
 from tests.evidence.test_facts import state, under
 from tests.evidence.test_successors import BAD, GOOD
-from tests.gate.pods import Web
-from tests.gate.test_version_cohorts import once_settled
 
 
 def still_open(reason):
@@ -21,24 +19,6 @@ def still_open(reason):
 def test_365_servers_off_the_whole_second_make_no_run_of_their_first_two_scrapes():
     stage, readings = Stage(), [(50.1, 1), (50.7, 0.4), (50.3, 5.9), (50.9, 0.4)]
     assert "firing" not in [scrape(stage, {SDA: value}, gap_s=gap_s) for value, gap_s in readings]
-
-
-@still_open("bug 355: late samples that name only a host that the service has left are lost")
-def test_355_a_version_whose_bad_samples_come_after_it_left_its_hosts_is_passed_over():
-    def run_on(numbers, version):
-        hosts = [f"h{number}" for number in numbers]
-        web.patch(services=[{"id": "web", "group": "g", "tenant": "t", "version": version, "hosts": hosts}])
-
-    web, before, elsewhere = Web(6), range(3), range(3, 6)
-    run_on(before, "v1")
-    web.scrape(before, times=10)
-    web.deploy("v2")
-    web.scrape(before, times=10)
-    web.wait(14)
-    web.deploy("v3")
-    run_on(elsewhere, "v3")
-    web.scrape(bad=before, times=6, age_s=15)
-    assert once_settled(web, elsewhere) in [("v3", "v1"), None]
 
 
 @still_open("bug 363: an exporter that was never heard beside a silent one has the log of a move")

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Refusal
-from galewatch.evidence.event import Event, pod_number
+from galewatch.evidence.event import NO_INSTANCE, Event, pod_number
 from galewatch.evidence.frame import Frame, pack_frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.samples import Samples
@@ -62,7 +62,7 @@ def meant(event, services):
     ]
     if len(fitting) != 1 or not (event.host or event.instance):
         return None
-    return (service.id, fitting[0].host, None, fitting[0].id), 0
+    return (service.id, fitting[0].host, None, fitting[0].id), 0 if event.instance else NO_INSTANCE
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -173,7 +173,7 @@ def test_a_number_for_a_service_on_a_host_follows_it_into_a_list_of_instances():
     (held,) = numbers_of([key], index_of(world), 64).tolist()
     world.apply(Patch(services=[listing("a", Instance("p", "h0"))]))
     entry = entry_of(column_of(held, 64).rows(index_of(world)))
-    assert counted(Samples.read([entry]), world) == [(("a", "h0", None, "p"), 0)]
+    assert counted(Samples.read([entry]), world) == [(("a", "h0", None, "p"), NO_INSTANCE)]
     assert Frame(entry).events(world.catalog, 0, 1) == [Event(1.0, *key, 1)]
 
 
