@@ -66,9 +66,11 @@ def test_only_bad_rollouts_call_for_a_rollback(long_run):
     )
 
 
-def test_hosts_alone_make_a_hotfix_look_guilty(long_run):
-    needed, _ = stories_with_a_rollback(replace(WORKLOAD, named=False))
-    assert needed["hotfix"] > 1
+def test_hosts_alone_call_for_no_rollback_once_a_hotfix_has_a_healthy_host(long_run):
+    needed, told = stories_with_a_rollback(replace(WORKLOAD, named=False))
+    assert needed["bad rollout"] == told["bad rollout"] > 1
+    # One fires in the moment before its first host is replaced.
+    assert (needed["hotfix"], told["hotfix"]) == (1, 17)
 
 
 def test_a_rollback_replaces_every_instance_and_ends_the_rollout():

@@ -352,6 +352,20 @@ def test_an_idle_archive_is_looked_at_in_every_round(play, monkeypatch):
     play(story)
 
 
+def test_segments_stay_on_disk_until_the_first_seal(play):
+    async def story(scene):
+        await scene.fill(4)
+        confirmed = scene.stage.write().index
+        for member in scene.stage.members.values():
+            member.store.ledger.attested.confirmed = confirmed
+        for _ in range(200):
+            scene.stage.write()
+        await asyncio.sleep(0.5)
+        assert max(marker.last_index for marker in scene.markers()) <= confirmed
+
+    play(story)
+
+
 def test_segments_stay_on_disk_until_two_seals_have_passed_them(play):
     async def story(scene):
         members = scene.stage.members.values()

@@ -74,6 +74,15 @@ def _moment(release: Release) -> Moment:
     return Moment(release.date, release.position)
 
 
+def _newcomers(members: list[Member], versions: Versions, release: Release) -> tuple[list[Member], int]:
+    """The entries of `hosts` that have joined since a deploy, and how many suggest that it went to these
+    alone. One is an ordinary move, unless the inventory has had that version."""
+    deploy = versions.origin(release)
+    may_be_rollout = deploy.by == "notice" and not any(each.is_named for each in members)
+    new = [each for each in members if may_be_rollout and each.joined.date >= deploy.date]
+    return new, 1 if deploy.version in versions.ever_shown else 2
+
+
 class Deploys:
     def __init__(self, log: Log, epoch: Callable[[], Epoch], history: Callable[[int], SeriesHistory]) -> None:
         self._log, self._epoch, self._history = log, epoch, history
@@ -152,6 +161,22 @@ class Deploys:
             for member, fold in zip(members, folds, strict=True)
         ]
 
+    def spares_newcomers(self, service: str, premise: Premise) -> bool:
+        """Whether the errors may be an older version's: the service lists only hosts, and those that have
+        joined since its deploy may show none."""
+        versions, condition = self.versions(service), self._epoch().policy.conditions[premise.condition]
+        if self._epoch().policy.signals[condition.signal].of != "instance":
+            return False
+        low, high = condition.fires.interval
+
+        def is_failing(member: Member) -> bool:
+            are_bad = [low < each.value < high for each in self._kept(service, condition.signal, member)]
+            return bool(are_bad) and all(are_bad[-condition.samples :])
+
+        new, fewest = _newcomers(list(self.roster(service).present.values()), versions, versions.latest)
+        failing = sum(map(is_failing, new))
+        return len(new) - failing >= fewest and failing <= share_of(premise.on_more_than, len(new))
+
     def _runs(self, service: str, release: Release, member: Member, possible: int, fired: Fired) -> Answers:
         """Whether it runs that release's version."""
         if member.version is not None:
@@ -226,8 +251,8 @@ class Deploys:
         if not (then and condition in then.conditions.values()):
             yield from EITHER
             return
-        are_named = any(member.is_named for member in roster.ever)
-        if are_named and Tells.BLURRED in self._open_words(service, premise, old, release, math.inf):
+        may_have_left = any(member.is_named or member.left != NEVER for member in roster.ever)
+        if may_have_left and Tells.BLURRED in self._open_words(service, premise, old, release, math.inf):
             yield from EITHER
         members = roster.at(dated)
         if reshaped and not all(member.version for member in [*members, *roster.at(NEVER)]):
@@ -323,6 +348,11 @@ class Deploys:
         }
         listed = self._members(service, condition.signal, roster.at(end))
         at_end = [each for each in listed if each in said]
+        new, fewest = _newcomers(at_end, versions, deploy)
+        if len(new) >= fewest:
+            is_unanimous = len({said[each].word for each in at_end}) == 1
+            if not (is_unanimous and all(said[each].has_spoken for each in new)):
+                return {Tells.NOTHING, *(said[each].word for each in at_end)} - {Tells.WELL, Tells.FIRING}
         there = Counter(said[each].word for each in at_end if said[each].has_spoken)
         if there[Tells.FIRING] > max(share_of(premise.on_more_than, len(listed)), len(listed) > 1):
             return set()

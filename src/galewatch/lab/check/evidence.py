@@ -232,7 +232,11 @@ class Evidence:
         """The series that are as the premise wants them, and how many of those are still too few."""
         if kind.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             condition = self.epoch.policy.conditions[premise.condition]
-            return backing(premise, self.deploys.witnesses(subject.id, condition), surely, since)
+            backers, too_few = backing(premise, self.deploys.witnesses(subject.id, condition), surely, since)
+            may_be_old = surely and len(backers) > too_few and premise.state == "firing"
+            if may_be_old and self.deploys.spares_newcomers(subject.id, premise):
+                return [], too_few
+            return backers, too_few
         folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
         backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
         return backers, share_of(premise.on_more_than, len(folds))

@@ -20,7 +20,7 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
     _check_shown(record, log, history, findings)
     slack = LOG_TIME_ERROR_S + record.run.clock_error_s
     taken = {sent.order for sent in record.all(OrderSent) if sent.status == 200}
-    lost = [(log.time_at(each.decided) - slack, each.time) for each in record.all(Restore)]
+    lost = [(log.time_at(each.kept) - slack, each.time) for each in record.all(Restore)]
     for call in record.all(Execute):
         if call.id not in history.acts or call.time >= history.complete_until - record.run.clock_error_s:
             continue

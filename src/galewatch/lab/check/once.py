@@ -91,6 +91,7 @@ def _check_states(
     forgotten = {s.id for s in record.all(Settle) if s.state == "void" and (s.id, s.attempt) in started}
     kept = max((restore.kept for restore in record.all(Restore)), default=0)
     doubted = {id_ for id_, (decision, _) in history.acts.items() if decision.position <= kept}
+    doubted -= {id_ for (id_, at), outcome in log.orders.results.items() if at <= kept and outcome == "done"}
     for read in record.all(ActionRead):
         if (view := read.view) is None:
             continue
