@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import sys
 import time
 from email.utils import formatdate
 from types import SimpleNamespace
@@ -11,6 +12,7 @@ import pytest
 from galewatch.bell import Bell
 from galewatch.cluster.config import ModelSettings
 from galewatch.replica import worker
+from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import BoundedReasoner, Meter
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import Conclusion
@@ -42,6 +44,21 @@ def test_a_long_retry_after_is_kept_and_is_a_trouble(spelt):
 
         assert 7000 < asyncio.run(scene()).retry_after_s < 7201
     assert [trouble.key for trouble in reasoners.troubles] == ["reasoner_failing"]
+
+
+@pytest.mark.parametrize("when", ["loading", "reasoning"])
+def test_a_reasoner_that_calls_exit_abstains(when, monkeypatch):
+    async def reason(_):
+        raise SystemExit(1)
+
+    def make(_):
+        return SimpleNamespace(reason=reason) if when == "reasoning" else sys.exit(1)
+
+    async def scene():
+        return await outcome_of(machine().open(setting_for("python:x")))
+
+    monkeypatch.setattr(setting, "entry_point", lambda _: SimpleNamespace(load=lambda: make))
+    assert asyncio.run(scene()).outcome == "failed"
 
 
 def bounded(open_model, timeout_s=0.05):

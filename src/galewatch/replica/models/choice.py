@@ -1,12 +1,14 @@
 """Which reasoner a machine uses: the stand-in, or its zone's model."""
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 from functools import partial
 from importlib import import_module
 
 from galewatch.cluster.config import ModelSettings, ReasonerSettings, Site
 from galewatch.replica.models import setting
-from galewatch.replica.models.bounds import BoundedReasoner, Charge, Meter, Model
+from galewatch.replica.models.bounds import Abstention, BoundedReasoner, Charge, Meter, Model
 from galewatch.replica.reasoner import Conclusion, Question, Reasoner, SeededReasoner
 from galewatch.trouble import Trouble
 
@@ -51,10 +53,21 @@ class _Supplied:
     """An entry point's reasoner. What it spends is its own affair."""
 
     def __init__(self, model: ModelSettings) -> None:
-        self._reasoner: Reasoner = setting.entry_point(model).load()(model)
+        with _despite_exits():
+            self._reasoner: Reasoner = setting.entry_point(model).load()(model)
 
     async def answer(self, question: Question, charge: Charge) -> Conclusion:
-        return await self._reasoner.reason(question)
+        with _despite_exits():
+            return await self._reasoner.reason(question)
 
     async def close(self) -> None:
         pass
+
+
+@contextlib.contextmanager
+def _despite_exits() -> Iterator[None]:
+    """A library that finds no key may call `sys.exit`, which would end the event loop."""
+    try:
+        yield
+    except SystemExit:
+        raise Abstention("failed", "it raised SystemExit") from None
