@@ -331,3 +331,19 @@ def test_a_note_whose_append_was_lost_is_sent_again():
     scene.run(blocked, 3)
     scene.rig.record = record
     assert scene.run(blocked, 5).act.note == "blocked: a lock"
+
+
+@pytest.mark.parametrize("answers_after_the_stop", [False, True])
+def test_a_stop_on_full_disks_aborts_a_call_though_nothing_else_can_be_logged(
+    monkeypatch, answers_after_the_stop
+):
+    def answer(_, call, __):
+        return (call.verb != "execute" or (answers_after_the_stop and is_full)) and Outcome.RUNNING
+
+    is_full = False
+    scene = Scene().run(answer, 2)
+    scene.rig.record(records.Stop(True))
+    monkeypatch.setattr(scene.rig, "record", lambda _: None)
+    is_full = True
+    assert scene.run(answer, 4).calls("abort")
+    assert len(scene.run(answer, 60).calls("abort")) <= 5, "one from each machine is enough"

@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import os
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -10,6 +12,7 @@ from galewatch.cluster import local_stop
 from galewatch.errors import Unavailable
 from galewatch.gate import records
 from galewatch.node import stop_switch
+from tests.gate.rig import Rig
 
 
 class Machine:
@@ -32,6 +35,7 @@ class Machine:
         monkeypatch.setattr(stop_switch, "write_file", write_unless_full)
         monkeypatch.setattr(stop_switch, "LogClient", lambda _: self)
         monkeypatch.setattr(stop_switch, "LOGGED_WITHIN_S", 0.01)
+        monkeypatch.setattr(stop_switch, "SAVED_WITHIN_S", 30)
         monkeypatch.setattr(stop_switch, "RETRY_S", 0.01)
 
     async def append(self, _, record, resend):
@@ -52,7 +56,10 @@ class Machine:
             try:
                 async with asyncio.timeout(30):
                     await self.has_started.wait()
-                    return await scenario(switch)
+                    await switch._tried.wait()
+                    result = await scenario(switch)
+                    await switch._tried.wait()
+                    return result
             finally:
                 serving.cancel()
 
@@ -97,3 +104,41 @@ def test_the_note_is_the_record_alone_as_earlier_releases_read_it(tmp_path, monk
     machine = Machine(tmp_path, monkeypatch)
     machine.run(lambda switch: switch._stop("a reason"))
     assert records.unpack_record((tmp_path / "witness/n1.halted").read_bytes()).reason == "a reason"
+
+
+@pytest.mark.parametrize("has_quorum", [True, False])
+def test_a_stalled_disk_holds_up_neither_the_halt_nor_the_stop(tmp_path, monkeypatch, has_quorum):
+    async def scenario(switch):
+        monkeypatch.setattr(stop_switch, "SAVED_WITHIN_S", 0.01)
+        monkeypatch.setattr(stop_switch, "LOGGED_WITHIN_S", 20 if has_quorum else 0.01)
+        monkeypatch.setattr(os, "fsync", lambda _: finished.append(thawed.wait(25)))
+        answer = await switch._stop("")
+        seen = answer.outcome, bool(answer.unsaved), switch.halted.is_set(), list(finished)
+        thawed.set()
+        return seen
+
+    machine, thawed, finished = Machine(tmp_path, monkeypatch), threading.Event(), []
+    machine.has_quorum = has_quorum
+    assert machine.run(scenario) == (
+        ("stopped", False, False, []) if has_quorum else ("halted", True, True, [])
+    )
+
+
+def test_a_second_stop_counts_though_the_first_was_logged_unheard_and_lifted(tmp_path, monkeypatch):
+    class Deaf(Machine):
+        async def append(self, kind, record, resend):
+            rig.record(records.unpack_record(record))
+            await super().append(kind, record, resend)
+
+    async def scenario(switch):
+        await switch._stop("first")
+        while not rig.gate.memory.controls.stop:
+            await asyncio.sleep(0)
+        rig.record(records.Stop(False))
+        await switch._stop("second")
+        machine.has_quorum = True
+        await switch.clear.wait()
+
+    rig, machine = Rig(), Deaf(tmp_path, monkeypatch)
+    machine.run(scenario)
+    assert rig.gate.memory.controls.stop.reason == "second"

@@ -1,6 +1,5 @@
 """`galewatch stop --local`: the stop switch of a machine that runs on this one."""
 
-import contextlib
 import socket
 from pathlib import Path
 
@@ -18,8 +17,13 @@ def stop_locally(cluster: Path, reason: str) -> None:
     folder = folder_of(cluster)
     settings, halted, refusal = load_cluster(folder), {}, None
     for machine in settings.machines:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
+        try:
             answer = _ask(settings, machine, reason[: local_stop.REASON_MAX])
+        except TimeoutError:
+            refusal = f"{machine.name} is running, but has not answered: run this on another machine"
+        except (OSError, msgspec.DecodeError):
+            continue
+        else:
             if answer.outcome == "stopped":
                 return
             if answer.outcome == "halted":

@@ -8,12 +8,12 @@ Invariants:
 - Every call about an attempt goes to the actuator that its claim names, whatever the setting is by then.
 - It neither takes nor keeps work for an actuator that it cannot use, so that work falls to another machine.
 - An abort does not depend on the claimant, which may never hear of it. If the action goes on, each executor
-  tells the target itself.
+  tells the target itself. Nor does it depend on the log, which takes no claim while its disks are full.
 """
 
 import math
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import xxhash
@@ -34,6 +34,8 @@ RENEW_S = 2.0
 ABANDONED_AFTER_S = 6.0
 EXECUTE_PATIENCE_S = 10.0
 """A call that has not returned by then stays open, and its attempt is settled beside it."""
+ABORT_PATIENCE_S = 3.0
+"""An abort waits no longer than this for the records that should come before it."""
 SETTLE_EVERY_S = 1.0
 UNKNOWN_SETTLE_EVERY_S = 30.0
 RETRY_BACKOFF_MAX_S = 8.0
@@ -52,6 +54,8 @@ class Call:
     ticket: int
     reason: str = ""
     """For an abort."""
+    is_unlogged: bool = False
+    """An abort that went ahead of its claim to settle. Its answer decides nothing."""
 
 
 @dataclass
@@ -77,6 +81,7 @@ class Job:
     """What the target last said of its progress, until that has been sent to the log."""
     renewed: float = 0
     abort_heard: float = math.inf
+    abort_due: float = 0
     abort_answered: bool = False
     """The target has answered an abort from this executor."""
 
@@ -165,6 +170,12 @@ class Executor:
         if job is None or job.ticket != call.ticket:
             return
         outcome, note, was_lost = reply.outcome, shorten(reply.note, NOTE_MAX), job.answer_lost
+        if call.verb == "abort":
+            job.abort_due = now + max(ABORT_PATIENCE_S, min(reply.wait_s, TARGET_WAIT_MAX_S))
+        if call.is_unlogged:
+            job.asking = None if job.asking == call.verb else job.asking
+            job.abort_answered |= outcome not in (Outcome.LOST, Outcome.UNSENT)
+            return
         if call.verb == "execute":
             job.executing_since, job.due = None, now + SETTLE_EVERY_S / 2
             job.deferred = note if outcome is Outcome.DEFERRED else None
@@ -198,6 +209,8 @@ class Executor:
         if ours and not job.executed:
             job.executed, job.renewed = True, now
             return self._call(job, "execute")
+        if usable and self._abort_is_overdue(job, now, ours):
+            return replace(self._call(job, "abort"), is_unlogged=True)
         if job.result is not None:
             if now < job.due:
                 return None
@@ -224,6 +237,14 @@ class Executor:
             return self._claim(job, now, to_settle=True)
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
         return self._call(job, verb)
+
+    def _abort_is_overdue(self, job: Job, now: float, ours: bool) -> bool:
+        if job.act.state != "claimed" or job.abort_answered or job.asking == "abort":
+            return False
+        if job.result and job.result.outcome != "started":  # It has ended, or the target cannot be told.
+            return False
+        patience_s = ABORT_PATIENCE_S + (0 if ours else ABANDONED_AFTER_S + self._turn_s(job.act))
+        return now >= max(job.abort_heard + patience_s, job.abort_due)
 
     def _result_of(self, job: Job, outcome: Outcome, note: str) -> Result | None:
         if outcome is Outcome.VOID and (job.started or job.act.started):

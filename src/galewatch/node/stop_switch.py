@@ -2,6 +2,7 @@
 
 A stop first halts this machine's executor. It is then sent to the log, again and again under one key, until
 the log has it. Only then may the executor run again: from there on the log's stop binds it.
+Neither waits for the disk, where a note keeps the halt across a restart.
 """
 
 import asyncio
@@ -27,7 +28,7 @@ from galewatch.trouble import Trouble
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.2
-LOGGED_WITHIN_S = 4.0
+LOGGED_WITHIN_S, SAVED_WITHIN_S = 4.0, 2.0
 KEEP_OPEN_EVERY_S = 10.0
 NOTE_BYTES = 8192
 """Room for a stop with the longest reason."""
@@ -55,13 +56,23 @@ class HaltNote:
     def read(self) -> bytes:
         return self._path.read_bytes() if self._path.exists() else b""
 
-    def reserve(self) -> None:
+    def keep(self, record: bytes) -> None:
+        """With no record, it keeps only the room for one."""
+        if record != self.read():
+            if record:
+                self._write(record)
+            else:
+                self._erase()
+        if not record:
+            self._reserve()
+
+    def _reserve(self) -> None:
         if not self._spare.exists():
             self._spare.parent.mkdir(exist_ok=True)
             write_file(self._spare, bytes(NOTE_BYTES))
 
-    def write(self, record: bytes) -> None:
-        self.reserve()
+    def _write(self, record: bytes) -> None:
+        self._reserve()
         with self._spare.open("r+b") as spare:
             spare.write(record)
             spare.truncate()
@@ -70,7 +81,7 @@ class HaltNote:
         self._spare.replace(self._path)
         sync(self._path.parent)
 
-    def erase(self) -> None:
+    def _erase(self) -> None:
         self._path.replace(self._spare)
         sync(self._path.parent)
         with self._spare.open("r+b") as spare:
@@ -83,7 +94,9 @@ class StopSwitch:
         self._log = LogClient(site)
         self._note = HaltNote(site.witness.with_name(f"{site.machine.name}.halted"))
         self._unsaved = ""
-        """Why the note could not be written."""
+        """Why the note is not as it should be."""
+        self._changed, self._tried = asyncio.Event(), asyncio.Event()
+        """The record has changed since the last try to save it; the present one has had a try."""
         self._record, self._obstacle = b"", "the log has not answered"
         self.halted, self.clear = asyncio.Event(), asyncio.Event()
         """Exactly one of the two is set."""
@@ -103,7 +116,7 @@ class StopSwitch:
         address = local_stop.address(self._site.cluster, self._site.machine)
         listener = await asyncio.start_unix_server(self._converse, address, limit=local_stop.LINE_BYTES_MAX)
         with contextlib.closing(listener), contextlib.closing(self._log):
-            await asyncio.gather(self._reserve_note(), self._keep_logging(), self._keep_connections_open())
+            await asyncio.gather(self._keep_saving(), self._keep_logging(), self._keep_connections_open())
 
     async def _converse(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         challenge = secrets.token_hex(16).encode() + b"\n"
@@ -123,51 +136,54 @@ class StopSwitch:
             writer.write(msgspec.json.encode(answer) + b"\n")
 
     async def _stop(self, reason: str) -> local_stop.Answer:
-        if self.clear.is_set():
-            author = f"the owner of {self._site.machine.name}"
-            self._hold(pack_record(_Stop(True, author, reason, key=secrets.token_hex(16))))
-            self._save()
-            if self._unsaved:
-                log.error("a restart of this machine would lift its halt: %s", self._unsaved)
-        try:
+        """Each has a new key, since an earlier one may have been logged unheard, and lifted."""
+        author = f"the owner of {self._site.machine.name}"
+        self._hold(pack_record(_Stop(True, author, reason, key=secrets.token_hex(16))))
+        with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.clear.wait(), LOGGED_WITHIN_S)
-        except TimeoutError:
-            return local_stop.Answer("halted", self._obstacle, self._unsaved)
-        return local_stop.Answer("stopped")
-
-    def _save(self) -> None:
-        try:
-            self._note.write(self._record)
-            self._unsaved = ""
-        except OSError as error:
-            self._unsaved = str(error)
+            return local_stop.Answer("stopped")
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._tried.wait(), SAVED_WITHIN_S)
+        if self._unsaved:
+            log.error("a restart of this machine would lift its halt: %s", self._unsaved)
+        return local_stop.Answer("halted", self._obstacle, self._unsaved)
 
     def _hold(self, record: bytes) -> None:
-        self._record = record
+        self._record, self._unsaved = record, "the disk has not answered" if record else ""
         (self.clear if record else self.halted).clear()
         (self.halted if record else self.clear).set()
+        self._tried.clear()
+        self._changed.set()
 
     async def _keep_logging(self) -> NoReturn:
         while True:
             await self.halted.wait()
             try:
-                await self._log.append(Kind.STOP, self._record, resend=True)
+                await self._log.append(Kind.STOP, record := self._record, resend=True)
             except Unavailable as error:
                 self._obstacle = str(error)
-                if self._unsaved:
-                    self._save()
                 await asyncio.sleep(RETRY_S)
                 continue
             log.warning("all actions were stopped from this machine")
-            with contextlib.suppress(OSError):  # If it stays, its key keeps it from taking effect twice.
-                self._note.erase()
-            self._hold(b"")
+            if record == self._record:
+                self._hold(b"")
 
-    async def _reserve_note(self) -> None:
+    async def _keep_saving(self) -> NoReturn:
+        """If a note outlasts its stop, its key keeps it from taking effect twice."""
         while True:
-            with contextlib.suppress(OSError):  # The disk is full already, and may not stay so.
-                return self._note.reserve()
-            await asyncio.sleep(KEEP_OPEN_EVERY_S)
+            await self._changed.wait()
+            self._changed.clear()
+            try:
+                failure = ""
+                await asyncio.to_thread(self._note.keep, self._record)
+            except OSError as error:
+                failure = str(error)
+            if not self._changed.is_set():
+                self._unsaved = failure
+                self._tried.set()
+            if failure:
+                self._changed.set()
+                await asyncio.sleep(RETRY_S)
 
     async def _keep_connections_open(self) -> NoReturn:
         """Once certificates have expired no connection can be made, but the agent goes on over old ones."""
