@@ -137,4 +137,37 @@ Three more changes were read by someone who did not write them:
 | A worker that nobody lists is heard again (416) | Looser than for an hour before, and as in 0.6.0. Bug 236's expected failure covers workers again |
 | The planted failure to stand down moved with its code (393) | The same bug, in the simulator's list and the chaos runs' |
 
-The checker's change for bug 439 is stricter. Nobody but its author has read it.
+## The third review: 604e761 to b8b8f8c
+
+A model-run reviewer that wrote none of them read every change to the tests and to `lab`, declared or not. "Caught" means that the fault was
+planted, and the test failed. Other rows were only read. Nobody else has reviewed what the reviewer added.
+
+| change | verdict |
+|---|---|
+| The checker doubts a deploy whose new hosts disagree (229) | **Looser, and justified:** the old one required rollbacks where the gate rightly pages. In four dense scripts with only hosts it requires 33 rollbacks for 39, and the gate takes all 33. Forty rehearsals require 480 actions, as before. As proposed, one moved host excused any verdict: now it must be a rollout's, as in the gate (`tests/check/test_new_hosts.py`). It still allows more than the gate for a silent new host, and never forbids the rollback |
+| After a restore, an action may be `unknown` and a call may lack its claim | **Too wide.** Now not an action that was done before the cut, nor a call from before it (`tests/check/test_restores.py`). 16 `disasters` and 10 `upgrades` seeds pass |
+| After an upgrade from a backup, decisions past the last mark count as lost | Justified: the marks that released them were in the lost end |
+| Restored and discovery runs are judged; five more hunts; three trial stories | Stricter. Discovery's patches come from the log, so only the comparison with the source is independent |
+| An heir runs the version after its patch (432) | Another single answer. The old order is caught |
+| A version that spikes kept from healing is passed over (157) | As strict: one answer is required. It changes one story in 10,000 |
+| A successor that never stated a fact does not end it (359, 382) | Other answers, on the side of not acting. Caught: ending it on silence, without silence, never, by a backlog, and under any labels |
+| A probed instance keeps its host (438) | As strict about the harm. Caught |
+| The ration's constants (433, 434) | **Looser.** A slow gate may be 6.3 s behind for 1.2 s, and for notices only three times slower for four. That is the price of the promised burst. The bounds followed the constants, and are now numbers. A doubled credit and a larger share are caught |
+| No change of leader when every link is full; orders during a wait for the gate | Stricter. Both caught |
+| The expected failures of 355, 359, 365 and 372; `NO_INSTANCE` in `test_naming` | The old stories are passing tests, or narrower ones. For 372 the old one had no labels in its log. 355's page is caught |
+| The checker for 439 | Stricter, but **no test held it.** `tests/check/test_half_undone.py` now does. The gate's test catches its fault |
+| 419's test | It caught no room at all, but **not room given at once**. Now it does |
+| 443's test | As strict. Caught |
+| The stand-ins of 104 | As strict. Caught: offers that count, and binding at two |
+| The stand-in of 125 | It caught archiving past one seal or both, but **not before the first**. `test_segments_stay_on_disk_until_the_first_seal` does |
+| Claims wait for the start check (109) | **Nothing failed if the log ignored the check**, since it mostly wins the race. `tests/log/test_start_check.py` now goes through the log's own write path |
+
+### Timing
+
+| test | what could fail it on a busy host |
+|---|---|
+| A removal waits for a majority | It waited for the rosters' files, but supervisors read those 0.1 s later. It now asks the supervisors |
+| A repeated removal; a forgotten action's page | One try. They now wait |
+| No action gets ahead of a worker's memory | Its stand-in might not listen yet, and is now waited for. It still has the product's 5 s to answer |
+
+Not traced: in those four scripts, run in one process, the checker finds seven or more throttles late or missed in each. The one that was also run at 604e761 has seven there too.

@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -10,6 +11,7 @@ from galewatch.gate.records import Claim, Steps, Stop
 from galewatch.log import api, start_check
 from galewatch.log.entries import Head, Kind, Latest
 from galewatch.log.orders import pack_record
+from galewatch.log.server import _Process
 from galewatch.log.sightings import Sighting
 
 CLAIM = Claim("a", 1, "n1/x/1", 0)
@@ -28,7 +30,9 @@ class Scene:
         )
 
     def holds(self, record):
-        return bool(self.check.objection(api.Write(Kind.RECORD, pack_record(record), [])))
+        server = mock.Mock(_start_check=self.check)
+        _Process._let_write(server, 1, api.Write(Kind.RECORD, pack_record(record), []))
+        return not server._member.append.called
 
     async def sighting(self):
         self.held.append(self.holds(CLAIM) and self.holds(Steps([CLAIM])) and not self.holds(Stop(True)))

@@ -15,9 +15,10 @@ from galewatch.gateway import machines
 from galewatch.lab.bench.ports import free_ports
 from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, Peers
 from galewatch.wire import machine
+from galewatch.wire.fanout import Fanout
 from galewatch.wire.rpc import Server
 from tests.cluster import running_cluster
-from tests.programs import eventually
+from tests.programs import PATIENCE_S, eventually
 from tests.system.repairs import kill_all, new_ports
 
 RECOVERED = 1000
@@ -171,14 +172,20 @@ def test_a_removal_is_acknowledged_only_once_a_majority_would_refute_a_drill_at_
     def listing_it():
         return [one for one in sites if any(m.name == "n6" for m in roster.read(one).machines)]
 
+    async def supervisors_listing_it():
+        """Each reads its roster a moment after that is written."""
+        with contextlib.closing(Fanout(sites[0], Port.SUPERVISOR)) as supervisors:
+            told = await supervisors.ask([one.machine for one in sites], machine.STATUS, None)
+        return sum(any(m.name == "n6" for m in one.roster.machines) for one in told.values())
+
     with running_cluster(tmp_path) as cluster:
         sites = [Site.load(cluster.folder, name) for name in cluster.names]
         cluster.json(
             "POST", "/v1/machines", {"machine": f"n6=127.0.0.1:{new_ports(['n6'])['n6']}", "zone": 0}
         )
-        eventually(lambda: listing_it() == sites, "rosters with n6")
+        eventually(lambda: asyncio.run(supervisors_listing_it()) == len(sites), "rosters with n6")
         with cluster.paused("gateway", "n3", "n4", "n5"):  # It is they that write the rosters.
-            assert cluster.http("DELETE", "/v1/machines/n6", on="n1")[0] == 503
+            assert cluster.http("DELETE", "/v1/machines/n6", on="n1", timeout=PATIENCE_S)[0] == 503
         cluster.json("DELETE", "/v1/machines/n6")
         kill_all(cluster)
         assert len(listing_it()) <= 2
@@ -192,5 +199,5 @@ def test_a_removal_that_is_sent_again_gets_its_first_answer_though_the_machine_i
         eventually(lambda: cluster.http("DELETE", "/v1/machines/n6", headers=key)[0] == 200, "the removal")
         cluster.json("POST", "/v1/machines", n6)
         eventually(lambda: all(len(roster.read(one).machines) == 6 for one in sites), "rosters with n6")
-        assert cluster.http("DELETE", "/v1/machines/n6", headers=key)[0] == 200
+        assert cluster.ask("DELETE", "/v1/machines/n6", headers=key)[0] == 200
         assert "n6" in str(cluster.json("GET", "/v1/machines"))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import socket
 import threading
 import time
 
@@ -93,9 +94,14 @@ def worker_whose_lookout_is_late(site, seen):
         await asyncio.to_thread(ended.wait)
         serving.cancel()
 
+    def is_listening():
+        with socket.socket() as probe:
+            return not probe.connect_ex((site.machine.host, site.machine.port + Port.SUPERVISOR))
+
     ended = threading.Event()
     (thread := threading.Thread(target=lambda: asyncio.run(serve()))).start()
     try:
+        eventually(is_listening, "the worker")
         yield
     finally:
         ended.set()

@@ -12,6 +12,7 @@ from tests.actuators.kubernetes.scene import action, drained
 from tests.cluster import running_cluster, samples
 from tests.programs import eventually
 from tests.system.repairs import drain, is_stopped, kill_all, put_back
+from tests.system.test_snapshots import pages
 
 
 def test_a_label_that_the_log_lacks_stops_the_cluster_before_it_repeats_the_action(plane, tmp_path):
@@ -30,7 +31,7 @@ def test_a_label_that_the_log_lacks_stops_the_cluster_before_it_repeats_the_acti
         cluster.send(samples("hw_errors", 50, host="h7"))
         eventually(lambda: is_stopped(cluster) or plane.is_cordoned("h7"), "a stop or a second drain")
         assert not plane.is_cordoned("h7")
-        assert any(lost in page["summary"] for page in cluster.json("GET", "/v1/overview")["pages"])
+        eventually(lambda: any(lost in summary for summary in pages(cluster)), "a page that names it")
 
         generation = eventually(lambda: cluster.status()["generation"], "a new generation")
         cluster.json("POST", "/v1/resume", {})

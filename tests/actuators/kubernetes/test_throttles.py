@@ -288,12 +288,16 @@ def test_a_rollback_that_the_log_no_longer_has_under_way_gets_no_room_beyond_its
 
 
 def test_a_stalled_rollout_leaves_other_pods_their_own_room(plane, name, monkeypatch):
+    monkeypatch.setattr("galewatch.actuators.kubernetes.throttle.STALLED_S", 3600)
     start(plane, name, 1)
     add_task(plane, name, "first")
     throttle = throttled(plane, name)
     release(plane, name)  # No kubelet runs, so its new pod is never ready.
     eventually(lambda: tend(plane, throttle) or len(web(plane, name)) == 2, "the new pod")
     plane.kubectl("delete", "pod/first", "-n", name)
+    eventually(lambda: quota(plane, name)["status"]["used"]["pods"] == "2", "the quota's count")
+    tend(plane, throttle)
+    assert all(refusal(plane, name) for _ in range(5)), "it has not stalled yet"
     monkeypatch.setattr("galewatch.actuators.kubernetes.throttle.STALLED_S", 1)
 
     eventually(lambda: tend(plane, throttle) or not add_task(plane, name, "second").returncode, "room")
