@@ -95,6 +95,36 @@ def test_a_kind_that_gets_another_target_does_not_bring_its_past_into_that_targe
     assert not list(rig.gate.arbiter.holdings.budgets_in_use())
 
 
+@pytest.mark.parametrize("waits_for", ["approval", "its end", "its end, having left"])
+def test_a_place_in_a_timed_budget_runs_from_the_end_of_its_action(waits_for):
+    rig = Rig(policy(budget("fleet", 1, ", within_s: 20")), bare_hosts())
+    rig.record(records.SetMode("drain_host", "approve" if waits_for == "approval" else "live", 900))
+    rig.fail("h3")
+    rig.vote("drain_host", "h3")
+    rig.claim(act := rig.last_act())
+    if "left" in waits_for:
+        rig.patch(remove={"hosts": ["h3"]})
+    rig.wait(21)
+    rig.gate = Gate(rig.gate.checkpoint())
+    assert rig.request("drain_host", "h9").rule == "few"
+    rig.record(records.SetMode("drain_host", "live"))
+    rig.finish(act)
+    rig.wait(19)
+    assert rig.request("drain_host", "h9").rule == "few"
+    rig.wait(2)
+    assert rig.request("drain_host", "h9").action
+
+
+def test_a_rate_dates_an_action_that_waited_by_its_end():
+    rig = Rig(policy("once: {type: rate, times: 1, per_s: 20}", actions=[CORDON]), bare_hosts())
+    rig.request("cordon", "h3")
+    rig.wait(21)
+    rig.finish()
+    assert rig.request("cordon", "h3").rule == "once"
+    rig.wait(21)
+    assert rig.request("cordon", "h3").action
+
+
 def test_room_that_an_edit_frees_goes_to_the_oldest_whoever_has_votes_first():
     rig, waiting = Rig(policy(budget("fleet", 0)), bare_hosts()), ["h9", "h3", "h20", "h1", "h7"]
     for host in waiting:

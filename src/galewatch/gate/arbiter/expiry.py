@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.targets import Departure, Spent, Targets, TargetState, Window
-from galewatch.gate.clock import Clock
+from galewatch.gate.clock import Clock, Moment
 from galewatch.gate.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Budget, Target, bears_on, counted_kinds
@@ -56,7 +56,7 @@ class Expiry:
         state, of = self._targets[key], split_key(key)[0]
         earlier = (replace(one, rack=rack) if one.rack is None else one for one in state.spent)
         later = (
-            Spent(timed.name, past.kind, past.committed, rack)
+            Spent(timed.name, past.kind, past.dated, rack, past.finished is None)
             for timed in self._timed
             for past in state.past
             if timed.of == of and past.kind in timed.kinds and past.kind in kinds and not past.shadow
@@ -82,15 +82,19 @@ class Expiry:
         for name, _, kinds, within_s in (timed for timed in self._timed if timed.of == of):
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
-                if is_its and (left_s := self._clock.left_s(one.committed, within_s)) >= 0:
+                if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
                     windows[Window(name, False, one.rack)] = None
                     counting.add(one)
                     lefts_s.append(left_s)
             for past in state.past:
-                if past.kind in kinds and (left_s := self._clock.left_s(past.committed, within_s)) >= 0:
+                left_s = self._left_s(past.dated, within_s, past.finished is None)
+                if past.kind in kinds and left_s >= 0:
                     windows[Window(name, past.shadow)] = None
                     lefts_s.append(left_s)
         return tuple(windows), tuple(one for one in state.spent if one in counting)
+
+    def _left_s(self, dated: Moment, within_s: float, is_unfinished: bool) -> float:
+        return NEVER if is_unfinished else self._clock.left_s(dated, within_s)
 
     def _age(self, departure: Departure, is_back: bool, lefts_s: list[float]) -> Departure | None:
         """None once nothing more can come of it."""

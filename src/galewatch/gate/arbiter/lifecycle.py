@@ -120,7 +120,11 @@ class Lifecycle:
         if rollback and effect == "all":
             state = state.rolled_back(rollback, act.kind if is_shadow else None)
         ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force)
-        spent = tuple(one for one in state.spent if ending != "cancelled" or one.committed != own.committed)
+        spent = tuple(
+            replace(one, dated=clock.now, is_unfinished=False) if one.is_unfinished else one
+            for one in state.spent
+            if not (one.is_unfinished and ending == "cancelled")
+        )
         ended = replace(ended, spent=spent, has_left=False)
         self._targets.put(act.key, ended.settled(clock.position, is_shadow))
         self._targets.live.pop(act.id, None)

@@ -230,7 +230,7 @@ class Outages:
         )
         real = (past for past in self._targets[key].past if not past.shadow)
         return any(need in self._cases.open for need in self._world.needs_on(*split_key(key))) or any(
-            time - (past.finished or past.committed).time < REMEDY_HELPS_IN_S for past in real
+            time - past.dated.time < REMEDY_HELPS_IN_S for past in real
         )
 
 

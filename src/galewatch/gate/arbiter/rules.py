@@ -180,7 +180,7 @@ class Rules:
             alike = [past for past in alike if params and action.is_alike(past.params, params)]
         if (
             len(alike) < rule.times
-            or (left_s := self._clock.left_s(alike[-rule.times].committed, rule.per_s)) < 0
+            or (left_s := self._clock.left_s(alike[-rule.times].dated, rule.per_s)) < 0
         ):
             return None
         reason = f"{need.target} has had {need.kind} {rule.times} times in {rule.per_s:g} s"

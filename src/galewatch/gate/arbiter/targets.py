@@ -32,6 +32,11 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refused: bool = False
     """The target declined it, so it never ran."""
 
+    @property
+    def dated(self) -> Moment:
+        """Limits in time run from its end, since it may have run at any moment until then."""
+        return self.finished or self.committed
+
 
 class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """A finished action that still counts: until its undo or, if it has none, until its symptom has gone."""
@@ -71,8 +76,9 @@ class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     rule: str
     kind: str
-    committed: Moment
+    dated: Moment
     rack: str | None
+    is_unfinished: bool = False
 
 
 class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

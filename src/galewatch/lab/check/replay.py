@@ -404,11 +404,12 @@ class Replay:
         """When each of the time limits that now run for it passes."""
         policy, standing = self._world.policy, self._world.ledger.of[subject]
         ends = [finished + policy.hold_down_s for finished in standing.finished.values()]
+        ended = [taken for taken in standing.counted if taken.ended < math.inf]
         for rule in policy.rules.values():
             if isinstance(rule, Rate):
-                ends += [taken.time + rule.per_s for taken in standing.counted]
+                ends += [taken.ended + rule.per_s for taken in ended]
             elif isinstance(rule, Budget) and rule.within_s:
-                for end in (t.time + rule.within_s for t in standing.counted if t.action.kind == rule.action):
+                for end in (t.ended + rule.within_s for t in ended if t.action.kind == rule.action):
                     self._at(self._log.first_at(end), _Step.REVIEW, partial(self._review_around, subject))
         if subject.type == "service" and self._world.epoch.fleet.knows(subject):
             versions = self._world.evidence.versions(subject.id)

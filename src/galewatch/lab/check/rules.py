@@ -1,7 +1,6 @@
 """The actions that were taken, and the policy's rules on what may be taken next."""
 
 import math
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
@@ -38,6 +37,8 @@ class Taken:
     """The id of an undo that started and failed."""
     left_rack: str | None = None
     """Where its host was when it left."""
+    ended: float = math.inf
+    """Budgets and rates count their time from here."""
 
 
 @dataclass
@@ -141,7 +142,7 @@ class Ledger:
         count = sum(
             taken.action.kind == kind
             and not (is_rollback and taken.refused and taken.action.params != params)
-            and time - taken.time < rule.per_s - ROUNDING_S
+            and time - taken.ended < rule.per_s - ROUNDING_S
             and (not rule.same_params or (bool(params) and taken.action.params == params))
             for taken in self.of[subject].counted
         )
@@ -195,7 +196,7 @@ class Ledger:
     def _recent(self, rule: Budget, time: float) -> Iterator[Taken]:
         since = time - (rule.within_s or 0) + ROUNDING_S
         for commits in (self.commits[kind] for kind in self._sharing_budget(rule)):
-            yield from commits[bisect_right(commits, since, key=lambda taken: taken.time) :]
+            yield from (taken for taken in commits if taken.ended > since)
 
     def _users(self, rule: Budget, time: float, surely: bool) -> Collection[str]:
         if rule.within_s:

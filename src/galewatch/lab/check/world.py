@@ -53,6 +53,7 @@ class World:
         kind, subject, ledger = taken.action.kind, taken.subject, self.ledger
         standing, declared = ledger.of[subject], self.policy.actions[kind]
         standing.unfinished.remove(taken)
+        taken.ended = time
         if taken.orphaned:
             if outcome not in ("done", "failed"):
                 ledger.departed.pop(taken, None)
