@@ -204,7 +204,8 @@ def test_a_policy_that_changes_under_a_pending_action_cancels_it_or_is_refused(r
     assert act.state == "cancelled"
 
 
-def test_a_need_that_is_woken_and_loses_its_place_to_another_is_not_decided_again(rig):
+@pytest.mark.parametrize("winner", ["the older", "a person"])
+def test_a_need_that_is_woken_and_loses_its_place_to_another_is_not_decided_again(rig, winner):
     """The fleet's budget frees two places, and the two oldest in its queue share a rack with room for one."""
     drained = ["h10", "h15", "h20", "h25", "h30", "h6"]
     for host in drained:
@@ -216,6 +217,8 @@ def test_a_need_that_is_woken_and_loses_its_place_to_another_is_not_decided_agai
     rig.wait(31)
     for host in drained[:2]:
         rig.do("undrain_host", host)
-    assert rig.gate.arbiter.cases.open == {("drain_host", "h0"), ("drain_host", "h3")}
-    assert rig.vote("drain_host", "h0") == ["fleet_budget", "act"]
+    assert rig.gate.arbiter.cases.open == {("drain_host", "h0")}
+    if winner == "a person":
+        assert rig.request("drain_host", "h1").action
+    assert rig.vote("drain_host", "h0") == ["fleet_budget"] + ["act"] * (winner == "the older")
     assert rig.vote("drain_host", "h3") == ["fleet_budget"]

@@ -7,7 +7,7 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from tests.cluster import small_inventory
-from tests.gate.rig import Rig, policy_with
+from tests.gate.rig import Followed, Rig, policy_with
 
 HOSTS = [f"h{number}" for number in range(40)]
 
@@ -135,6 +135,77 @@ def test_room_that_an_edit_frees_goes_to_the_oldest_whoever_has_votes_first():
         rig.vote("drain_host", host)
     assert {act.target for act in rig.live.values()} == set(waiting[:2])
     assert [rig.outcomes("drain_host", host) for host in waiting[2:]] == [["few"]] * 3
+
+
+def test_room_that_comes_free_during_a_stop_goes_to_the_oldest():
+    rig = Rig(policy(budget("fleet", 0)), bare_hosts())
+    rig.fail("h9")
+    rig.wait(1)
+    rig.record(records.Stop(True))
+    rig.fail("h3")
+    rig.wait(1)
+    rig.configure(policy(budget("fleet", 1)))
+    rig.record(records.Stop(False))
+    for host in "h3", "h9":
+        rig.vote("drain_host", host)
+    assert [act.target for act in rig.live.values()] == ["h9"]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_under_a_racks_and_the_fleets_budget_room_goes_to_the_oldest_and_nobody_starves(seed):
+    """The youngest have their votes first. The model gives each place to the oldest need that fits."""
+
+    def text():
+        return policy(budget("fleet", in_fleet), budget("rack", in_rack).replace("few", "fewer"))
+
+    def settle():
+        for host in [] if is_stopped else list(waiting):
+            rack = [one for one in drained if HOSTS.index(one) // 4 == HOSTS.index(host) // 4]
+            if host not in held and len(drained) < in_fleet and len(rack) < in_rack:
+                waiting.remove(host)
+                drained.append(host)
+        while slots := [need.target for need in rig.gate.arbiter.cases.open if need.kind == "drain_host"]:
+            rig.vote("drain_host", max(slots, key=hosts.index))
+            for act in list(rig.live):
+                rig.finish(Followed(rig.acts, act))
+        states = rig.gate.arbiter.targets.states.values()
+        assert {rig.acts[f.action].target for one in states for f in one.in_force.values()} == set(drained)
+
+    def undrain():
+        rig.request("undrain_host", drained.pop(rng.randrange(len(drained))))
+        rig.finish(Followed(rig.acts, *rig.live))
+
+    rng, in_fleet, in_rack, is_stopped = random.Random(seed), 0, 1, False
+    rig, hosts, waiting, drained, held = Rig(text(), bare_hosts()), rng.sample(HOSTS[:12], 12), [], [], set()
+    unfailed = list(hosts)
+    for step in rng.choices(["fail", "stop", "hold", "edit", "undrain", "restore"], [4, 2, 2, 2, 2, 1], k=40):
+        if step == "fail" and unfailed:
+            waiting.append(unfailed.pop(0))
+            rig.fail(waiting[-1])
+            rig.wait(0.01)
+        elif step == "stop":
+            rig.record(records.Stop(is_stopped := not is_stopped))
+        elif step == "hold" and waiting:
+            held ^= {host := rng.choice(waiting)}
+            rig.record(records.Hold("host", host, host in held))
+        elif step == "edit":
+            in_fleet, in_rack = rng.randrange(5), rng.randrange(3)
+            rig.configure(text())
+        elif step == "undrain" and drained and not is_stopped:
+            undrain()
+        elif step == "restore":
+            rig.gate = Gate(rig.gate.checkpoint())
+        settle()
+    rig.record(records.Stop(True))
+    while held:
+        rig.record(records.Hold("host", held.pop(), False))
+    in_fleet, in_rack = 2, 1
+    rig.configure(text())
+    rig.record(records.Stop(is_stopped := False))
+    settle()
+    while waiting:
+        undrain()
+        settle()
 
 
 @pytest.mark.parametrize(("room", "drained"), [(1, {"h9"}), (2, {"h9", "h3"})])

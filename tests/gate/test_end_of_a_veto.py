@@ -1,7 +1,10 @@
 """What ends a veto, and what only seems to."""
 
+import pytest
+
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.log.entries import Kind
 from tests.gate.rig import Rig, policy_with
 from tests.gate.test_partitions import without_levels
 
@@ -18,6 +21,40 @@ def cancel_drain(rig, host, after_s=0):
     rig.vote("drain_host", host)
     rig.wait(after_s)
     rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+
+
+def halt(rig):
+    for _ in range(3):
+        rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
+    assert rig.gate.memory.controls.is_halted
+
+
+@pytest.mark.parametrize(
+    ("healthy", "age_s", "stands"), [(3, 0, False), (0, 0, True), (1, 0, True), (3, 12, True)]
+)
+def test_only_a_whole_new_healthy_run_ends_it_while_the_gates_are_halted(rig, healthy, age_s, stands):
+    cancel_drain(rig, "h5", after_s=13)
+    halt(rig)
+    if healthy:
+        rig.send("hw_errors", *[0] * healthy, host="h5", age_s=age_s)
+    rig.gate = Gate(rig.gate.checkpoint())
+    rig.fail("h5")
+    rig.record(records.Stop(False))
+    assert is_vetoed(rig) == stands
+
+
+@pytest.mark.parametrize("heals", [False, True])
+def test_a_recovery_while_the_gates_are_halted_ends_a_dismissal_too(rig, heals):
+    rig.fail("h5")
+    rig.vote("drain_host", "h5", ".....")
+    rig.vote("drain_host", "h5", "nnnnn")
+    assert rig.gate.shard.dismissals
+    halt(rig)
+    if heals:
+        rig.heal("h5")
+    rig.fail("h5")
+    rig.record(records.Stop(False))
+    assert bool(rig.gate.shard.dismissals) != heals
 
 
 def test_healthy_samples_from_before_it_do_not_end_it(rig):

@@ -342,7 +342,7 @@ BUGS = [
         "restores",
         RESTORES_WRONGLY,
         "gate/arbiter/cases.py",
-        {"if case.queue):": "if case.queue)[::-1]:"},
+        {"if case.has_waited):": "if case.has_waited)[::-1]:"},
     ),
     Bug(
         "leave the targets out of the marks",

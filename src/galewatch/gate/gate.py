@@ -30,7 +30,7 @@ from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.clock import Moment
 from galewatch.gate.controls import check_tenants
-from galewatch.gate.levels import Batch, joined_targets
+from galewatch.gate.levels import Batch, Level, joined_targets
 from galewatch.gate.memory import Answer, Memory, Retracted, remember
 from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.pages import Cause
@@ -74,6 +74,7 @@ class Gate:
         self.shard.is_halted = self.memory.controls.is_halted
         self.shard.dismissals = self._lasting.table("partition.dismissals", self.shard.dismissals)
         self.arbiter = Arbiter(self.world, self.memory, arbiter_state)
+        self.shard.vetoed_since = lambda need: self.arbiter.vetoes.awaited_since(need)
 
     @property
     def seen(self) -> Observations:
@@ -214,6 +215,8 @@ class Gate:
         self._collect()
 
     def _obey_while_halted(self, record: records.Record | None) -> None:
+        for need, watch in sorted(self.shard.watches.items()):
+            self.arbiter.vetoes.hear(need, Level(went_at=watch.went_at, went_ts=watch.went_ts))
         if isinstance(record, records.Report):
             self.memory.roster.hear(record, self.clock)
         elif isinstance(record, records.Request):

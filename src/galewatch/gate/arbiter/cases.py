@@ -2,11 +2,14 @@
 
 A blocked need costs nothing until its blocker changes. A freed budget then wakes only as many as it has room
 for, the oldest first. Those keep their places until they act or give up, so the next is not woken in vain.
+
+Every queue is in one order, that of the tickets, and a need keeps its ticket from queue to queue. So a need
+only ever waits for older ones, and no two can hold each other up.
 """
 
+from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Callable
-from itertools import islice
 from typing import Literal
 
 import msgspec
@@ -28,7 +31,9 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     rule: str = ""
     queue: str = ""
     ticket: int = 0
-    """Its place in the queue."""
+    """The position at which it was first blocked."""
+    wants: dict[str, str] = {}
+    """If it has waited and its slot is open: the queue of each budget that it is to take, with its rule."""
     parked: bool = False
     """It may stay blocked for long, so the replicas need not keep their votes fresh."""
     blocked_since: float = NEVER
@@ -40,6 +45,16 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     awaits: dict[str, int] = {}
     """Its votes are enough, and it waits only for a fresh prefix from these workers: at least this one."""
     wake_at: float = NEVER
+
+    @property
+    def has_waited(self) -> bool:
+        """Before 0.7.0, each queue's tickets began at 0."""
+        return bool(self.ticket or self.queue)
+
+    @property
+    def places(self) -> dict[str, str]:
+        """The queues in which it has one, each with its rule."""
+        return ({self.queue: self.rule} if self.queue else {}) | (self.wants if self.slot else {})
 
 
 NO_CASE = Case()
@@ -56,10 +71,11 @@ class Cases:
         for need, case in cases.items():
             for worker, prefix in case.awaits.items():
                 self._awaiting[worker][need] = prefix
-        self._queues: dict[str, dict[Need, None]] = {}
+        self._queues: dict[str, list[tuple[int, Need]]] = {}
         self._woken: set[str] = set()
-        for _, need in sorted((case.ticket, need) for need, case in cases.items() if case.queue):
-            self._queues.setdefault(cases[need].queue, {})[need] = None
+        for place in sorted((case.ticket, need) for need, case in cases.items() if case.has_waited):
+            for name in cases[place[1]].places:
+                self._queues.setdefault(name, []).append(place)
 
     def __getitem__(self, need: Need) -> Case:
         return self.by_need.get(need, NO_CASE)
@@ -74,18 +90,8 @@ class Cases:
     def put(self, need: Need, case: Case | None) -> None:
         """None forgets it."""
         old, new = self[need], case or NO_CASE
-        if new.queue != old.queue:
-            if old.queue:
-                del self._queues[old.queue][need]
-                if not self._queues[old.queue]:
-                    del self._queues[old.queue]
-                self._woken.add(old.queue)
-            if new.queue:
-                queue = self._queues.setdefault(new.queue, {})
-                new = msgspec.structs.replace(
-                    new, ticket=self[next(reversed(queue))].ticket + 1 if queue else 0
-                )
-                queue[need] = None
+        if old.has_waited or new.has_waited:
+            self._move(need, old, new)
         if (new.slot is None, new.parked) != (old.slot is None, old.parked):
             self.asked.add(need)
             (self.open.add if new.slot else self.open.discard)(need)
@@ -99,6 +105,17 @@ class Cases:
             self.by_need[need] = new
             self.timers.changed(need, old.wake_at)
 
+    def _move(self, need: Need, old: Case, new: Case) -> None:
+        before, now = ({(name, case.ticket) for name in case.places} for case in (old, new))
+        for name, ticket in before - now:
+            queue = self._queues[name]
+            del queue[bisect_left(queue, (ticket, need))]
+            if not queue:
+                del self._queues[name]
+            self._woken.add(name)
+        for name, ticket in now - before:
+            insort(self._queues.setdefault(name, []), (ticket, need))
+
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
@@ -106,15 +123,10 @@ class Cases:
     def has_queues(self) -> bool:
         return bool(self._queues)
 
-    def length_of(self, queue: str) -> int:
-        return len(self._queues.get(queue, ()))
-
-    def is_among_first(self, need: Need, places: float) -> bool:
-        """In its queue."""
-        queue = self._queues[self[need].queue]
-        if places >= len(queue) or self[need].ticket - self[next(iter(queue))].ticket < places:
-            return True
-        return need in islice(queue, int(max(0, places)))
+    def older_in(self, name: str, need: Need) -> int:
+        """How many in that queue have waited longer. It need not be there itself."""
+        queue, case = self._queues.get(name, []), self[need]
+        return bisect_left(queue, (case.ticket, need)) if case.has_waited else len(queue)
 
     def wake(self, queues: list[str]) -> None:
         self._woken.update(queues)
@@ -123,12 +135,12 @@ class Cases:
         """In an order that every gate shares: those that have waited first, the oldest of them first."""
         for name in self._woken:
             if queue := self._queues.get(name):
-                first = next(iter(queue))
-                places = int(min(len(queue), max(0, room(self[first].rule, first, name))))
-                self.due.update(need for need in islice(queue, places) if need not in self.open)
+                _, first = queue[0]
+                places = int(min(len(queue), max(0, room(self[first].places[name], first, name))))
+                self.due.update(need for _, need in queue[:places] if need not in self.open)
         self._woken.clear()
         due = sorted(
-            (not case.queue, case.ticket, need) for need in self.due if (case := self.by_need.get(need))
+            (not case.has_waited, case.ticket, need) for need in self.due if (case := self.by_need.get(need))
         )
         self.due.clear()
         return [need for _, _, need in due]

@@ -109,19 +109,11 @@ class Slots:
         return case, [Cause(f"dismissed {need.kind}", summary, {"target": need.target})]
 
     def _out_of_turn(self, need: Need, case: Case) -> Block | None:
-        """More than its queue can wake a need, as an edit wakes all. Freed room still goes to the oldest."""
-        if case.slot:
-            return None
-        if not case.queue:
-            return self._behind_those_waiting(need)
-        if self._cases.is_among_first(need, self._rules.room(case.rule, need, case.queue)):
-            return None
-        return self._rules.behind_older(case.rule, need)
-
-    def _behind_those_waiting(self, need: Need) -> Block | None:
-        """Only for a need in no queue. Those in one could send each other to the back of theirs for ever."""
+        """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
+        if case.slot and not case.has_waited:
+            return None  # Whoever waits now came after it.
         for rule, queue in self._rules.budget_queues(need) if self._cases.has_queues else ():
-            if (waiting := self._cases.length_of(queue)) and waiting >= self._rules.room(rule, need, queue):
+            if (older := self._cases.older_in(queue, need)) and older >= self._rules.room(rule, need, queue):
                 return self._rules.behind_older(rule, need)
         return None
 
@@ -184,7 +176,7 @@ class Slots:
             rests="blocked",
             rule=block.rule,
             queue=block.queue,
-            ticket=case.ticket if block.queue else 0,
+            ticket=case.ticket if case.has_waited else self._clock.position,
             parked=not block.is_brief,
             blocked_since=since,
             wake_at=soonest(time, time + block.wait_s, page_at, grounds.plan.expires),
@@ -229,7 +221,8 @@ class Slots:
         slot = case.slot or self._sequence.open_slot(self._world.owner(need))
         wake_at = soonest(time, self._escalates_at(slot.opened))
         awaits = {vote.worker: _changed_at(case, grounds) for vote in (ayes if is_enough else blaming)}
-        return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wake_at=wake_at)
+        wants = {queue: rule for rule, queue in self._rules.budget_queues(need)} if case.has_waited else {}
+        return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wants=wants, wake_at=wake_at)
 
     def _escalates_at(self, opened: float) -> float:
         return max(opened + ESCALATE_AFTER_S, self._clock.resumed + ESCALATE_AFTER_RESUMING_S)

@@ -83,6 +83,10 @@ class Vetoes:
         holds = self._all() if targets is None else self._on(targets)
         return {Need(h.kind or "", h.target): self._since(h) for h in holds if h.until == "recovery"}
 
+    def awaited_since(self, need: Need) -> float | None:
+        hold = self._controls.hold_on(self._world.policy.actions[need.kind].target, need.target, need.kind)
+        return self._controls.vetoed_at.get(hold.name) if hold and hold.until == "recovery" else None
+
     def _since(self, hold: Hold) -> float:
         """A veto from before an upgrade may have no date, and then counts from the upgrade."""
         return self._controls.vetoed_at.setdefault(hold.name, self._clock.time)

@@ -76,6 +76,10 @@ class Partition:
             else:
                 watch.went_at, watch.went_ts, watch.absent_since = position, ts, shard.time
 
+    def recovered(self, need: Need, position: int) -> None:
+        watch = self._watch(need)
+        watch.went_at, watch.went_ts = position, NEVER
+
     def may_wait(self, need: Need) -> bool:
         """Whether nothing that the arbiter has been told of it would have to be taken back."""
         if (watch := self.watches.get(need)) and not (watch.told.is_quiet and watch.absent_since == NEVER):

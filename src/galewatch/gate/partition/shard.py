@@ -4,7 +4,7 @@ It hands each event, vote and patch to the partitions that it concerns, and gath
 the clock and the roster, which follow from the log alone, and changes neither.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 
@@ -20,7 +20,7 @@ from galewatch.gate.levels import Batch, Level, Silence, needs_touched
 from galewatch.gate.partition.line import Lines
 from galewatch.gate.partition.partition import Partition
 from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
-from galewatch.gate.partition.watches import Watch
+from galewatch.gate.partition.watches import Watch, is_recovery
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.roster import Roster, Worker, replica_name
 from galewatch.gate.support import Vote
@@ -82,6 +82,8 @@ class Shard:
         self._is_patching = False
         self.is_halted = False
         """It folds the evidence, and works out no levels."""
+        self.vetoed_since: Callable[[Need], float | None] = lambda _: None
+        """From when a healthy run ends the need's veto, if it has one. It is asked only while halted."""
         self.awaited = _awaited_states(world)
         self.seen = Observations(world, self)
         if saved:
@@ -146,6 +148,7 @@ class Shard:
 
     def moved(self, series: int, position: int) -> None:
         if self.is_halted:
+            self._moved_while_halted(series, position)
             return
         seen, world = self.seen, self.seen.world
         role = world.policy.signals[world.signal_of(series) or ""].role
@@ -165,6 +168,18 @@ class Shard:
                 partition.moved(need, series, position, may_have_gone=role == "sample" and state != awaited)
             elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
                 partition.due.add(need)  # Only an event is a recovery.
+
+    def _moved_while_halted(self, series: int, position: int) -> None:
+        """Only a recovery that ends a veto or a dismissal is looked for: it may be over by the `resume`."""
+        for need in () if self._is_patching else self.seen.world.needs_reading(series):
+            since, partition = self.vetoed_since(need), self._partition_of(need)
+            if partition is None or (since is None and need not in self.dismissals):
+                continue
+            found = Premises(need, self.seen, self.time)
+            if not found.notices and is_recovery(found):
+                self.dismissals.pop(need, None)
+                if since is not None and is_recovery(found, since):
+                    partition.recovered(need, position)
 
     def examine(self, needs: Iterable[Need]) -> None:
         """Reads their evidence again at the next step."""
