@@ -61,6 +61,25 @@ def test_a_second_way_to_drain_waits_for_the_budget_that_it_takes(per):
     assert rig.request("cordon", "h1").rule == "few"
 
 
+@pytest.mark.parametrize("left_drained_before", [False, True])
+@pytest.mark.parametrize("outcome", ["void", "refused", "failed", "done"])
+def test_a_host_that_left_keeps_no_place_for_a_drain_that_never_ran(outcome, left_drained_before):
+    rig = Rig(policy(budget("fleet", 1)), bare_hosts())
+    if left_drained_before:
+        rig.request("drain_host", "h0")
+        rig.finish()
+        rig.patch(remove={"hosts": ["h0"]})
+        rig.patch(hosts=[{"id": "h0", "rack": "r0"}])
+    rig.request("drain_host", "h0")
+    rig.claim(act := rig.last_act())
+    rig.patch(remove={"hosts": ["h0"]})
+    rig.result(act, outcome)
+    may_be_drained = left_drained_before or outcome in ("failed", "done")
+    assert bool(rig.request("drain_host", "h1").action) != may_be_drained
+    rig.patch(hosts=[{"id": "h0", "rack": "r0"}])
+    assert any("returned" in key for key in rig.pages) == may_be_drained
+
+
 def test_renaming_a_kind_does_not_free_the_place_of_a_host_that_left():
     rig = Rig(text := policy(budget("fleet", 1)), bare_hosts())
     rig.request("drain_host", "h0")

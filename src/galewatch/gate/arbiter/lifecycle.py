@@ -95,6 +95,9 @@ class Lifecycle:
     def end(self, act: Act, ending: State, effect: Effect, note: str = "", *, refused: bool = False) -> None:
         clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"
         *past, own = state.past
+        if effect == "none":
+            kept = (one for one in state.departures if not (one.is_tentative and one.action == act.id))
+            state = replace(state, departures=tuple(kept))
         effect = "none" if state.has_left else effect
         if ending != "cancelled" and not state.has_left:
             past.append(replace(own, finished=clock.now, refused=refused))

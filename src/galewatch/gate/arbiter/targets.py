@@ -94,6 +94,8 @@ class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     returned: Moment | None = None
     budgets: tuple[str, ...] = ()
     """Those that its kind took, if the policy has since dropped that."""
+    is_tentative: bool = False
+    """It stands only for an action that was unfinished, and so goes if that turns out not to have run."""
 
 
 class Undone(msgspec.Struct, frozen=True, gc=False):
@@ -183,6 +185,7 @@ class Targets:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
         state, world, is_host = self[key], self._world, split_key(key)[0] == "host"
         held = {kind: (f.action, f.half_done) for kind, f in state.in_force.items() if not f.shadow}
+        earlier = {*held, *(one.kind for one in state.departures)}
         if (act := state.unfinished) and act.state != "pending" and act.kind not in world.undos.values():
             held[act.kind] = act.id, False
         departures = {one.kind: one for one in state.departures}
@@ -190,7 +193,9 @@ class Targets:
             declared = world.policy.actions.get(kind)
             is_out = is_host and not (declared and declared.stays_in_service)
             if (needs_undoing := half_done or kind in world.undos) or is_out:
-                departures[kind] = Departure(kind, action, now, needs_undoing, holds_budget=is_out)
+                departures[kind] = Departure(
+                    kind, action, now, needs_undoing, is_out, is_tentative=kind not in earlier
+                )
         past = state.past[-1:] if act else ()
         left = TargetState(act, past, has_left=bool(act), departures=tuple(departures.values()), spent=spent)
         self.put(key, left)
