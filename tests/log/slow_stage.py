@@ -2,12 +2,14 @@
 
 import heapq
 import itertools
+import math
 from collections import defaultdict
 
 from galewatch.log.messages import Append, Ballast
 from tests.log.stage import MemoryDisk, Stage
 
 _UNDER_A_BEAT_S = 0.01
+_IDLE_S = 0.2
 
 
 class _CountingDisk(MemoryDisk):
@@ -31,6 +33,8 @@ class SlowStage(Stage):
         self.disks = {name: _CountingDisk() for name in self.names}
         self.witnesses = {name: _CountingDisk() for name in self.names}
         self._job_ends_at, self._link_free_at = {}, defaultdict(float)
+        self.slow_start_s, self._used_at = 0.0, defaultdict(lambda: -math.inf)
+        """What TCP adds to a load on a connection that has been idle."""
         self._on_the_way, self._serials = [], itertools.count()
 
     def kill(self, *names):
@@ -70,6 +74,8 @@ class SlowStage(Stage):
                 size = sum(map(len, loads))
                 at = max(self.now, self._link_free_at[name]) + size / self.bytes_per_s[name]
                 self._link_free_at[name] = at
+                at += self.slow_start_s * (self.now - self._used_at[name, to] > _IDLE_S)
+                self._used_at[name, to] = at
                 heapq.heappush(self._on_the_way, (at, next(self._serials), to, message))
             else:
                 self._deliver(to, message)

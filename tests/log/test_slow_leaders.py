@@ -62,6 +62,16 @@ def test_a_leader_whose_link_is_full_gives_way_once_whatever_it_carries(seed, mb
     assert term(stage) == before + 1
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_narrow_leader_gives_way_though_distance_slows_the_start_of_an_idle_connection(seed):
+    stage = linked(10_000)
+    narrow, before = stage.leader, term(stage)
+    stage.bytes_per_s[narrow], stage.slow_start_s = 20 * MBIT, 0.2
+    Senders(random.Random(seed), 20, 2).run(stage, 8)
+    assert stage.leader not in (narrow, None)
+    assert term(stage) == before + 1
+
+
 def test_417_a_leader_whose_link_of_50_mbit_is_full_gives_way():
     stage = linked(1000)
     narrow, in_flight = stage.leader, []

@@ -3,10 +3,17 @@
 The leader's link fills first whether it is narrow or all are, so the leader cannot tell by itself. It names a
 load and a time. The follower sends that much ballast to each of the others, and has won if as many have it by
 then as a commit would need.
+
+Those connections are idle, and over a distance TCP takes several round trips to speed one up. So a load that
+arrives late is followed by a second, which is timed afresh.
 """
+
+from msgspec.structs import replace
 
 from galewatch.log.messages import Ballast, Challenge, Landed, Won
 from galewatch.log.state import State
+
+_WARM_UP_S_MAX = 1.0
 
 
 class Race:
@@ -31,6 +38,10 @@ class Race:
         state, challenge = self._state, self._challenge
         if challenge and (landed.term, landed.number) == (challenge.term, challenge.number):
             self._landed_at.add(landed.sender)
-            if len(self._landed_at) + 1 >= state.members.majority and state.now <= self._ends_at:
+            if len(self._landed_at) + 1 < state.members.majority:
+                return
+            self._challenge = None
+            if state.now <= self._ends_at:
                 state.send(challenge.sender, Won(state.name, state.term))
-                self._challenge = None
+            elif challenge.number > 0 and state.now <= self._ends_at + _WARM_UP_S_MAX:
+                self.on_challenge(replace(challenge, number=-challenge.number))
