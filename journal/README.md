@@ -457,3 +457,4 @@ Redesigns and checks that came of them:
 | [451](bug-451-veto-outlives-a-halt.md) | a veto outlives a recovery that came while the gates were halted |
 | [452](bug-452-senders-stay-with-a-slow-machine.md) | senders stayed with a machine whose link was narrow |
 | [453](bug-453-two-bad-releases.md) | Two bad releases in quick succession are not rolled back |
+| [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail (open) |
