@@ -137,7 +137,7 @@ Three more changes were read by someone who did not write them:
 | A worker that nobody lists is heard again (416) | Looser than for an hour before, and as in 0.6.0. Bug 236's expected failure covers workers again |
 | The planted failure to stand down moved with its code (393) | The same bug, in the simulator's list and the chaos runs' |
 
-## The third review: 604e761 to b8b8f8c
+## The third review: 604e761 to 83beac0
 
 A model-run reviewer that wrote none of them read every change to the tests and to `lab`, declared or not. "Caught" means that the fault was
 planted, and the test failed. Other rows were only read. Nobody else has reviewed what the reviewer added.
@@ -160,6 +160,9 @@ planted, and the test failed. Other rows were only read. Nobody else has reviewe
 | 443's test | As strict. Caught |
 | The stand-ins of 104 | As strict. Caught: offers that count, and binding at two |
 | The stand-in of 125 | It caught archiving past one seal or both, but **not before the first**. `test_segments_stay_on_disk_until_the_first_seal` does |
+| Timed budgets and rates run from an action's end (450) | Stricter: it fails the earlier gate in 11 of 40 rehearsals that passed. On today's gate it requires 469 actions for 471, and none fails |
+| Only the older of two needs opens a slot (449) | As strict. The need that loses its place is now the case with a person |
+| The planted reversal of queues, refitted for 449 | **It crashed the gate** in ten of the first eleven seeds, which does not count as caught. It now removes from a queue without a search, and is caught at seed 20 |
 | Claims wait for the start check (109) | **Nothing failed if the log ignored the check**, since it mostly wins the race. `tests/log/test_start_check.py` now goes through the log's own write path |
 
 ### Timing

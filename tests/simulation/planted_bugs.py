@@ -342,7 +342,11 @@ BUGS = [
         "restores",
         RESTORES_WRONGLY,
         "gate/arbiter/cases.py",
-        {"if case.has_waited):": "if case.has_waited)[::-1]:"},
+        {
+            "if case.has_waited):": "if case.has_waited)[::-1]:",
+            # Or it would only crash, in a search of what is no longer sorted.
+            "del queue[bisect_left(queue, (ticket, need))]": "queue.remove((ticket, need))",
+        },
     ),
     Bug(
         "leave the targets out of the marks",
