@@ -457,4 +457,10 @@ Redesigns and checks that came of them:
 | [451](bug-451-veto-outlives-a-halt.md) | a veto outlives a recovery that came while the gates were halted |
 | [452](bug-452-senders-stay-with-a-slow-machine.md) | senders stayed with a machine whose link was narrow |
 | [453](bug-453-two-bad-releases.md) | Two bad releases in quick succession are not rolled back |
+| [458](bug-458-same-sender-new-series.md) | after an upgrade, an unchanged sender is a new series (open) |
+| [459](bug-459-labelled-series-takes-a-live-row.md) | after an upgrade, a healthy labelled series undrains a faulty host (open) |
+| [460](bug-460-old-actions-lack-fields.md) | actions that 0.6.0 left in force act otherwise after the upgrade (open) |
 | [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail (open) |
+| [467](bug-467-removed-newcomer-takes-a-vote.md) | a newcomer that was removed still takes a log member's vote (open) |
+| [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back (open) |
+| [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address (open) |

@@ -1,0 +1,111 @@
+"""Open bugs of the upgrade from 0.6.0, and of changing machines. Each test asserts what is promised."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from galewatch.cluster.config import load_cluster
+from galewatch.discovery.prometheus import inventory_of
+from galewatch.discovery.table import Table
+from galewatch.evidence.upgrade_debts import await_labels
+from galewatch.evidence.variants import Origin, variant
+from galewatch.gate.gate import Gate
+from galewatch.gate.upgrades import name_actuators
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import default_policy_text
+from galewatch.policy.schema import Labels
+from tests.cluster import running_cluster
+from tests.evidence.stage import Stage
+from tests.evidence.test_debts import labelled
+from tests.evidence.test_fact_successors import say
+from tests.gate.rig import Rig
+from tests.ingest.decoding import POLICY, decode_metrics
+from tests.system.repairs import galewatch, new_ports, succeeds
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("bug 458: the labels that tell a series apart are not those that 0.6.0 hashed")
+def test_458_a_sender_whose_point_names_its_node_ends_the_fact_that_it_stated_under_0_6_0():
+    def attributes(key):
+        return {"attributes": [{"key": key, "value": {"stringValue": "h0"}}]}
+
+    point = {"timeUnixNano": "1000000000", "asDouble": 0, **attributes("node")}
+    metrics = [{"metrics": [{"name": "burn_in", "gauge": {"dataPoints": [point]}}]}]
+    body = {"resourceMetrics": [{"resource": attributes("host.name"), "scopeMetrics": metrics}]}
+    (today,) = decode_metrics(msgspec.json.encode(body), POLICY, as_json=True).variants
+    stage, under_0_6_0 = Stage(), variant(Origin.SCRAPE, {}, None, {"node": "h0"})
+    say(stage, "burn_in", 1, under_0_6_0)
+    await_labels(stage.seen, stage.time)
+    assert not say(stage, "burn_in", 0, today)
+
+
+@open_bug("bug 459: a row still awaits labels after today's gateways have stored it with none")
+def test_459_a_healthy_disk_does_not_pay_for_an_unlabelled_series_that_fired_after_the_upgrade():
+    stage = Stage()
+    stage.hardware(0, 0, 0)
+    await_labels(stage.seen, stage.time)
+    stage.hardware(50, 50, 50)
+    assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]
+
+
+@open_bug("bug 460: the upgrade gives an action in force no parameters")
+def test_460_asking_for_an_action_that_0_6_0_left_in_force_is_merged():
+    line = b"    unless: [{fact: burn_in"
+    rig = Rig(default_policy_text().replace(line, b"    params: {grace_s: {value: 30}}\n" + line))
+    rig.fail("h5")
+    rig.do("drain_host", "h5", params={"grace_s": 30.0})
+    state = msgspec.msgpack.decode(rig.gate.checkpoint())
+    del state["arbiter"]["targets"]["host:h5"]["in_force"]["drain_host"]["params"]
+    name_actuators(state)  # All that the upgrade does to it.
+    rig.gate = Gate(msgspec.msgpack.encode(state))
+    assert rig.request("drain_host", "h5", override_hold_down=True, reason="mine").outcome == "merged"
+
+
+@open_bug("bug 467: removing a newcomer is answered with success, and its replacement goes on")
+def test_467_a_newcomer_is_either_removed_or_not_said_to_be(tmp_path):
+    def succeed(old, new):
+        body = {"machine": f"{new}=127.0.0.1:{ports[new]}"}
+        return cluster.http("POST", f"/v1/machines/{old}/successor", body)[0]
+
+    ports = new_ports(["n7", "n8"])
+    with running_cluster(tmp_path) as cluster:
+        if succeed("n2", "n7") != 200:
+            pytest.fail("no replacement began")
+        is_refused = cluster.http("DELETE", "/v1/machines/n7")[0] >= 400
+        assert is_refused or succeed("n3", "n8") == 200
+
+
+@open_bug("bug 468: a service that 0.6.0 had merged is split, and no part keeps the id that is held")
+def test_468_a_service_that_0_6_0_merged_across_namespaces_keeps_its_id():
+    pods = {"prod": "a", "stage": "b"}
+    instances = [{"id": f"{namespace}/web-0", "host": host} for namespace, host in pods.items()]
+    logged = {
+        "hosts": [{"id": host, "rack": "r"} for host in pods.values()],
+        "tenants": [{"id": "prod"}],
+        "services": [{"id": "web", "group": "g", "tenant": "prod", "version": "", "instances": instances}],
+    }
+    targets = [
+        {"labels": {"service": "web", "namespace": namespace, "pod": "web-0", "node": host}, "health": "up"}
+        for namespace, host in pods.items()
+    ]
+    listed = msgspec.json.encode({"data": {"activeTargets": targets}})
+    found = inventory_of(listed, Table(parse_inventory(msgspec.json.encode(logged))), Labels())
+    assert "web" in [one.id for one in found.services]
+
+
+@open_bug("bug 469: a machine's stale cluster.json outranks the log's address for a worker")
+def test_469_a_lost_dir_is_recovered_with_a_workers_newest_address(tmp_path):
+    ports, again = new_ports(["old", "new"]), tmp_path / "again"
+    again.mkdir()
+    with running_cluster(tmp_path) as cluster:
+        succeeds("machine", "add", f"n6=127.0.0.1:{ports['old']}", "-c", cluster.folder)
+        shutil.copy(cluster.folder / "cluster.json", again)
+        succeeds("machine", "remove", "n6", "-c", cluster.folder)
+        succeeds("machine", "add", f"n6=127.0.0.1:{ports['new']}", "-c", cluster.folder)
+    disks = [word for name in ("n1", "n2", "n3") for word in ("--data", cluster.folder / "data" / name)]
+    is_refused = galewatch("recover", again, *disks, "--yes").returncode
+    assert is_refused or load_cluster(again).machines[-1].port == ports["new"]
