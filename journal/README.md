@@ -464,3 +464,4 @@ Redesigns and checks that came of them:
 | [467](bug-467-removed-newcomer-takes-a-vote.md) | a newcomer that was removed still takes a log member's vote (open) |
 | [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back (open) |
 | [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address (open) |
+| [472](bug-472-a-shadows-rule-delays-a-rollback.md) | a shadow kind's recording rule delays a real rollback |
