@@ -197,6 +197,20 @@ def test_subjects_that_never_join_take_bounded_room(monkeypatch):
     assert len(stage.saved()) < len(Stage().saved()) + 2000
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_notices_of_unknown_services_push_out_no_fact_of_a_host_that_is_about_to_join(monkeypatch, restarts):
+    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    stage = Stage()
+    stage.send("burn_in", 1, host="h4")
+    for number in range(20):
+        stage.deploy("v2", f"elsewhere-{number}")
+        if restarts:
+            stage.restart()
+    stage.edit(inventory=fleet(hosts=5))
+    assert stage.seen.fact(stage.series("burn_in", "h4")) == 1
+    assert len(stage.seen.save().awaited) == 5
+
+
 def test_events_that_a_lagging_gateway_could_not_number_count_from_the_change_on():
     stage = Stage()
     stage.hardware(50, 50, 50, host="h4")

@@ -9,6 +9,7 @@ from galewatch.policy.world import World
 
 EARLY_S_MAX = 900.0
 SUBJECTS_MAX = 20_000
+"""Of one signal, so that a scraper of other services' versions pushes out no fact."""
 EACH_MAX = 4
 """Of one variant."""
 EVENTS_MAX = 32
@@ -44,34 +45,41 @@ class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class WaitingRoom:
     def __init__(self) -> None:
-        self.awaited: dict[Key, Awaited] = {}
+        self._by_signal: dict[str, dict[Key, Awaited]] = {}
         """The subject that has been quiet the longest comes first."""
+
+    def __bool__(self) -> bool:
+        return any(self._by_signal.values())
+
+    def save(self) -> list[Awaited]:
+        return [one for _, its in sorted(self._by_signal.items()) for one in its.values()]
+
+    def load(self, saved: list[Awaited]) -> None:
+        for one in saved:
+            self._by_signal.setdefault(one.key[0], {})[one.key] = one
 
     def add(self, key: Key, event: Early) -> None:
         if any(len(name or "") > NAME_CHARACTERS_MAX for name in key):
             return
-        earlier = old.events if (old := self.awaited.pop(key, None)) else ()
+        awaited = self._by_signal.setdefault(key[0], {})
+        earlier = old.events if (old := awaited.pop(key, None)) else ()
         events = sorted(
             {one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.stated_ts
         )
         if len(its := [one for one in events if one.variant == event.variant]) > EACH_MAX:
             events.remove(its[0])
-        self.awaited[key] = Awaited(key, tuple(events[-EVENTS_MAX:]))
-        while True:
-            oldest = next(iter(self.awaited.values()))
-            if len(self.awaited) <= SUBJECTS_MAX and _fresh(oldest, event.time):
-                return
-            del self.awaited[oldest.key]
-            if not self.awaited:
-                return
+        awaited[key] = Awaited(key, tuple(events[-EVENTS_MAX:]))
+        for signal, its in list(self._by_signal.items()):
+            while its and (len(its) > SUBJECTS_MAX or not _fresh(next(iter(its.values())), event.time)):
+                del its[next(iter(its))]
+            if not its:
+                del self._by_signal[signal]
 
     def admit(self, key: Key, world: World, time: float) -> list[Early]:
         """What was said of a subject that has now joined, under any of its names. What was filed under an
         address that lost its port stays, since it may as well be about a host at another port."""
-        own = _own_keys(key, world)
-        taken = (
-            self.awaited.pop(k, None) if k in own else self.awaited.get(k) for k in spellings(key, world)
-        )
+        own, awaited = _own_keys(key, world), self._by_signal.get(key[0], {})
+        taken = (awaited.pop(k, None) if k in own else awaited.get(k) for k in spellings(key, world))
         events = (event for one in taken if one for event in _fresh(one, time))
         return sorted(events, key=lambda one: one.stated_ts)
 

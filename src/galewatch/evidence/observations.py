@@ -403,7 +403,7 @@ class Observations:
                 self.set_facts(new, facts.merged(self.facts.get(new, ()), self.facts[old]), position)
         for signal, slots in self._by_signal(touched.left):
             self._forget(signal, slots, position)
-        for signal, slots in self._by_signal(touched.joined) if self._waiting.awaited else ():
+        for signal, slots in self._by_signal(touched.joined) if self._waiting else ():
             numbers = world.series[signal][[] if signal in tables.by_signal else slots]
             for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
                 for event in self._waiting.admit(key, world, time) if key else ():
@@ -437,7 +437,7 @@ class Observations:
             *self.tables.save(only),
             sifted(self.facts),
             sifted(self.histories.by_series),
-            list(self._waiting.awaited.values()),
+            self._waiting.save(),
             changes.reshape(-1).view(np.uint8).data,
             self.time,
             sifted(self.histories.ledgers),
@@ -456,6 +456,6 @@ class Observations:
         for series, ledger in saved.ledgers.items():
             self.histories.put(series, ledger)
         self.histories.unlisted = Unlisted(saved.newcomers, saved.gaps, saved.rations)
-        self._waiting.awaited.update({awaited.key: awaited for awaited in saved.awaited})
+        self._waiting.load(saved.awaited)
         series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
         self._changed[series] = positions
