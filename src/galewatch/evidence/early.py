@@ -69,10 +69,10 @@ class WaitingRoom:
         if len(its := [one for one in events if one.variant == event.variant]) > EACH_MAX:
             events.remove(its[0])
         awaited[key] = Awaited(key, tuple(events[-EVENTS_MAX:]))
-        for signal, its in list(self._by_signal.items()):
-            while its and (len(its) > SUBJECTS_MAX or not _fresh(next(iter(its.values())), event.time)):
-                del its[next(iter(its))]
-            if not its:
+        for signal, room in list(self._by_signal.items()):
+            while room and (len(room) > SUBJECTS_MAX or not _fresh(next(iter(room.values())), event.time)):
+                del room[next(iter(room))]
+            if not room:
                 del self._by_signal[signal]
 
     def admit(self, key: Key, world: World, time: float) -> list[Early]:
