@@ -1,4 +1,4 @@
-# Bug 462: a scraper's versions swamp the gates when many services fail (open)
+# Bug 462: a scraper's versions swamp the gates when many services fail (partly fixed)
 
 **Found by** a model-run tester. It is what the fix of [433](bug-433-scraped-versions-hold-back-samples.md) left, and 0.6.0 has it too.
 
@@ -7,9 +7,14 @@ no deploy. None of eight unrelated faulty hosts was drained within 20 s, and all
 failing and no notices, each drain took 0.2 s or less. 800 failing services were enough, and with none the drains took under 1 s.
 The load was 50 to 90 on 32 cores.
 
-**Cause.** A repeat for a failing service is not idle (`evidence/repeats.py`), so its review judges all the kept repeats again: about 12
+**Cause.** A repeat for a failing service is not idle (`evidence/repeats.py`), so its review judged all the kept repeats again: about 12
 verdicts. The ration prices it at 50 µs, and small requests of repeats never pay for an overrun (`gateway/statements.py`).
 
-**Not yet fixed.**
+**Fix, in part.** A review that only a repeat has asked for leaves earlier repeats' plain verdicts alone, unless instances have lately come or gone. A repeat then takes one verdict.
+With 2,000 of the 6,000 failing, the tester's script now has its drains in 0.8 to 3.1 s, where the code before it still fails (one run each, at loads of 21 and 27).
+Of 3,000 fresh histories none was wrong or silent.
 
-**Test.** `tests/known_bugs/test_failing_scrapes.py`, marked as expected to fail.
+**What is left.** With all 6,000 failing, which is 2,000 such repeats a second, nothing is decided. Neither of these was tried: only noting a repeat whose service
+was failing at the last one and still is, or having runs of small repeats pay for slow gates.
+
+**Tests.** `test_a_failing_services_repeat_takes_at_most_one_verdict`. `tests/known_bugs/test_failing_scrapes.py` is expected to fail.

@@ -383,6 +383,8 @@ class Deploys:
             and is_mere_repeat(history)
             and not repeats.has_fired_since((time - KEPT_S - LATE_S, 0), service, ledger, self._seen)
         )
+        # Only late samples, a retraction or a change of instances can alter what earlier repeats showed.
+        only_repeats = not (is_urgent or ledger.departed or ledger.joined) and is_mere_repeat(history)
         judged = [history[0]]
         for previous, (first, notice) in zip(history, _periods(history), strict=False):
             calm = Verdict(first.version, first.ts, notice.ts)
@@ -394,7 +396,10 @@ class Deploys:
             ):
                 # It could only follow a rollback, and nothing has failed.
                 notice = replace(notice, before=calm)
-            elif _is_stale(first, notice) or _is_open(notice.before, time):
+            elif _is_stale(first, notice) or (
+                _is_open(notice.before, time)
+                and not (only_repeats and notice.version == previous.version and _is_plain(notice.before))
+            ):
                 slot = self._world.targets["service"][service]
                 judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
                 notice = replace(notice, before=_better(notice.before, judge.verdict(first, notice), time))
@@ -457,6 +462,10 @@ def _unjudged(history: History, time: float) -> list[float]:
     return [
         one.ts for one, later in pairwise([*deploys, None]) if one and (not later or later.ts + KEPT_S > time)
     ]
+
+
+def _is_plain(verdict: Verdict | None) -> bool:
+    return bool(verdict and verdict.heard and verdict.settles_at == -math.inf and not verdict.doubted)
 
 
 def _is_stale(first: Notice, notice: Notice) -> bool:
