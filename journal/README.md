@@ -465,3 +465,8 @@ Redesigns and checks that came of them:
 | [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back (open) |
 | [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address (open) |
 | [472](bug-472-a-shadows-rule-delays-a-rollback.md) | a shadow kind's recording rule delays a real rollback |
+| [470](bug-470-kubeconfig-names-another-cluster.md) | Discovery stays with the old cluster when the kubeconfig names another (open) |
+| [471](bug-471-held-back-hosts-widen-a-budget.md) | Hosts that a held-back list lacks widen the drain budget (open) |
+| [473](bug-473-reasoner-exits-in-a-task.md) | A reasoner that exits in a task of its own ends the replicas (open) |
+| [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version is ignored in silence (open) |
+| [475](bug-475-plugin-prints-null.md) | A credential plugin that prints null fields never logs in (open) |
