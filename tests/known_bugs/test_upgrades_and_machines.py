@@ -65,20 +65,6 @@ def test_460_asking_for_an_action_that_0_6_0_left_in_force_is_merged():
     assert rig.request("drain_host", "h5", override_hold_down=True, reason="mine").outcome == "merged"
 
 
-@open_bug("bug 467: removing a newcomer is answered with success, and its replacement goes on")
-def test_467_a_newcomer_is_either_removed_or_not_said_to_be(tmp_path):
-    def succeed(old, new):
-        body = {"machine": f"{new}=127.0.0.1:{ports[new]}"}
-        return cluster.http("POST", f"/v1/machines/{old}/successor", body)[0]
-
-    ports = new_ports(["n7", "n8"])
-    with running_cluster(tmp_path) as cluster:
-        if succeed("n2", "n7") != 200:
-            pytest.fail("no replacement began")
-        is_refused = cluster.http("DELETE", "/v1/machines/n7")[0] >= 400
-        assert is_refused or succeed("n3", "n8") == 200
-
-
 @open_bug("bug 468: a service that 0.6.0 had merged is split, and no part keeps the id that is held")
 def test_468_a_service_that_0_6_0_merged_across_namespaces_keeps_its_id():
     pods = {"prod": "a", "stage": "b"}

@@ -201,3 +201,16 @@ def test_a_removal_that_is_sent_again_gets_its_first_answer_though_the_machine_i
         eventually(lambda: all(len(roster.read(one).machines) == 6 for one in sites), "rosters with n6")
         assert cluster.ask("DELETE", "/v1/machines/n6", headers=key)[0] == 200
         assert "n6" in str(cluster.json("GET", "/v1/machines"))
+
+
+def test_a_newcomer_is_either_removed_or_not_said_to_be(tmp_path):
+    def succeed(old, new):
+        body = {"machine": f"{new}=127.0.0.1:{ports[new]}"}
+        return cluster.http("POST", f"/v1/machines/{old}/successor", body)[0]
+
+    ports = new_ports(["n7", "n8"])
+    with running_cluster(tmp_path) as cluster:
+        if succeed("n2", "n7") != 200:
+            pytest.fail("no replacement began")
+        is_refused = cluster.http("DELETE", "/v1/machines/n7")[0] >= 400
+        assert is_refused or succeed("n3", "n8") == 200

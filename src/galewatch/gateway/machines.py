@@ -87,6 +87,9 @@ async def remove_machine(request: web.Request) -> web.Response:
     author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
     if (machine := (await _enlisted(backend)).get(name)) and machine.holds_log:
         raise Refusal("conflict", f"{name} holds the log, so it can be replaced but not removed")
+    if any(one.name == name for one in (await backend.log.membership()).machines):
+        cause = f"{name} is replacing a log member: run `machine replace` again, with it or another machine"
+        raise Refusal("conflict", cause)
     await obey(request, records.Enlist(without=[name], author=author, key=key_of(request)))
     await _wait_until_unlisted(backend, name)
     return json_response({"removed": name})

@@ -14,6 +14,7 @@ from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.attestations import Attested
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
+from galewatch.log.ledger import Members
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
 from galewatch.log.tokens import Tokens, pack_restatement
@@ -135,9 +136,10 @@ class LogClient:
 
     async def members(self) -> list[Machine]:
         """The voters, as the leader has them."""
-        return _present(
-            (await self._router.call(api.ListMembers(), True, _now() + api.PATIENCE_S)).members
-        ).voters
+        return (await self.membership()).voters
+
+    async def membership(self) -> Members:
+        return _present((await self._router.call(api.ListMembers(), True, _now() + api.PATIENCE_S)).members)
 
     async def replace_member(self, old: str, new: Machine, timeout_s: float = 3600.0) -> None:
         """Returns once `new` holds the whole log and votes, and `old` does not. Safe to call again.

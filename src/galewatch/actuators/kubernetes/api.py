@@ -104,6 +104,7 @@ class Api:
 
     def __init__(self, client: ApiClient, default_namespace: str) -> None:
         self._client = client
+        self.server = str(client.configuration.host)
         self.default_namespace = default_namespace
         self.may_have_written = False
         self.permit: Permit = unconditionally

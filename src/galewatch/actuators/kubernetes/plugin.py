@@ -27,9 +27,9 @@ class _Variable(msgspec.Struct):
 
 
 class _Status(msgspec.Struct, rename="camel"):
-    token: str = ""
-    client_certificate_data: str = ""
-    client_key_data: str = ""
+    token: str | None = None
+    client_certificate_data: str | None = None
+    client_key_data: str | None = None
 
 
 class _Credential(msgspec.Struct):
@@ -50,12 +50,13 @@ class Plugin(msgspec.Struct, rename="camel"):
             status = msgspec.json.decode(await self._output(folder), type=_Credential).status
         except msgspec.DecodeError as error:
             raise ValueError(f"its credential plugin printed no ExecCredential: {error}") from None
-        if not (status.token or (status.client_certificate_data and status.client_key_data)):
+        certificate, key = status.client_certificate_data or "", status.client_key_data or ""
+        if not (status.token or (certificate and key)):
             raise ValueError("its credential plugin gave neither a token nor a certificate with its key")
         fields = {
             "token": status.token,
-            "client-certificate-data": base64.b64encode(status.client_certificate_data.encode()).decode(),
-            "client-key-data": base64.b64encode(status.client_key_data.encode()).decode(),
+            "client-certificate-data": base64.b64encode(certificate.encode()).decode(),
+            "client-key-data": base64.b64encode(key.encode()).decode(),
         }
         return {name: value for name, value in fields.items() if value}
 

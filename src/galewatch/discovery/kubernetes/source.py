@@ -76,10 +76,10 @@ class KubernetesSource:
         while True:
             began = time.monotonic()
             try:
-                version = await self._list(kind)
+                server, version = await self._list(kind)
                 while True:
                     began = self._answered_at[kind.name] = time.monotonic()
-                    version, pause_s = await self._watch(kind, version), RETRY_S
+                    version, pause_s = await self._watch(kind, server, version), RETRY_S
                     await asyncio.sleep(GATHER_S)  # A proxy may end every watch at once.
             except (ApiError, Unreachable) as error:
                 self._unlisted.add(kind.name)
@@ -93,7 +93,8 @@ class KubernetesSource:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, RETRY_MAX_S)
 
-    async def _list(self, kind: _Kind) -> str:
+    async def _list(self, kind: _Kind) -> tuple[str, str]:
+        """Returns the server that gave it, and its version."""
         missing, shape = self._fleet.keys(kind.name), Page[kind.shape]  # type: ignore[name-defined]
         async with self._connector.session() as api:
             async for page in api.pages(kind.path, shape, PAGE_SIZE, fieldSelector=kind.selector):
@@ -105,9 +106,9 @@ class KubernetesSource:
             self._fleet.remove(kind.name, key)
         self._fleet.note_listing()
         self._unlisted.remove(kind.name)
-        return page.metadata.resource_version
+        return api.server, page.metadata.resource_version
 
-    async def _watch(self, kind: _Kind, version: str) -> str:
+    async def _watch(self, kind: _Kind, server: str, version: str) -> str:
         """Returns the version from which to go on."""
 
         def hear(what: str, text: msgspec.Raw) -> None:
@@ -120,5 +121,7 @@ class KubernetesSource:
                 self._fleet.put(kind.name, found, time.time(), is_news=True)
 
         async with self._connector.session() as api:
+            if api.server != server:
+                raise Unreachable("the kubeconfig now names another API server")
             await api.watch(kind.path, version, hear, fieldSelector=kind.selector)
         return version
