@@ -6,6 +6,9 @@
 
 **Cause.** `remove_machine` looks only at the gate's list, and not at the member that is joining the log. A member that has lost its vote still says that it is ready.
 
-**Fix.** Not yet fixed.
+**Fix.** The removal is refused while the log lists the machine, as a learner or a voter, and says how to go on. A replacement still cannot be cancelled, only finished or given
+another machine. A member that has lost its vote and is still listed, between those two steps, still says that it is ready.
 
-**Test.** `test_467_a_newcomer_is_either_removed_or_not_said_to_be`, in `tests/known_bugs/test_upgrades_and_machines.py`, is expected to fail.
+**Test.** `test_a_newcomer_is_either_removed_or_not_said_to_be`. The tester's script passes.
+
+**Cost.** One question to the leader for each removal.
