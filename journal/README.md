@@ -448,25 +448,32 @@ Redesigns and checks that came of them:
 | [442](bug-442-tenants-add-up.md) | tenants that came and went added up to a large loss |
 | [443](bug-443-done-by-an-old-status.md) | a StatefulSet's rollback was called done while its last pod was starting |
 | [444](bug-444-restart-renews-the-token-budget.md) | a restart renewed a model's hourly token budget |
-| [445](bug-445-local-stop-on-a-stalled-disk.md) | `stop --local` on a stalled disk stops nothing |
-| [446](bug-446-second-local-stop-is-lost.md) | a second `stop --local` on a halted machine is lost |
+| [445](bug-445-local-stop-on-a-stalled-disk.md) | `stop --local` on a stalled disk stopped nothing |
+| [446](bug-446-second-local-stop-is-lost.md) | a second `stop --local` on a halted machine was lost |
 | [447](bug-447-silent-pod-crowds-out-a-sample.md) | A departed pod that never spoke hid the only sample of a version |
-| [448](bug-448-no-abort-on-full-disks.md) | a stop on full disks leaves a blocking call running |
+| [448](bug-448-no-abort-on-full-disks.md) | a stop on full disks left a blocking call running |
 | [449](bug-449-a-stop-reorders-a-budgets-queue.md) | a stop costs a need its place in a budget's queue |
 | [450](bug-450-waiting-actions-overdraw-a-timed-budget.md) | actions that wait for approval overdraw a timed budget |
 | [451](bug-451-veto-outlives-a-halt.md) | a veto outlives a recovery that came while the gates were halted |
 | [452](bug-452-senders-stay-with-a-slow-machine.md) | senders stayed with a machine whose link was narrow |
 | [453](bug-453-two-bad-releases.md) | Two bad releases in quick succession are not rolled back |
-| [458](bug-458-same-sender-new-series.md) | after an upgrade, an unchanged sender is a new series (open) |
-| [459](bug-459-labelled-series-takes-a-live-row.md) | after an upgrade, a healthy labelled series undrains a faulty host (open) |
-| [460](bug-460-old-actions-lack-fields.md) | actions that 0.6.0 left in force act otherwise after the upgrade (open) |
-| [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail (open) |
-| [467](bug-467-removed-newcomer-takes-a-vote.md) | a newcomer that was removed still takes a log member's vote (open) |
-| [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back (open) |
-| [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address (open) |
-| [472](bug-472-a-shadows-rule-delays-a-rollback.md) | a shadow kind's recording rule delays a real rollback |
-| [470](bug-470-kubeconfig-names-another-cluster.md) | Discovery stays with the old cluster when the kubeconfig names another (open) |
-| [471](bug-471-held-back-hosts-widen-a-budget.md) | Hosts that a held-back list lacks widen the drain budget (open) |
-| [473](bug-473-reasoner-exits-in-a-task.md) | A reasoner that exits in a task of its own ends the replicas (open) |
-| [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version is ignored in silence (open) |
-| [475](bug-475-plugin-prints-null.md) | A credential plugin that prints null fields never logs in (open) |
+| [454](bug-454-repeated-removal.md) | a removal that was sent again got 503 for ever once the machine was back |
+| [455](bug-455-worker-back-from-a-drill.md) | a worker that came back from a restore drill stopped all actions |
+| [456](bug-456-reasoner-that-exits.md) | a Python reasoner that called `sys.exit` ended its worker |
+| [458](bug-458-same-sender-new-series.md) | after an upgrade, an unchanged sender is a new series |
+| [459](bug-459-labelled-series-takes-a-live-row.md) | after an upgrade, a healthy labelled series undrains a faulty host |
+| [460](bug-460-old-actions-lack-fields.md) | actions that 0.6.0 left in force act otherwise after the upgrade |
+| [461](bug-461-race-over-a-distance.md) | with zones 30 ms apart, a narrow leader never gave way |
+| [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail (partly fixed) |
+| [463](bug-463-place-for-a-drain-that-never-ran.md) | a host that left kept its place for a drain that never ran |
+| [464](bug-464-notices-push-out-a-fact.md) | notices of unknown services pushed out the fact of a host that was about to join |
+| [465](bug-465-families-collide.md) | one new series in 8,191 pays the debt of a silent one with other labels (open) |
+| [467](bug-467-removed-newcomer-takes-a-vote.md) | a newcomer that was removed still takes a log member's vote |
+| [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back |
+| [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address |
+| [470](bug-470-kubeconfig-names-another-cluster.md) | Discovery stays with the old cluster when the kubeconfig names another |
+| [471](bug-471-held-back-hosts-widen-a-budget.md) | Hosts that a held-back list lacks widen the drain budget |
+| [472](bug-472-a-shadows-rule-delays-a-rollback.md) | A shadow kind's recording rule delays a real rollback |
+| [473](bug-473-reasoner-exits-in-a-task.md) | A reasoner that exits in a task of its own ends the replicas |
+| [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version is ignored in silence |
+| [475](bug-475-plugin-prints-null.md) | A credential plugin that prints null fields never logs in |
