@@ -471,9 +471,10 @@ Redesigns and checks that came of them:
 | [467](bug-467-removed-newcomer-takes-a-vote.md) | a newcomer that was removed still takes a log member's vote |
 | [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back |
 | [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address |
-| [470](bug-470-kubeconfig-names-another-cluster.md) | Discovery stays with the old cluster when the kubeconfig names another |
+| [470](bug-470-kubeconfig-names-another-cluster.md) | Discovery stayed with the old cluster when the kubeconfig named another |
 | [471](bug-471-held-back-hosts-widen-a-budget.md) | Hosts that a held-back list lacks widen the drain budget |
 | [472](bug-472-a-shadows-rule-delays-a-rollback.md) | A shadow kind's recording rule delays a real rollback |
 | [473](bug-473-reasoner-exits-in-a-task.md) | A reasoner that exits in a task of its own ends the replicas |
 | [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version is ignored in silence |
-| [475](bug-475-plugin-prints-null.md) | A credential plugin that prints null fields never logs in |
+| [475](bug-475-plugin-prints-null.md) | A credential plugin that printed null fields never logged in |
+| [476](bug-476-flapping-inventory.md) | an inventory that shows another version for a moment makes a bad deploy immune (open) |

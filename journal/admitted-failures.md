@@ -5,7 +5,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 
 | Fixed | Tried, open | Impossible | No broken promise | Not tried, open |
 |---|---|---|---|---|
-| 24 | 23 | 10 | 25 | 25 |
+| 24 | 26 | 10 | 25 | 23 |
 
 | item | what was admitted | verdict | test, argument or reason |
 |---|---|---|---|
@@ -18,7 +18,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 7 | `recover` loses what only lost disks held | Impossible | The bytes exist nowhere. It says what may be lost, and starts stopped |
 | 8 | A batch is stored twice | Not tried, open | [227](bug-227-acknowledged-without-effect.md). With no `producer`, a resend is the same request as a new batch. For a forgotten producer the log holds the answer, and nothing was built. The Python client also stores a later batch twice, since it answers `gap` with a new name |
 | 9 | An entry that is set aside has no effect | Tried, open | Patches are fixed. A batch of events is not, and stops all actions with a page ([227](bug-227-acknowledged-without-effect.md)) |
-| 10 | Facts of subjects that have not joined are dropped | Not tried, open | A fact is promised to count if its subject joins within 15 minutes. Notices for 20,000 other unknown subjects, which one request may carry, push out a `burn_in` with no doubt and no page. A subject that returns is a new one, and its actions in force page `returned` |
+| 10 | Facts of subjects that have not joined are dropped | Tried, open | [464](bug-464-notices-push-out-a-fact.md) fixes the eviction by other signals. A fact is promised to count if its subject joins within 15 minutes. Notices for 20,000 other unknown subjects, which one request may carry, push out a `burn_in` with no doubt and no page. A subject that returns is a new one, and its actions in force page `returned` |
 | 11 | Pages of a 0.4.0 log hash differently | Not tried, open | On the fixture it is `1.0` shown as `1`, and numbers are promised equal, not spelt alike. The run under load was not traced |
 | 12 | A rollback to a version whose samples came late | Fixed | [152](bug-152-samples-after-their-instances-left.md), `test_samples_count_for_their_version_after_its_instances_have_left` |
 | 13 | An action against the script, never traced | Tried, open | [229](bug-229-untraced-actions.md). The overtaken samples are [152](bug-152-samples-after-their-instances-left.md). The run at twice the fleet was not repeated |
@@ -70,7 +70,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 59 | Twice the fleet is past the gate | Tried, open | That is beyond the brief. Its own size on a busy host is [436](bug-436-storm-on-a-busy-host.md) |
 | 60 | Overload holds evidence back | Impossible | No finite machine takes every rate. What is not acknowledged stays with its sender, and what is stored is decided in time ([116](bug-116-bulky-senders-jam-the-log.md), [188](bug-188-floods-of-facts.md)) |
 | 61 | Three fast clocks | Not tried, open | [235](bug-235-clocks-full-disks-and-gates-down.md) reasons through options, and none was built. It pages |
-| 62 | Memory grows | Not tried, open | Two leaks are fixed ([121](bug-121-bodies-stay-in-memory.md), [199](bug-199-vetoes-outlive-their-hosts.md)). No long run has been made on this release |
+| 62 | Memory grows | Tried, open | Two leaks are fixed ([121](bug-121-bodies-stay-in-memory.md), [199](bug-199-vetoes-outlive-their-hosts.md)). In [40 minutes with churn](../docs/beliefs.md#figures) a machine grew 4% in the second half. The replicas\' steps were not traced |
 | 63 | A stop waits for room | Tried, open | [235](bug-235-clocks-full-disks-and-gates-down.md). A larger reserve would fix it wherever the file system keeps one. [123](bug-123-full-members-cannot-store-a-stop.md) is fixed |
 | 64 | An entry that gates fail on stops all actions | No broken promise | It is the safe answer to a fault in the gate's own code. The gates stay up and page ([114](bug-114-stricter-undo-stops-the-gates.md)). One gate alone is no majority |
 | 65 | With the gates down, a patch stops evidence | Fixed | [235](bug-235-clocks-full-disks-and-gates-down.md), `test_with_no_gate_an_alias_is_refused_at_once_and_events_go_by_their_names` |

@@ -40,6 +40,8 @@ undefined after a failure, so each halving is a restart from a seal, on which tw
   Acknowledging only after a fold would break the promise that events are taken with every gate down. The batch stays in the log, actions stop and a person is paged, which is the rule where the evidence cannot tell.
   The part of a frame that the gates could have folded is lost to them too, and that is not proved to be necessary.
 
+A model-run review added, from reading, that the Python client meets a forgotten producer's `gap` with a new name. So a later batch that was in doubt is stored twice too.
+
 **Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`. The three that remain are
 in `tests/known_bugs/test_gateway.py`.
 

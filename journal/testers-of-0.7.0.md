@@ -147,3 +147,47 @@ All are from reading only.
 | Archive | A move after a recovery from an older backup copies segments under both their names |
 
 Nobody has tried on real processes: the fixes of 231, 344, 392, 393, 395, 398 to 400, 403, 407, 409, 411 to 414, 416 to 424 and from 426 on, beyond their own scripts; `galewatch backup`, a real Collector, the client over TLS, file and URL sources, limits on memory, or this release under 0.6.0's `rbac.yaml`.
+
+## A third group of testers
+
+One began on 767cdaa, and two on 9481438 or later. Others tried the fixes. Their finds are among the bugs from 445 on. Two more were started, and ran nothing, because of an outage of their own.
+
+### A record against every promise
+
+Three recorded runs broke nothing: ten machines with 36 overlapping faults, five with 41 faults of their disks, and the brief's size with a storm and five faults (at 9d4cbcb). They used an
+earlier tester's recorder and checker. The broken promises come from separate scripts, and are fixed.
+
+| verdict | promises |
+|---|---|
+| Broken | S3 (445, 446); S4 (446); S1, S8 (448); D16 (449); D10 (450); S5, S9, D2 (451) |
+| Kept, some only in part | B1 to B5, B7, B9 to B12; L1 to L3, L7 to L15; D1, D3 to D6, D8 D9 D11, D13 to D15, D17 to D21; R1 to R8, R10, R12 to R15; T1 T2 T16; A1 to A5, A9 A10 A12 A14 A16 A19; K1 to K3, K5 K23 K24; S2 S6 S7, S10 to S13; C4; O2 to O4 |
+| Not exercised, or not checked | Every other |
+
+These held once each: a real Collector over TLS in 14 encodings, the client over TLS through faults, 77 rounds of edits to a file source, nine kinds of Kubernetes credentials, 1,500 pages to two Alertmanagers,
+17 backups under load, and upgrades that were rolling, cut short, given up or on full disks.
+
+### Leads that were not followed
+
+| part | seen |
+|---|---|
+| Budgets | A timed budget counts targets. With no hold-down or rate, two hosts were rebooted 30 times in 45 s under "2 in 20 s" |
+| Versions | Since 229's fix, a service that lists only hosts, is deployed in place and then gains silent hosts is paged, and not rolled back |
+| Versions | In one process: a notice of v2, an inventory that shows v3 for 4 s, and a rollback to v3 (`tests/check/test_heirs.py`). Real processes paged |
+| Checks | In dense scripts in one process, the checker finds seven or more throttles late or missed. It was not traced |
+| Leader | With six senders that each wait for their answer, a leader on 8 Mbit/s stays, and half is stored |
+| Machines | A running `machine rotate` waits for ever for a machine that is replaced meanwhile. `backup` that gets SIGTERM leaves a folder that refuses the next |
+| Discovery | A slow credential plugin stalls it at each login |
+
+| part | from reading |
+|---|---|
+| Stops | With every gate down, a stop aborts nothing until they return. On full disks a failing append stops Alertmanager's repeats. A halted machine pages for nothing |
+| Budgets | Ready and unready hosts wait in separate queues. A host that leaves in mid-undrain keeps its place. A dismissed need that is queued loses the date of its dismissal |
+| Permits | A change of actuator or policy during an executor's wait for its gate is not seen |
+| Webhook | A 200 or 202 whose body is cut short counts as no answer, so a later void allows another attempt |
+| Kubernetes | A restarting API server may answer 403 until its roles have loaded. A name that is moved to another cluster is not noticed |
+| Pages | Resolves that are owed to a peer that is down live in memory. A former Alertmanager gets none |
+| Reasoners | Calls that swallow their cancellation can hold every turn, with no page. A load that hangs is never tried again |
+| Telemetry | The scope of an OTLP log record does not tell series apart |
+| Log | The check at a start declines results and renewals too, for 5 s of the 6 that a claimant has |
+
+Nobody has tried: upgrades with Kubernetes or discovery on this code, S3 archives under faults, limits on memory, Alertmanager as a sender under faults, or a Prometheus restart in a blue and green deploy.
