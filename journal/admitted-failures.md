@@ -5,7 +5,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 
 | Fixed | Tried, open | Impossible | No broken promise | Not tried, open |
 |---|---|---|---|---|
-| 24 | 26 | 10 | 25 | 23 |
+| 24 | 25 | 10 | 25 | 23 |
 
 | item | what was admitted | verdict | test, argument or reason |
 |---|---|---|---|
@@ -70,7 +70,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 59 | Twice the fleet is past the gate | Tried, open | That is beyond the brief. Its own size on a busy host is [436](bug-436-storm-on-a-busy-host.md) |
 | 60 | Overload holds evidence back | Impossible | No finite machine takes every rate. What is not acknowledged stays with its sender, and what is stored is decided in time ([116](bug-116-bulky-senders-jam-the-log.md), [188](bug-188-floods-of-facts.md)) |
 | 61 | Three fast clocks | Not tried, open | [235](bug-235-clocks-full-disks-and-gates-down.md) reasons through options, and none was built. It pages |
-| 62 | Memory grows | Tried, open | Two leaks are fixed ([121](bug-121-bodies-stay-in-memory.md), [199](bug-199-vetoes-outlive-their-hosts.md)). In [40 minutes with churn](../docs/beliefs.md#figures) a machine grew 4% in the second half. The replicas\' steps were not traced |
+| 62 | Memory grows | Tried, open | Two leaks are fixed ([121](bug-121-bodies-stay-in-memory.md), [199](bug-199-vetoes-outlive-their-hosts.md)). In [40 minutes with churn](../docs/beliefs.md#figures) a machine grew 5% in the second half. The replicas\' steps were not traced |
 | 63 | A stop waits for room | Tried, open | [235](bug-235-clocks-full-disks-and-gates-down.md). A larger reserve would fix it wherever the file system keeps one. [123](bug-123-full-members-cannot-store-a-stop.md) is fixed |
 | 64 | An entry that gates fail on stops all actions | No broken promise | It is the safe answer to a fault in the gate's own code. The gates stay up and page ([114](bug-114-stricter-undo-stops-the-gates.md)). One gate alone is no majority |
 | 65 | With the gates down, a patch stops evidence | Fixed | [235](bug-235-clocks-full-disks-and-gates-down.md), `test_with_no_gate_an_alias_is_refused_at_once_and_events_go_by_their_names` |
