@@ -478,3 +478,4 @@ Redesigns and checks that came of them:
 | [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version is ignored in silence |
 | [475](bug-475-plugin-prints-null.md) | A credential plugin that printed null fields never logged in |
 | [476](bug-476-flapping-inventory.md) | an inventory that shows another version for a moment makes a bad deploy immune (open) |
+| [477](bug-477-turns-after-a-stop.md) | after a stop, older needs that take nothing hold a budget's room in turn |
