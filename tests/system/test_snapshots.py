@@ -59,7 +59,7 @@ def test_what_outlives_the_snapshots_stops_the_cluster_and_pages(tmp_path, outli
     with webhook() as target, running_cluster(tmp_path, actuator=target.url, extra=extra) as cluster:
         if has_worker:
             add_worker(cluster)
-        kept = (cluster.folder, "data/n6/sighting") if has_worker else (archive, "*/sighting-0")
+        kept = (cluster.folder, "data/n6/sighting-0") if has_worker else (archive, "*/sighting-0")
         take_snapshots(cluster, tmp_path / "snapshots")
         asyncio.run(cluster.start_all())
         stop_and_wait_for_its_sighting(cluster, *kept)
