@@ -479,3 +479,5 @@ Redesigns and checks that came of them:
 | [475](bug-475-plugin-prints-null.md) | A credential plugin that printed null fields never logged in |
 | [476](bug-476-flapping-inventory.md) | an inventory that shows another version for a moment makes a bad deploy immune (open) |
 | [477](bug-477-turns-after-a-stop.md) | after a stop, older needs that take nothing hold a budget's room in turn |
+| [478](bug-478-no-repeats-on-full-disks.md) | a page that is delivered while all disks are full is not repeated (open) |
+| [479](bug-479-no-abort-while-every-gate-hangs.md) | a stop aborts nothing while every gate hangs (open) |

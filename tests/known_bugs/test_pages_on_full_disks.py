@@ -1,0 +1,50 @@
+"""An open bug of paging."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from galewatch.cluster.config import Machine
+from galewatch.errors import Unavailable
+from galewatch.executor import deliveries, paging
+from galewatch.gate import work
+from galewatch.gate.pages import Page
+from tests.executor.receiver import running_receiver
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 478: a failed append skips the listing")
+def test_478_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delivered(
+    tmp_path, monkeypatch
+):
+    async def append(_):
+        raise Unavailable("the disks are full")
+
+    async def barrier():
+        return SimpleNamespace(index=1)
+
+    async def ask(*_):
+        return work.Pages(1, [Page("failed h0", "It failed.", {}, 0, number=1)], [], has_pager=True)
+
+    async def scenario():
+        site = SimpleNamespace(machine=Machine("n1", "localhost", 1, 0, True), folder=tmp_path, data=tmp_path)
+        pages = paging.Paging(
+            site,
+            SimpleNamespace(barrier=barrier),
+            SimpleNamespace(append=append, ask=ask),
+            SimpleNamespace(pager=f"{pager.url}/api/v2/alerts"),
+        )
+        async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
+            running = list(
+                map(tasks.create_task, (pages.follow_gate(lambda _: 0), pages.keep_sending(tasks)))
+            )
+            while len(pager.taken) < 4:
+                await asyncio.sleep(0.01)
+            for task in running:
+                task.cancel()
+        await pages._pager.close()
+
+    monkeypatch.setattr(deliveries, "REPEAT_EVERY_S", 0.05)
+    with running_receiver() as pager:
+        asyncio.run(scenario())
+    assert {one["labels"]["key"] for (one,) in pager.taken} == {"failed h0"}
