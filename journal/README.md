@@ -481,3 +481,4 @@ Redesigns and checks that came of them:
 | [477](bug-477-turns-after-a-stop.md) | after a stop, older needs that take nothing hold a budget's room in turn |
 | [478](bug-478-no-repeats-on-full-disks.md) | a page that is delivered while all disks are full is not repeated (open) |
 | [479](bug-479-no-abort-while-every-gate-hangs.md) | a stop aborts nothing while every gate hangs (open) |
+| [480](bug-480-returned-host-while-halted.md) | halted gates miss the healthy run of a vetoed host that left and returned (open) |

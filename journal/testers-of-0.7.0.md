@@ -176,6 +176,7 @@ These held once each: a real Collector over TLS in 14 encodings, the client over
 | Checks | In dense scripts in one process, the checker finds seven or more throttles late or missed. It was not traced |
 | Leader | With six senders that each wait for their answer, a leader on 8 Mbit/s stays, and half is stored |
 | Machines | A running `machine rotate` waits for ever for a machine that is replaced meanwhile. `backup` that gets SIGTERM leaves a folder that refuses the next |
+| Pages | With all five gates paused for 75 s, no `gate_down` page came |
 | Discovery | A slow credential plugin stalls it at each login |
 
 | part | from reading |
