@@ -482,3 +482,4 @@ Redesigns and checks that came of them:
 | [478](bug-478-no-repeats-on-full-disks.md) | a page that is delivered while all disks are full is not repeated (open) |
 | [479](bug-479-no-abort-while-every-gate-hangs.md) | a stop aborts nothing while every gate hangs (open) |
 | [480](bug-480-returned-host-while-halted.md) | halted gates miss the healthy run of a vetoed host that left and returned (open) |
+| [481](bug-481-a-timeout-swallows-a-cancellation.md) | A request that timed out swallowed its cancellation |

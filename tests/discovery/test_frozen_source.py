@@ -5,7 +5,6 @@ import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
-import aiohttp
 import pytest
 import yaml
 from aiohttp import web
@@ -24,7 +23,7 @@ PROMISED_S = 60
 
 
 def test_a_watch_that_hangs_is_no_sign_of_life_and_its_failure_is_dated_back(tmp_path, monkeypatch):
-    monkeypatch.setattr(api, "WATCH_TIMEOUT", aiohttp.ClientTimeout(total=0.5))
+    monkeypatch.setattr(api, "WATCH_TIMEOUT_S", 0.5)
     monkeypatch.setattr(source, "OVERDUE_S", 0.25)
 
     async def answer(request):
@@ -74,7 +73,7 @@ def test_the_log_is_told_of_a_reading_only_if_the_source_has_answered_since_the_
 
 
 def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
-    unnoticed_s, clock = api.WATCH_TIMEOUT.total, SimpleNamespace(monotonic=lambda: now)
+    unnoticed_s, clock = api.WATCH_TIMEOUT_S, SimpleNamespace(monotonic=lambda: now)
     hung = MagicMock(run=AsyncMock(), is_current=False, stepped_at=0, unnoticed_s=unnoticed_s)
     hung.failure, now = (unnoticed_s, "timed out"), PROMISED_S - GRACE_S - 1
     monkeypatch.setattr(process, "time", clock)

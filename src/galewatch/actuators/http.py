@@ -1,5 +1,6 @@
 """HTTP calls that are sent at most once, and that tell "never left" from "no answer"."""
 
+import asyncio
 import base64
 import json
 import re
@@ -134,7 +135,7 @@ class Caller:
         path_is_secret: bool = False,
     ) -> None:
         self._tls, self._bytes_max, self._path_is_secret = tls, bytes_max, path_is_secret
-        self._timeout = aiohttp.ClientTimeout(total=CONNECT_TIMEOUT_S + timeout_s, connect=CONNECT_TIMEOUT_S)
+        self._total_s = CONNECT_TIMEOUT_S + timeout_s
         self._session: aiohttp.ClientSession | None = None  # A session can be made only on a running loop.
 
     async def call(
@@ -158,17 +159,21 @@ class Caller:
             headers = {"Host": url.with_user(None).raw_authority, **(headers or {})}
         if self._session is None:
             connector = aiohttp.TCPConnector(force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls)
-            self._session = aiohttp.ClientSession(connector=connector, timeout=self._timeout)
+            connecting = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S)
+            self._session = aiohttp.ClientSession(connector=connector, timeout=connecting)
         try:
-            async with self._session.request(
-                method,
-                where,
-                json=None if permitted else body,
-                data=permitted,
-                headers=headers,
-                allow_redirects=False,
-                server_hostname=tls_name,
-            ) as response:
+            async with (
+                asyncio.timeout(self._total_s),  # aiohttp's own swallows a cancellation that comes with it.
+                self._session.request(
+                    method,
+                    where,
+                    json=None if permitted else body,
+                    data=permitted,
+                    headers=headers,
+                    allow_redirects=False,
+                    server_hostname=tls_name,
+                ) as response,
+            ):
                 wait_s = retry_after_s(response.headers)
                 answered = await read_bounded(response, self._bytes_max)
                 return Answer(response.status, answered, wait_s, url, self._path_is_secret)

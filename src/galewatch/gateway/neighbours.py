@@ -17,7 +17,7 @@ SESSION = web.AppKey("neighbours", aiohttp.ClientSession)
 
 def session(site: Site) -> aiohttp.ClientSession:
     connector = aiohttp.TCPConnector(ssl=tls.dialling(site) or True, limit=0)
-    return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(PATIENCE_S))
+    return aiohttp.ClientSession(connector=connector)
 
 
 async def answering(app: web.Application, machines: list[Machine]) -> set[str]:
@@ -28,7 +28,7 @@ async def answering(app: web.Application, machines: list[Machine]) -> set[str]:
         scheme = "https" if site.cluster.tls else "http"
         url = URL.build(scheme=scheme, host=machine.host, port=machine.port + Port.HTTP)
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with app[SESSION].head(url):
+            async with asyncio.timeout(PATIENCE_S), app[SESSION].head(url):
                 names.add(machine.name)
 
     await asyncio.gather(*(ask(site.locate(one)) for one in machines if one.name not in names))

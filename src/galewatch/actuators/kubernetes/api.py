@@ -29,9 +29,10 @@ ANSWER_BYTES_MAX = 64 << 20  # A page of pods is a few MiB.
 MESSAGE_CHARS_MAX = 400
 SESSIONS_MAX = 64
 LOGIN_LIFETIME_S = 60.0  # As often as client-go reads a token file again.
-TIMEOUT = aiohttp.ClientTimeout(total=10, connect=3)
+CONNECTING = aiohttp.ClientTimeout(connect=3)
+TIMEOUT_S = 10.0
 WATCH_S = 20  # A quiet watch and a dead connection look alike until the watch is due to end.
-WATCH_TIMEOUT = aiohttp.ClientTimeout(total=WATCH_S + 10, connect=3)
+WATCH_TIMEOUT_S = WATCH_S + TIMEOUT_S
 
 
 class Unreachable(Exception):
@@ -146,7 +147,7 @@ class Api:
         """Tells each event after `version`, and its type, for `WATCH_S`. If expired, it raises `ApiError`."""
         query = {"watch": "true", "resourceVersion": version, "allowWatchBookmarks": "true"}
         query |= {**selectors, "timeoutSeconds": str(WATCH_S)}
-        async with self._answer("GET", path, query, timeout=WATCH_TIMEOUT) as response:
+        async with self._answer("GET", path, query, timeout_s=WATCH_TIMEOUT_S) as response:
             rest = b""
             async for chunk in response.content.iter_any():
                 lines, _, rest = (rest + chunk).rpartition(b"\n")
@@ -195,7 +196,7 @@ class Api:
         path: str,
         query: dict[str, str],
         body: Object | None = None,
-        timeout: aiohttp.ClientTimeout = TIMEOUT,
+        timeout_s: float = TIMEOUT_S,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """A successful one. Failing to read or decode it within the block raises `Unreachable`."""
         if method != "GET":
@@ -205,21 +206,22 @@ class Api:
             # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
             self.may_have_written = True
         try:
-            response = await self._client.call_api(
-                f"/{path}",
-                method,
-                query_params=list(query.items()),
-                header_params={"Accept": "application/json"},
-                body=body,
-                auth_settings=["BearerToken"],
-                _preload_content=False,
-                _request_timeout=timeout,
-            )
-            async with response:
-                if 200 <= response.status < 300:
-                    yield response
-                    return
-                answer = await read_bounded(response, ANSWER_BYTES_MAX)
+            async with asyncio.timeout(timeout_s):  # aiohttp's own can swallow a cancellation.
+                response = await self._client.call_api(
+                    f"/{path}",
+                    method,
+                    query_params=list(query.items()),
+                    header_params={"Accept": "application/json"},
+                    body=body,
+                    auth_settings=["BearerToken"],
+                    _preload_content=False,
+                    _request_timeout=CONNECTING,
+                )
+                async with response:
+                    if 200 <= response.status < 300:
+                        yield response
+                        return
+                    answer = await read_bounded(response, ANSWER_BYTES_MAX)
         except aiohttp.ClientResponseError as error:  # Its text has the proxy's URL, password included.
             raise Unreachable(f"no answer from the API server: {error.status} {error.message}") from error
         except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
