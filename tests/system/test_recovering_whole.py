@@ -67,3 +67,24 @@ def test_a_token_made_anew_under_an_old_key_is_not_the_revoked_one(tmp_path):
         asyncio.run(cluster.start_all())
         newest = create(roles=["operate"])
         assert [cluster.ask("GET", "/v1/tokens", token=one)[0] for one in (new, newest)] == [401, 200]
+
+
+def test_a_lost_dir_is_recovered_with_a_workers_newest_address(tmp_path):
+    ports, again = new_ports(["old", "new"]), tmp_path / "again"
+    again.mkdir()
+    with running_cluster(tmp_path) as cluster:
+        succeeds("machine", "add", f"n6=127.0.0.1:{ports['old']}", "-c", cluster.folder)
+        shutil.copy(cluster.folder / "cluster.json", again)
+        succeeds("machine", "remove", "n6", "-c", cluster.folder)
+        succeeds("machine", "add", f"n6=127.0.0.1:{ports['new']}", "-c", cluster.folder)
+    disks = [word for name in ("n1", "n2", "n3") for word in ("--data", cluster.folder / "data" / name)]
+    succeeds("recover", again, *disks, "--yes")
+    assert load_cluster(again).machines[-1].port == ports["new"]
+
+    # That copy is now of a later generation than the disks, so its addresses are the newer.
+    moved = [f"{one.name}={one.host}:{one.port}" for one in load_cluster(again).machines[:-1]]
+    nodes = [word for one in (*moved, f"n6=127.0.0.1:{ports['old']}") for word in ("--node", one)]
+    succeeds("recover", again, *disks, *nodes, "--yes")
+    (again / "client.json").unlink()
+    succeeds("recover", again, *disks, "--yes")
+    assert load_cluster(again).machines[-1].port == ports["old"]

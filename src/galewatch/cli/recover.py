@@ -119,13 +119,14 @@ def _load(folder: Path, remains: list[Remains]) -> Cluster:
 def _machines(
     folder: Path, old: Cluster, addresses: list[str] | None, logged: Logged, found: Salvage
 ) -> list[Machine]:
-    """DIR is rewritten at every change, so it may be newer than a backup. A machine's copy of it is not."""
+    """DIR is rewritten at every change, so it may be newer than a backup. A machine's copy of it is newer
+    only if a recovery wrote it since."""
     if addresses:
         machines = parse_machines(addresses)
     elif (folder / "client.json").exists() and old.machines:
         machines = old.machines
     else:
-        in_folder = {one.name: one for one in old.machines}
+        in_folder = {one.name: one for one in old.machines if old.generation > found.generation}
         listed = [in_folder.get(name, one) for name, one in logged.machines.items()]
         machines = listed or old.machines or (found.members.voters if found.members else [])
     check_machines(machines)
