@@ -11,4 +11,4 @@ judged as a new action. A force keeps its parameters, and is marked when its und
 
 **Tests.** `tests/gate/test_merges.py`. The three cases pass.
 
-**Cost.** More answers are `blocked`. 0.6.0 kept no parameters with a force, so asking again for one of its actions that has some runs it again. Not timed.
+**Cost.** More answers are `blocked`. 0.6.0 kept no parameters with a force, so the upgrade reads them from the history (bug 460). Not timed.

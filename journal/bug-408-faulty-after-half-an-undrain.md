@@ -10,4 +10,4 @@
 
 **Test.** The three tests of half an undrain in `tests/gate/test_second_action.py`. The tester's script passes.
 
-**Cost.** One more field in a standing. 0.6.0 did not record a failed undo, so one from before the upgrade still counts as whole. Not timed.
+**Cost.** One more field in a standing. 0.6.0 did not record a failed undo, so the upgrade reads it from the history (bug 460). Not timed.

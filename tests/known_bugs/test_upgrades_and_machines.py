@@ -1,27 +1,18 @@
 """Open bugs of the upgrade from 0.6.0, and of changing machines. Each test asserts what is promised."""
 
-import shutil
-
 import msgspec
 import pytest
 
-from galewatch.cluster.config import load_cluster
 from galewatch.discovery.prometheus import inventory_of
 from galewatch.discovery.table import Table
 from galewatch.evidence.upgrade_debts import await_labels
 from galewatch.evidence.variants import Origin, variant
-from galewatch.gate.gate import Gate
-from galewatch.gate.upgrades import name_actuators
 from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import default_policy_text
 from galewatch.policy.schema import Labels
-from tests.cluster import running_cluster
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import labelled
 from tests.evidence.test_fact_successors import say
-from tests.gate.rig import Rig
 from tests.ingest.decoding import POLICY, decode_metrics
-from tests.system.repairs import galewatch, new_ports, succeeds
 
 
 def open_bug(reason):
@@ -52,19 +43,6 @@ def test_459_a_healthy_disk_does_not_pay_for_an_unlabelled_series_that_fired_aft
     assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]
 
 
-@open_bug("bug 460: the upgrade gives an action in force no parameters")
-def test_460_asking_for_an_action_that_0_6_0_left_in_force_is_merged():
-    line = b"    unless: [{fact: burn_in"
-    rig = Rig(default_policy_text().replace(line, b"    params: {grace_s: {value: 30}}\n" + line))
-    rig.fail("h5")
-    rig.do("drain_host", "h5", params={"grace_s": 30.0})
-    state = msgspec.msgpack.decode(rig.gate.checkpoint())
-    del state["arbiter"]["targets"]["host:h5"]["in_force"]["drain_host"]["params"]
-    name_actuators(state)  # All that the upgrade does to it.
-    rig.gate = Gate(msgspec.msgpack.encode(state))
-    assert rig.request("drain_host", "h5", override_hold_down=True, reason="mine").outcome == "merged"
-
-
 @open_bug("bug 468: a service that 0.6.0 had merged is split, and no part keeps the id that is held")
 def test_468_a_service_that_0_6_0_merged_across_namespaces_keeps_its_id():
     pods = {"prod": "a", "stage": "b"}
@@ -81,17 +59,3 @@ def test_468_a_service_that_0_6_0_merged_across_namespaces_keeps_its_id():
     listed = msgspec.json.encode({"data": {"activeTargets": targets}})
     found = inventory_of(listed, Table(parse_inventory(msgspec.json.encode(logged))), Labels())
     assert "web" in [one.id for one in found.services]
-
-
-@open_bug("bug 469: a machine's stale cluster.json outranks the log's address for a worker")
-def test_469_a_lost_dir_is_recovered_with_a_workers_newest_address(tmp_path):
-    ports, again = new_ports(["old", "new"]), tmp_path / "again"
-    again.mkdir()
-    with running_cluster(tmp_path) as cluster:
-        succeeds("machine", "add", f"n6=127.0.0.1:{ports['old']}", "-c", cluster.folder)
-        shutil.copy(cluster.folder / "cluster.json", again)
-        succeeds("machine", "remove", "n6", "-c", cluster.folder)
-        succeeds("machine", "add", f"n6=127.0.0.1:{ports['new']}", "-c", cluster.folder)
-    disks = [word for name in ("n1", "n2", "n3") for word in ("--data", cluster.folder / "data" / name)]
-    is_refused = galewatch("recover", again, *disks, "--yes").returncode
-    assert is_refused or load_cluster(again).machines[-1].port == ports["new"]

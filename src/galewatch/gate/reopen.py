@@ -22,6 +22,7 @@ from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.evidence.upgrade_debts import await_labels
 from galewatch.gate import checkpoint, lasting, records, upgrades
+from galewatch.gate.arbiter.targets import TargetState
 from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, Row
@@ -87,6 +88,10 @@ class Reopening:
     @property
     def seen(self) -> Observations:
         return self._shard.seen
+
+    @property
+    def targets(self) -> dict[str, TargetState]:
+        return self._saved.arbiter.targets
 
     def recollection(self, is_of_0_4_0: bool) -> Recollection:
         """For a state from before 0.6.0."""

@@ -24,6 +24,7 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.released import convert as released
+from galewatch.gate.released.forces import recall_forces
 from galewatch.gate.released.old_folder import shut_out_earlier_releases
 from galewatch.gate.released.pooled_debts import recall_debtors
 from galewatch.gate.released.pooled_facts import recall_senders
@@ -156,7 +157,7 @@ class HandOver:
             reopening = await asyncio.to_thread(Reopening, history, converted, [], attested.digest)
             recollection = reopening.recollection(is_of_0_4_0=not attested.confirmed)
             await recall(self._log, recollection, reopening.clock.position, attested.set_aside)
-            await recall_debtors(self._log, reopening.seen)
+            await self._recall_debts_and_forces(reopening)
             return reopening
         for seal in reversed(attested.seals):
             try:
@@ -179,8 +180,13 @@ class HandOver:
             await asyncio.to_thread(reopening.refold, entries, attested.set_aside)
         if reopening.ignored_labels:
             await recall_senders(self._log, reopening.seen)
-            await recall_debtors(self._log, reopening.seen)
+            await self._recall_debts_and_forces(reopening)
         return reopening
+
+    async def _recall_debts_and_forces(self, reopening: Reopening) -> None:
+        seen, actions = reopening.seen, reopening.history.actions
+        await recall_debtors(self._log, seen)
+        await recall_forces(self._log, actions, self._repair.content, reopening.targets, seen.world)
 
     async def _entries(self, after: int, last: int) -> AsyncIterator[list[Entry]]:
         while after < last:
