@@ -1,9 +1,11 @@
-# Bug 478: a page that is delivered while all disks are full is not repeated (open)
+# Bug 478: a page that is delivered while all disks are full was not repeated
 
 **Found by** a model-run tester, by reading, and then shown on real processes by a model-run fixer: Alertmanager got no repeat in 90 s.
 
-**Cause.** `Paging.follow_gate` first appends the record that says the page was delivered. When that fails it skips the listing, on which repeats depend.
+**Cause.** `Paging.follow_gate` first appends the record that says the page was delivered. When that failed it skipped the listing, on which repeats depend.
 
-**Fix.** Not in the product. Giving the append a `suppress(Unavailable)` of its own, which is two lines, was written too late to be checked.
+**Fix.** The listing follows whether or not the append did.
 
-**Test.** `tests/known_bugs/test_pages_on_full_disks.py` is expected to fail.
+**Test.** `tests/executor/test_pages_on_full_disks.py`.
+
+**Cost.** One listing a second for each machine with such a page, until there is room.

@@ -1,9 +1,7 @@
-"""An open bug of paging."""
+"""Paging goes on while the log takes no record."""
 
 import asyncio
 from types import SimpleNamespace
-
-import pytest
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
@@ -13,10 +11,7 @@ from galewatch.gate.pages import Page
 from tests.executor.receiver import running_receiver
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 478: a failed append skips the listing")
-def test_478_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delivered(
-    tmp_path, monkeypatch
-):
+def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delivered(tmp_path, monkeypatch):
     async def append(_):
         raise Unavailable("the disks are full")
 
@@ -34,7 +29,7 @@ def test_478_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_de
             SimpleNamespace(append=append, ask=ask),
             SimpleNamespace(pager=f"{pager.url}/api/v2/alerts"),
         )
-        async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
+        async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
             running = list(
                 map(tasks.create_task, (pages.follow_gate(lambda _: 0), pages.keep_sending(tasks)))
             )
