@@ -1,5 +1,8 @@
 """Errors, sorted by what the caller must do next."""
 
+MAY_BE_FORGOTTEN = "it may have been forgotten"
+"""In the message of a `gap` that does not show the batch to be new."""
+
 
 class InvalidInput(Exception):
     """The input is wrong, and will be wrong again. The message names the place and the cause."""

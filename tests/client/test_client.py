@@ -19,7 +19,7 @@ from galewatch.log.entries import Batch, Refused
 class Gateway:
     def __init__(self):
         self.texts, self.producers, self.decisions, self.keys = [], {}, [], []
-        self.down = False
+        self.down = self.forgets = False
 
     def decide(self, *times):
         for time in times:
@@ -37,7 +37,7 @@ class Gateway:
             return web.json_response({"error": "too_large", "message": "too large"}, status=413)
         name = request.query["producer"]
         batch = Batch(len(texts), name, int(request.query["seq"]), hash(tuple(texts)))
-        verdict = ledger.judge(self.producers.get(name), batch)
+        verdict = ledger.judge(self.producers.get(name), batch, self.forgets)
         if isinstance(verdict, Refused):
             return web.json_response({"error": verdict.code, "message": verdict.message}, status=409)
         first = verdict.first if verdict else len(self.texts) + 1

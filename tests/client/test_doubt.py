@@ -10,7 +10,7 @@ import numpy
 import pytest
 from aiohttp import web
 
-from galewatch.client import BatchRejected, Client, Producer, Rejected
+from galewatch.client import BatchInDoubt, BatchRejected, Client, Producer, Rejected
 from galewatch.client import client as client_module
 from galewatch.errors import Unavailable
 from tests.client.test_client import Gateway, handed_back, note, run
@@ -26,6 +26,8 @@ def faults(monkeypatch):
         if fault == "revoked":
             return web.json_response({"error": "unauthorized", "message": "revoked"}, status=401)
         await asyncio.sleep(fault if isinstance(fault, float) else 0)
+        if fault == "forgotten":
+            gateway.producers, gateway.forgets = {}, True
         answer = await handle(gateway, request)
         return web.Response(status=502) if fault == "answer lost" else answer
 
@@ -50,6 +52,39 @@ def test_a_stored_batch_whose_repeat_gets_401_stays_queued_and_the_producer_goes
             await producer.flush()
         assert (caught.value.status, handed_back(caught), len(producer.unsent)) == (401, [], 1)
         faults[:] = [None]
+        await producer.send([note("two")])
+        assert gateway.texts == ["one", "two"]
+
+    run(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("retry", ["in the same call", "in a later call", "in a later run"])
+def test_a_batch_in_doubt_is_not_stored_again_once_its_producer_is_forgotten(tmp_path, faults, retry):
+    async def scenario(gateway, client):
+        producer = Producer(client)
+        await producer.send([note("one")])
+        faults[:] = ["answer lost"]
+        if retry != "in the same call":
+            with pytest.raises(Unavailable):
+                await producer.send([note("two")])
+            faults.clear()
+        if retry == "in a later run":
+            producer = Producer(client, producer.name, producer.next_seq)
+        faults.extend(["forgotten", None])
+        with pytest.raises(BatchInDoubt) as caught:
+            await (producer.flush() if producer.unsent else producer.send([note("two")]))
+        assert json.loads(caught.value.batch.body) == note("two")
+        await producer.send([note("three")])
+        assert gateway.texts == ["one", "two", "three"]
+
+    run(tmp_path, scenario)
+
+
+def test_a_forgotten_producer_with_nothing_in_doubt_goes_on(tmp_path, faults):
+    async def scenario(gateway, client):
+        producer = Producer(client)
+        await producer.send([note("one")])
+        faults[:] = ["forgotten", None]
         await producer.send([note("two")])
         assert gateway.texts == ["one", "two"]
 

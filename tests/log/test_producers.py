@@ -1,5 +1,6 @@
 """A producer's numbered batches are stored once, in order."""
 
+from galewatch.errors import MAY_BE_FORGOTTEN
 from galewatch.log.entries import Batch, Stored
 from galewatch.log.messages import Accepted
 from galewatch.log.requests import Declined
@@ -80,3 +81,13 @@ def test_the_producer_that_has_been_silent_longest_is_forgotten_first():
         verdict(stage, seq, producer)
     assert isinstance(verdict(stage, 3, "p"), Stored)
     assert "not known" in verdict(stage, 2, "q").message
+
+
+def test_a_gap_says_whether_the_log_can_have_forgotten_the_producer():
+    stage, said = Stage.running(1, producers_max=2), []
+    for name in "pqr":
+        said.append(MAY_BE_FORGOTTEN in verdict(stage, 2, producer=name).message)
+        verdict(stage, 1, producer=name)
+    assert said == [False, False, True]
+    assert MAY_BE_FORGOTTEN in verdict(stage, 2, producer="p").message
+    assert MAY_BE_FORGOTTEN not in verdict(stage, 3, producer="r").message

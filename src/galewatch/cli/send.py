@@ -112,7 +112,7 @@ async def _deliver(checked: IO[bytes], total: int, client: Client, progress: Pro
                 earlier += len(lines) * await _was_stored(producer, b"".join(lines), head)
             except (Unavailable, Rejected) as error:
                 done = f"The first {stored:,} of {total:,} events are stored"
-                if isinstance(error, Rejected):
+                if isinstance(error, Rejected) and not error.may_be_forgotten:
                     raise InvalidInput(f"{error}. {done}, and no others") from None
                 raise Unavailable(f"{error}. {done}, and the next {len(lines):,} may be") from None
             stored += len(lines)

@@ -1,6 +1,6 @@
 """The Python client. `docs/client.md` shows its use."""
 
 from galewatch.client.client import Client, HistoryChanged, Rejected
-from galewatch.client.producer import Batch, BatchRejected, Producer
+from galewatch.client.producer import Batch, BatchInDoubt, BatchRejected, Producer
 
-__all__ = ["Batch", "BatchRejected", "Client", "HistoryChanged", "Producer", "Rejected"]
+__all__ = ["Batch", "BatchInDoubt", "BatchRejected", "Client", "HistoryChanged", "Producer", "Rejected"]

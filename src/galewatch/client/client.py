@@ -15,7 +15,7 @@ import aiohttp
 import msgspec
 
 from galewatch.client.access import Access, AccessFiles
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Unavailable
 
 Json = dict[str, Any]
 Query = Mapping[str, str | int | float]
@@ -39,6 +39,13 @@ class Rejected(InvalidInput):
     def __init__(self, status: int, code: str, message: str) -> None:
         super().__init__(message)
         self.status, self.code = status, code
+        self.had_other_copies = False
+        """Another copy of the request went out in the same call, and got no answer."""
+
+    @property
+    def may_be_forgotten(self) -> bool:
+        """It is a `gap` that says nothing of any other copy."""
+        return self.code == "gap" and MAY_BE_FORGOTTEN in str(self)
 
     @property
     def is_unread(self) -> bool:
@@ -201,6 +208,8 @@ class Client:
         except Rejected as error:
             if error.code != "gap":
                 raise
+            if error.may_be_forgotten and error.had_other_copies:
+                raise Unavailable(f"{error}. {_IN_DOUBT}") from None
             return await self.patch_inventory(patch)  # The cluster was restored, or forgot that producer.
         self._idle_patchers.append((name, seq + 1))
         return position
@@ -267,6 +276,7 @@ class Client:
                                 self._leave(machine)
                                 raise Unavailable(f"{trouble}. {_IN_DOUBT}") from None
                         except Rejected as error:
+                            error.had_other_copies = in_doubt or bool(flying)
                             if method == "GET" or not error.is_unread:
                                 raise
                             trouble = f"{error}. {_IN_DOUBT}"
@@ -365,6 +375,7 @@ async def _answer_to_another_copy(
             in_doubt |= not isinstance(error, _NotSent)
         except Rejected as error:
             if not error.is_unread:
+                error.had_other_copies = True
                 raise
     raise Unavailable(f"{unread}. {_IN_DOUBT}") if in_doubt else unread
 

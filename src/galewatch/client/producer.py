@@ -44,6 +44,14 @@ class BatchRejected(Rejected):
         self.batches = batches
 
 
+class BatchInDoubt(Rejected):
+    """The log may have stored `batch` before it forgot the producer, which has dropped it and goes on."""
+
+    def __init__(self, gap: Rejected, message: str, batch: Batch) -> None:
+        super().__init__(gap.status, gap.code, message)
+        self.batch = batch
+
+
 class _StaysQueued(BatchRejected, Unavailable):
     """The token was refused, but an earlier copy of the batch may be stored. So `batches` is empty."""
 
@@ -212,6 +220,11 @@ class Producer:
         except Unavailable as error:
             raise Unavailable(f"{which} stays queued: {error}") from None
         except Rejected as error:
+            if error.may_be_forgotten and (was_in_doubt or error.had_other_copies):
+                self.next_seq += 1  # An earlier run may have sent this batch under the name of its number.
+                self._start_afresh(error)
+                later = ", and so may later ones that an earlier run sent" * self._is_resumed
+                return BatchInDoubt(error, f"{which} may be stored already{later}: {error}", batch)
             if error.code == "gap" and self.next_seq > 1:
                 self._start_afresh(error)
                 return await self._store(batch)
@@ -234,6 +247,7 @@ class Producer:
         """
         suffix = hashlib.sha256(f"{self.name}/{self.next_seq}".encode()).hexdigest()[:16]
         self.name, self.next_seq = f"{self.name.partition('~')[0][:180]}~{suffix}", 1
+        self._in_doubt = self._is_resumed
         log.warning(
             "%s. If the cluster was restored, earlier batches are lost. Going on as %s", gap, self.name
         )

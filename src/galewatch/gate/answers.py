@@ -62,7 +62,7 @@ class Answers:
                 return receipt.answer
         # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
         if producer is not None and seq != (last := memory.last_numbers.get(producer, 0)) + 1:
-            refused = out_of_turn(producer, seq, last)
+            refused = out_of_turn(producer, seq, last, len(memory.last_numbers) >= PRODUCERS_MAX)
             raise Refusal(refused.code, refused.message)
         answer = self._obeyed(obey)
         if answer.error:

@@ -13,7 +13,7 @@ import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
-from galewatch.errors import InvalidInput, Refusal, Unavailable
+from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Refusal, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import Frame
 from galewatch.gate.records import FORMAT, unpack_patch
@@ -96,7 +96,9 @@ async def post_events(request: web.Request) -> web.Response:
             return None
         bars = [bar(producer, seq, digest)]
         (verdict,) = (await backend.log.append(Kind.EVENTS, b"", bars, resend=True, basis=basis)).verdicts
-        if isinstance(verdict, Refused) and verdict.code == "too_old":
+        if isinstance(verdict, Refused) and (
+            verdict.code == "too_old" or MAY_BE_FORGOTTEN in verdict.message
+        ):
             raise Refusal(verdict.code, verdict.message)
         return verdict if isinstance(verdict, Stored) and verdict.count else None
 

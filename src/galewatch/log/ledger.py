@@ -11,6 +11,7 @@ from collections.abc import Iterator
 import msgspec
 
 from galewatch.cluster.config import Machine
+from galewatch.errors import MAY_BE_FORGOTTEN
 from galewatch.log import records, tokens
 from galewatch.log.archive_setting import Archives, change_in
 from galewatch.log.attestations import Attested
@@ -82,7 +83,7 @@ def _bars_start(history: bytes) -> int:
     return start
 
 
-def judge(history: bytes | None, batch: Batch) -> Stored | Refused | None:
+def judge(history: bytes | None, batch: Batch, forgets: bool = False) -> Stored | Refused | None:
     """The answer to a batch that must not be stored, or None if it is the producer's next."""
     history = history or _SEQ.pack(0)
     (last,), bars, own_digest = _SEQ.unpack_from(history), _bars_start(history), batch.digest & _DIGEST_MASK
@@ -92,17 +93,21 @@ def judge(history: bytes | None, batch: Batch) -> Stored | Refused | None:
         return None
     offset = bars - (last - batch.seq + 1) * _BATCH.size
     if batch.seq > last or offset < _SEQ.size:
-        return out_of_turn(batch.producer or "", batch.seq, last)
+        return out_of_turn(batch.producer or "", batch.seq, last, forgets)
     first, count, digest = _BATCH.unpack_from(history, offset)
     if digest != own_digest or batch.count not in (0, count):
         return Refused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
     return Stored(first, count)
 
 
-def out_of_turn(producer: str, seq: int, last: int) -> Refused:
-    """For a number that is neither the producer's next, nor one whose answer is remembered."""
+def out_of_turn(producer: str, seq: int, last: int, forgets: bool) -> Refused:
+    """For a number that is neither the producer's next, nor one whose answer is remembered.
+
+    `forgets` says that the table of producers is full. Until it is, one that it lacks has stored nothing.
+    """
     if not last:
-        return Refused("gap", f"producer {producer!r} is not known, so its next batch is 1, not {seq}")
+        doubt = f": {MAY_BE_FORGOTTEN}" * forgets
+        return Refused("gap", f"producer {producer!r} is not known, so its next batch is 1, not {seq}{doubt}")
     if seq > last:
         return Refused("gap", f"the next batch of producer {producer!r} is {last + 1}, not {seq}")
     return Refused(
@@ -169,6 +174,10 @@ class Ledger:
     @property
     def head(self) -> Head:
         return Head(self.last.index, self.last.last, self.stop_index, self.latest)
+
+    @property
+    def forgets(self) -> bool:
+        return len(self.producers) >= self._producers_max
 
     def apply(self, entry: Entry) -> None:
         if entry.term != self.last.term:

@@ -96,7 +96,7 @@ class Sequencer:
         if batch.producer is None:
             return None
         history = self._history(batch.producer)
-        verdict = ledger.judge(history, batch)
+        verdict = ledger.judge(history, batch, self._state.store.ledger.forgets)
         if verdict is None:
             self._uncommitted[batch.producer] = (ledger.extend(history, batch, first), index)
         return verdict
