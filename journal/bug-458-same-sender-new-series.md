@@ -4,8 +4,13 @@
 
 **How it showed.** An OTLP point names its `node` beside its resource's `host.name`. Its `burn_in` from under 0.6.0 did not end when the same sender said 0, so the faulty host was not drained, and `outlived` paged. A drained host was undrained after 114 s and not 2. A tenant whose series has `tenant` beside `exported_namespace` stayed throttled, with a page.
 
-**Cause.** A variant hashes the labels that `Reading.take` leaves, and since the nearest label wins it leaves other ones than 0.6.0 did. `await_labels` bridges only scopes.
+**Cause.** A variant hashes the labels that `Reading.take` leaves, and since the nearest label wins it left other ones than 0.6.0 did. `await_labels` bridges only scopes.
 
-**Fix.** Not yet fixed.
+**Fix.** Which labels are hashed no longer depends on nearness. `Subjects.read` also reads an OTLP series' labels as one flat list, as 0.6.0 did, and hashes what that leaves if it names the same subject.
+A `tenant` label that repeats the tenant is left out, and a `host` beside an `exported_instance` that names a host is kept, both as in 0.6.0.
 
-**Test.** `test_458_a_sender_whose_point_names_its_node_ends_the_fact_that_it_stated_under_0_6_0`, in `tests/known_bugs/test_upgrades_and_machines.py`, is expected to fail.
+**Tests.** `tests/formats/test_series_identity.py`. The tester's script passes with the real 0.6.0. Random label sets were also read by both releases: of those with the same subject, 600 in 19,331 had
+another variant before the fix, and 24 in 36,613 denser ones after it. Each of the 24 names one thing under three labels or more, or mixes `exported_` labels with a point's own, or has `host` beside
+a pod's `host.name`. Those still start afresh at the upgrade, and page.
+
+**Cost.** Reading a new OTLP series whose point names a subject took 17 µs of CPU in place of 11 over 100,000 series, and 23 in place of 12 over 1,000, at a load of 29. The meaning is then kept. Others are unchanged.

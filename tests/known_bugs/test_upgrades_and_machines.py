@@ -6,32 +6,14 @@ import pytest
 from galewatch.discovery.prometheus import inventory_of
 from galewatch.discovery.table import Table
 from galewatch.evidence.upgrade_debts import await_labels
-from galewatch.evidence.variants import Origin, variant
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.schema import Labels
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import labelled
-from tests.evidence.test_fact_successors import say
-from tests.ingest.decoding import POLICY, decode_metrics
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("bug 458: the labels that tell a series apart are not those that 0.6.0 hashed")
-def test_458_a_sender_whose_point_names_its_node_ends_the_fact_that_it_stated_under_0_6_0():
-    def attributes(key):
-        return {"attributes": [{"key": key, "value": {"stringValue": "h0"}}]}
-
-    point = {"timeUnixNano": "1000000000", "asDouble": 0, **attributes("node")}
-    metrics = [{"metrics": [{"name": "burn_in", "gauge": {"dataPoints": [point]}}]}]
-    body = {"resourceMetrics": [{"resource": attributes("host.name"), "scopeMetrics": metrics}]}
-    (today,) = decode_metrics(msgspec.json.encode(body), POLICY, as_json=True).variants
-    stage, under_0_6_0 = Stage(), variant(Origin.SCRAPE, {}, None, {"node": "h0"})
-    say(stage, "burn_in", 1, under_0_6_0)
-    await_labels(stage.seen, stage.time)
-    assert not say(stage, "burn_in", 0, today)
 
 
 @open_bug("bug 459: a row still awaits labels after today's gateways have stored it with none")

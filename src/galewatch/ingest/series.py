@@ -18,7 +18,7 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.variants import Origin, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
-from galewatch.ingest.subjects import Subjects, first
+from galewatch.ingest.subjects import NOBODY, Subjects, first
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Policy, Signal
 
@@ -128,8 +128,9 @@ class SeriesReader:
         names, version = self._names, self._directory.version if keep else _NEVER
         signal, target = names.signals.get(name, name), (labels.get("job"), labels.get("instance"))
         declared = self._signals.get(signal)
-        reading = self._subjects.reading(labels, of_point) if declared else None
-        if declared and reading and any(named := reading.take(declared.of)):
+        named, reading = self._subjects.read(declared.of, labels, of_point) if declared else (NOBODY, None)
+        if declared and reading and any(named):
+            labels = reading.labels
             # Storing only the subject costs least. A hash of the rest still tells its series apart.
             replica = labels.pop(reading.roles.replica, None) if reading.roles.replica else None
             if name != signal:  # Several metrics or alerts may be one signal.

@@ -35,7 +35,7 @@ NOTHING_KNOWN = Directory()
 
 Named = tuple[str | None, str | None, str | None, str | None]
 """A service, a host, a tenant and an instance."""
-_NOBODY: Named = None, None, None, None
+NOBODY: Named = None, None, None, None
 
 
 class Roles(NamedTuple):
@@ -65,7 +65,7 @@ class Subjects:
         self._directory = directory
         lists = names.service, names.host, names.tenant, names.node, names.address, names.namespace, names.pod
         self._spellings = [*map(spelt, lists), [INSTANCE_ID]]
-        self._replicas = names.replica
+        self._places, self._replicas = [*spelt(names.host), *spelt(names.node)], names.replica
         self._scrapers = Scrapers(names)
         self._roles = lru_cache(LABEL_SETS_KEPT)(self._roles_among)
 
@@ -80,6 +80,27 @@ class Subjects:
         return Reading(
             (self._roles if is_small else self._roles_among)(keys, of_point), self._directory, labels
         )
+
+    def read(self, of: Subject, labels: dict[str, str], of_point: tuple[str, ...]) -> tuple[Named, "Reading"]:
+        """The subject, and the reading whose `labels` then tell the series from others of that subject.
+
+        Which those are is a part of the stored formats, so it does not depend on which label was nearest.
+        They are what is left of a flat list of the same labels, if that names the same subject.
+        """
+        reading = self.reading(labels, of_point)
+        if reading.roles.outer.keys().isdisjoint(of_point):
+            return reading.take(of), reading
+        flat = self.reading(self._flattened(of, labels, of_point))
+        named, named_flat = reading.take(of), flat.take(of)
+        flat.consulted = reading.consulted = reading.consulted + flat.consulted
+        return named, flat if any(named) and named[:3] == named_flat[:3] else reading
+
+    def _flattened(self, of: Subject, labels: dict[str, str], of_point: tuple[str, ...]) -> dict[str, str]:
+        """A host that a point names is `exported_`, if its resource's label would come first."""
+        key = next((key for key in self._places if key in of_point and labels[key]), "")
+        if of == "host" and key and labels[key] != first(self._places, labels):
+            return {EXPORTED + key: labels[key]} | labels
+        return dict(labels)
 
     def _roles_among(self, keys: tuple[str, ...], of_point: tuple[str, ...]) -> Roles:
         present, nearness, outer, found = set(keys), dict[str, int](), dict[str, str](), list[str]()
@@ -104,22 +125,25 @@ class Subjects:
 class Reading:
     """The reading of one series' labels."""
 
-    __slots__ = "_directory", "_labels", "consulted", "roles"
+    __slots__ = "_directory", "consulted", "labels", "roles"
 
     def __init__(self, roles: Roles, directory: Directory, labels: dict[str, str]) -> None:
-        self.roles, self._directory, self._labels = roles, directory, labels
+        self.roles, self._directory, self.labels = roles, directory, labels
         self.consulted: list[str] = []
         """Every name that it looked up. It holds for as long as the directory says the same of these."""
 
     def take(self, of: Subject) -> Named:
         """Names a whole subject or nothing. Once it has, the labels that gave it as an id are removed."""
-        roles, labels, service_key = self.roles, self._labels, self.roles.service
+        roles, labels, service_key = self.roles, self.labels, self.roles.service
         if of == "instance" and roles.are_ids and self._directory.lists_hosts(labels[roles.service]):
             self.consulted.append(service := labels.pop(roles.service))  # The usual case, and the quickest.
             return service, self._host(labels.pop(roles.host)), None, None
         if of == "tenant":
             is_named = roles.tenant and self._nearness(roles.tenant) >= self._nearness(roles.namespace)
-            return None, None, labels.pop(roles.tenant) if is_named else self._value(roles.namespace), None
+            tenant = self._value(roles.tenant if is_named else roles.namespace)
+            if roles.tenant and labels[roles.tenant] == tenant:
+                del labels[roles.tenant]
+            return None, None, tenant, None
 
         prefix = f"{labels[roles.namespace]}/" if roles.namespace else ""
         own = self._forget_outranked(of, prefix) if roles.nearness else []
@@ -165,7 +189,7 @@ class Reading:
             self._forget_beyond(level, ["address", "instance_id"] if of != "host" else [])
         if names and roles.service and self._nearness(roles.service) < level and of != "host":
             self.consulted += names
-            if not self._may_run(self._labels[roles.service], prefix, names):
+            if not self._may_run(self.labels[roles.service], prefix, names):
                 self._forget_beyond(level, ["service"])
         return names
 
@@ -184,7 +208,7 @@ class Reading:
         if self.roles.pod:
             workload = _POD_SUFFIX.sub("", names[-1])
             return f"-{workload}".endswith(f"-{service.rpartition('/')[2]}")
-        return "endpoint" not in self._labels
+        return "endpoint" not in self.labels
 
     def _own_host(self, key: str, own: list[str]) -> str | None:
         """Of a host's signal. A listed instance that the series itself names outranks its sender's host."""
@@ -202,12 +226,15 @@ class Reading:
     def _take_host(self, key: str) -> str | None:
         if not key:
             return None
-        is_an_id = key == self.roles.host and key != self.roles.service
-        return self._host(self._labels.pop(key) if is_an_id else self._labels[key])
+        roles = self.roles
+        is_an_id = key == roles.host and key != roles.service
+        if is_an_id and roles.address.startswith(EXPORTED) and not key.startswith(EXPORTED):
+            is_an_id = not self._is_host(self.labels[roles.address])  # Then it is only the scraper's.
+        return self._host(self.labels.pop(key) if is_an_id else self.labels[key])
 
     def _service(self, prefix: str, pod: str | None, names: list[str]) -> str | None:
         """`names` are what its instance may be called."""
-        roles, labels, directory = self.roles, self._labels, self._directory
+        roles, labels, directory = self.roles, self.labels, self._directory
         if roles.service:
             name = labels[roles.service]
             service = self._service_called(name, prefix)
@@ -235,11 +262,11 @@ class Reading:
             instance = self._unlisted_address(service)
         key = host_key or roles.node or roles.address
         if is_proxied and key != host_key and not roles.nearness.get(key):
-            return _NOBODY
+            return NOBODY
         if known and (key == roles.address or roles.nearness.get(key, 0) < self._nearness(roles.pod)):
             key = ""  # The inventory knows better where it runs.
         host = self._take_host(key) or (placed[known] if placed and known else None)
-        return (service, host, None, instance) if host else _NOBODY
+        return (service, host, None, instance) if host else NOBODY
 
     def _is_proxied(self, service: str, prefix: str, pod: str | None) -> bool:
         """A proxy reports on a service, and the pod and the node that its sender adds are the proxy's own."""
@@ -275,12 +302,12 @@ class Reading:
 
     def _nearness(self, key: str) -> int:
         """A label that only repeats what its sender says is no nearer than that."""
-        while (outer := self.roles.outer.get(key)) and self._labels[outer] == self._labels[key]:
+        while (outer := self.roles.outer.get(key)) and self.labels[outer] == self.labels[key]:
             key = outer
         return self.roles.nearness.get(key, 0)
 
     def _value(self, key: str) -> str | None:
-        return self._labels[key] if key else None
+        return self.labels[key] if key else None
 
     def _host(self, name: str) -> str:
         if name in self._directory.hosts:
