@@ -130,17 +130,15 @@ A model that wrote none of the fixes read these verdicts, twelve bugs' arguments
 | 28 | Fixed | Tried, open |
 
 The arguments hold for 234, for 236, and for 226's plain `cp` with an archive. For 109, 230 and 365 they hold only of today's log and protocol.
-For 359, 363 and 372 they show that the evidence cannot tell, and the agent then acts where it could page. 138, 227 and 235 each name a fix that was declined.
+For 359, 363 and 372 they show that the evidence cannot tell, and the agent then acts where it could page. It now pages for 359 and 363, unless the log is that of a plain move. 138, 227 and 235 each name a fix that was declined.
 
 These fixes are left to try, by harm and smallness together. Sizes are estimates, without tests.
 
 | bug or item | harm | fix | lines | cost |
 |---|---|---|---|---|
-| Bug 359 | A host under test is drained | In `facts.heard`, `is_over` lets no successor end a value that holds. Shown: the expected failure passes, and five tests of moves fail | 1 | A move during a test pages `outlived` |
 | Item 10 | The same, with no page. Shown | `WaitingRoom` drops notices and facts that hold nothing first. If it must drop a look-alike, subjects that join within 15 minutes start in doubt | 40 | A checkpoint field |
 | Bug 138 | A stop is lifted | `_prefix_to_lift` refuses every request with no `prefix`, and `needs_prefix` goes | 5 | Bare requests, and the tests that send them, must read the head |
 | Bug 372 | A faulty host is undrained | In `takes_its_place`, no OTLP scope takes a pooled row that owes | 10, in C | Hosts that were drained on scoped samples at the upgrade are left to a person |
-| Bug 363 | The same | In `takes_its_place`, no kin takes a row that owes once it is past the silence limit | 10, in C | A slow reboot at a new address is left to a person. A quick successor still passes, unless none may pay |
 | Bug 227, the client | A batch is stored twice. The log's half is shown | If a copy went unanswered, or the producer was resumed, and the generation is the same, `gap` raises `Rejected` as `too_old` does | 20 | The caller must decide |
 | Bug 227, numbers | Samples go to another series | `numbers_of` and `Columns` refuse 32 bits after generation 0, which leaves 1 in 2^28 | 6 | Such senders move to `columns.v2` |
 | Bug 109 | A stop is lost in silence | Page `away` after every gap with no majority, not only one of `AWAY_S` | 5 | A page for each power cut. It prevents no repeat |

@@ -18,5 +18,18 @@ That still looked like a move. A first fix made the successor wait for `unknown_
 what the old series holds (`test_an_exporter_that_never_said_what_a_silent_one_holds_pages_and_ends_nothing`). A move after the test's end has the same log as a second exporter beside a dead one,
 so neither is acted on. The cost is that such a move pages `outlived`, and holds its host until a person ends the fact, or the host's next test does.
 
-**What is left.** A says 1 and falls silent. Then B begins, says 1, and later 0. That is the log of an exporter that moves during a test, which must be followed. If B is another exporter with a
-test of its own, A's is ended too. That history is in `tests/known_bugs/test_what_fixes_left.py`.
+## A new exporter with a test of its own
+
+A said 1 and fell silent. Minutes later B began, said 1 and then 0, and A's test was ended too. The evidence could not tell, and the agent acted.
+
+**Fix.** `Fact.is_carried_on`: B must say A's value within `unknown_after_s` of A's last statement. And A must be seen to stop: it has a stale marker, or it used to repeat itself.
+Two senders that each post only a test's start and end no longer end each other's.
+
+**Test.** `test_a_running_test_passes_only_to_an_exporter_that_takes_it_up_as_the_old_one_stops`. `fact_outlives_moved_exporter` still ends in a drain.
+
+**Cost.** An exporter that takes longer to move during a test pages `outlived`, and the host's next test no longer ends that. None in formats.
+
+**Not taken.** To let no successor end a value that holds would leave every plain move during a test to a person, which T16 and bug 171 rule out.
+
+**What is left.** B begins a test of its own, under the same labels, within the silence limit of A's death. That is exactly the log of a move, which must be followed.
+The history is in `tests/known_bugs/test_what_fixes_left.py`.

@@ -17,6 +17,17 @@ None in formats. Not timed.
 One that first reported after the fault began still passed for a successor. Now a row that reads healthy while one of its family reads bad is marked `APART`, and pays for no other
 (`test_after_a_reboot_a_younger_exporter_does_not_pay_for_another`). A move whose new exporter reads healthy while the old one still reads bad now pages.
 
-**What no fix can reach.** Address A reads bad and stops, and only then address B begins, healthy. If the exporter moved after a repair, the undo is promised. If A died and B is
-another exporter with all the same labels, it is wrong. The two logs are the same. Waiting longer changes nothing, since A may stay away for good.
-Paging would end the undrain of every rebooted host whose exporter is a pod, which is promised. The second history is in `tests/known_bugs/test_what_fixes_left.py`.
+## An exporter that starts long after
+
+A read bad and fell silent, with no stale marker. Any later B of its family paid its debt, however late it began.
+
+**Fix.** `hands_over`: a row that owes passes its debt to one of its family only if it has a stale marker, or that one began within its silence limit. Both ways of succession ask it.
+Otherwise the subject stays unknown and `lost` stands, until a person retracts A's samples.
+
+**Test.** `test_a_silent_exporters_debt_passes_only_to_one_that_began_within_the_silence_limit`, seeded.
+
+**Cost.** A sender with no stale markers, such as an OTLP exporter, that returns under a new address or id after over `unknown_after_s` is left to a person. None in formats.
+
+**What is left.** B is another exporter with all the same labels, and begins within the silence limit of A's death, or at any time after A's stale marker. Those are the logs of a restart, and of a reboot
+under Prometheus, after which an undrain is promised: a series that has ended is replaced. To page there would leave to a person every repaired host whose exporter is a pod.
+Both histories are in `tests/known_bugs/test_what_fixes_left.py`.

@@ -68,15 +68,15 @@ def test_a_clear_series_that_ends_is_forgotten_and_a_host_whose_series_have_all_
     assert stage.seen.silence(stage.time)["hw_errors"] == (0, 1)
 
 
-@pytest.mark.parametrize("how", ["ends first", "ends later", "falls silent first", "falls silent later"])
+@pytest.mark.parametrize("how", ["ends first", "ends later", "ends long before", "falls silent later"])
 @pytest.mark.parametrize(("value", "state"), [(0, "clear"), (50, "firing"), (5, None)])
 def test_an_exporter_that_moves_takes_its_own_place_but_must_show_a_whole_run(how, value, state):
     stage = Stage()
     scrape(stage, {OLD: 50}, times=5)
     states = []
-    if how == "ends first":
+    if how in ("ends first", "ends long before"):
         scrape(stage, {OLD | ENDED: None})
-    elif how == "falls silent first":
+    if how == "ends long before":
         stage.expire(after_s=200)
     states += [scrape(stage, {MOVED: value}), scrape(stage, {MOVED: value})]
     if how == "ends later":

@@ -151,3 +151,21 @@ def test_a_new_exporter_does_not_end_the_fact_of_one_whose_scrape_fails(resumes)
     assert all(state(stage, 0, idle, after_s=10) for _ in range(11))
     assert not resumes or state(stage, 1, busy)
     assert state(stage, 0, idle, after_s=10)
+
+
+@pytest.mark.parametrize("ends", [False, True])
+@pytest.mark.parametrize("scrapes", [1, 2, 20])
+@pytest.mark.parametrize("gap_s", [1, 115, 125, 1000])
+def test_a_running_test_passes_only_to_an_exporter_that_takes_it_up_as_the_old_one_stops(
+    gap_s, scrapes, ends
+):
+    stage, (old, new) = Stage(), (under("any", address=one) for one in "ab")
+    for _ in range(scrapes):
+        state(stage, 1, old, after_s=15)
+    assert not ends or state(stage, None, old | ENDED)
+    assert all(state(stage, 1, new, after_s=after_s) for after_s in [gap_s] + [15] * 20)
+    stage.restart()
+    has_moved = gap_s < 120 and (ends or scrapes > 1)
+    assert state(stage, 0, new) != has_moved
+    assert stage.seen.outlived_facts(stage.time) == ([] if has_moved else [stage.series("burn_in")])
+    assert not state(stage, 0, old)

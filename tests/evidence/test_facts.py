@@ -51,7 +51,8 @@ def test_an_exporter_that_never_said_what_a_silent_one_holds_pages_and_ends_noth
     assert not ends or state(stage, None, under("memory") | ENDED)
     assert all(state(stage, 0, other, after_s=after_s) for after_s in (121, 15, 1000))
     assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in")]
-    assert [state(stage, value, other) for value in (1, 0)] == [True, False]
+    assert all(state(stage, value, other) for value in (1, 0))
+    assert not state(stage, 0, under("memory"))
 
 
 @pytest.mark.parametrize("value", [0, 1])

@@ -45,6 +45,7 @@ def test_a_successor_does_not_pay_with_copies_of_one_reading(address, replica, i
 def test_after_a_reboot_a_healthy_exporter_does_not_pay_for_another(before, have_moved, head_start, value):
     stage = Stage()
     scrape(stage, dict(before), times=5)
+    scrape(stage, {BAD | ENDED: None, GOOD | ENDED: None}, times=have_moved)
     stage.expire(after_s=1000)
     stage.restart()
     bad, good = (disk(address="bad 2"), disk(address="good 2")) if have_moved else (BAD, GOOD)
@@ -144,3 +145,32 @@ def test_servers_off_the_whole_second_make_no_run_of_two_scrapes(interval_s, jit
             stage.time = began + interval_s * number + 0.4 * server + jitter_s * (number % 2)
             states.append(scrape(stage, {SDA: value + draw.random()}, gap_s=0))
     assert (set(states[:-servers]), states[-1]) == ({"clear"}, "firing")
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_silent_exporters_debt_passes_only_to_one_that_began_within_the_silence_limit(seed):
+    draw, stage = random.Random(seed), Stage()
+    gap_s, has_ended = draw.choice([0, 60, 115, 125, 1000]), draw.random() < 0.25
+    scrape(stage, {BAD: 50}, times=5)
+    scrape(stage, {BAD | ENDED: None}, times=has_ended)
+    stage.expire(after_s=gap_s)
+    states = []
+    for value in draw.choices([50, 5, 0], k=draw.randrange(8)) + [0] * 15:
+        states.append(scrape(stage, {GOOD: value}, gap_s=10 if states else 1))
+        if draw.random() < 0.2:
+            stage.restart()
+    if has_ended or gap_s < 120:
+        assert (states[-1], stage.seen.lost_firing(stage.time)) == ("clear", [])
+    else:
+        assert "clear" not in states
+        assert stage.seen.lost_firing(stage.time) == [stage.series()]
+        stage.retract([stage.series()], 1, stage.head)
+        stage.expire()
+        assert scrape(stage, {GOOD: 0}, times=3) == "clear"
+
+
+def test_an_exporter_whose_samples_lag_still_follows_by_their_dates():
+    stage = Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    stage.expire(after_s=150)
+    assert scrape(stage, {GOOD: 0}, times=4, ago_s=100) == "clear"

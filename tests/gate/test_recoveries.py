@@ -108,8 +108,8 @@ def test_a_moved_exporter_ends_its_fact_though_it_spoke_before_the_stale_marker(
 def test_a_backlog_does_not_bring_back_the_fact_of_an_exporter_that_has_moved(rig):
     state(rig, 1, {})
     state(rig, None, {}, mark=ENDED)
-    rig.wait(121)
     state(rig, 1, {}, "10.0.0.2")
+    rig.wait(121)
     state(rig, 0, {}, "10.0.0.2")
     state(rig, 1, {}, age_s=125)
     rig.fail("h5")

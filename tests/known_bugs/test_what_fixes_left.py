@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from galewatch.evidence.upgrade_debts import await_labels
-from galewatch.evidence.variants import family_of, scoped
+from galewatch.evidence.variants import ENDED, family_of, scoped
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import SDA, disk, scrape
 from tests.evidence.test_fact_successors import is_held
@@ -23,20 +23,23 @@ def test_365_servers_off_the_whole_second_make_no_run_of_their_first_two_scrapes
     assert "firing" not in [scrape(stage, {SDA: value}, gap_s=gap_s) for value, gap_s in readings]
 
 
-@still_open("bug 363: an exporter that was never heard beside a silent one has the log of a move")
-def test_363_an_exporter_that_starts_after_another_has_died_does_not_pay_for_it():
+@still_open("bug 363: an exporter that begins as another stops, or after its marker, has the log of a move")
+@pytest.mark.parametrize(("marker", "after_s"), [({}, 115), ({BAD | ENDED: None}, 1000)])
+def test_363_an_exporter_that_starts_after_another_has_died_does_not_pay_for_it(marker, after_s):
     stage = Stage()
     scrape(stage, {BAD: 50}, times=5)
-    stage.expire(after_s=1000)
+    scrape(stage, marker, times=len(marker))
+    stage.expire(after_s=after_s)
     assert "clear" not in [scrape(stage, {GOOD: 0}) for _ in range(10)]
 
 
-@still_open("bug 359: an exporter that begins by saying what a silent one holds has the log of a move")
+@still_open("bug 359: an exporter that takes up another's value just as that stops has the log of a move")
 def test_359_a_new_exporters_own_test_does_not_end_that_of_one_that_is_away_for_minutes():
     stage, (away, other) = Stage(), (under("any", address=one) for one in "ab")
     state(stage, 1, away)
-    state(stage, 1, other, after_s=200)
-    state(stage, 0, other)
+    state(stage, 1, away)
+    state(stage, 1, other, after_s=15)
+    state(stage, 0, other, after_s=200)
     assert is_held(stage)
 
 
@@ -53,5 +56,5 @@ def test_465_a_new_disk_never_pays_for_a_silent_faulty_one():
     others = (disk(f"nvme{number}") for number in itertools.count())
     stage, other = Stage(), next(one for one in others if family_of(one) == family_of(SDA))
     scrape(stage, {SDA: 50}, times=5)
-    stage.expire(after_s=1000)
+    scrape(stage, {SDA | ENDED: None})
     assert "clear" not in [scrape(stage, {other: 0}) for _ in range(10)]

@@ -5,7 +5,7 @@ variant, and a look-alike holds while any of them says so.
 """
 
 import math
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from itertools import pairwise
 from operator import attrgetter
 
@@ -91,6 +91,13 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
         began_later = self.forgotten is None and self.statements[0].ts > old.heard
         return is_kin and began_later and is_over(old)
 
+    def is_carried_on(self, said: Iterable[Statement], silence_s: float) -> bool:
+        """Whether another variant took up its value as it stopped. What begins later may be a test of its
+        own. And the silence of a sender that never repeats itself shows no stop."""
+        last = self.statements[-1]
+        has_stopped = self.has_ended or any(a.value == b.value for a, b in pairwise(self.statements))
+        return has_stopped and any(one.value == last.value and one.ts <= last.ts + silence_s for one in said)
+
     def stated(self, new: Statement) -> "Fact":
         kept = [*self.statements, new]
         if len(kept) > 1 and new.ts <= kept[-2].ts:
@@ -173,7 +180,7 @@ def heard(
     at = known.index(labels) if labels in known else None
 
     def is_over(old: Fact) -> bool:
-        """Its exporter may only be out of sight, so a hold passes only to one that shared it."""
+        """Its exporter may only be out of sight, so a hold passes only to one that carried it on."""
         if (
             not old.statements
             or is_alert
@@ -181,7 +188,7 @@ def heard(
         ):
             return False
         said = (new, *(one for fact in facts if fact.labels == labels for one in fact.statements))
-        return old.value not in holding or any(one.value == old.value for one in said)
+        return old.value not in holding or old.is_carried_on(said, silence_s)
 
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:

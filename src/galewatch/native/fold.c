@@ -85,7 +85,7 @@ static bool takes_its_place(const struct table *t, const struct row *row, const 
     if ((row->variant & ~3) == UNLABELLED) return true;
     if (awaits_labels(row) && was_pooled_in(row, s)) return row->variant || !row->ended || row->ended == LABELS(s->variant);
     const bool is_kin = are_kin(t, row->variant, s->variant) && REPLICA(row->variant) == REPLICA(s->variant);
-    return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time);
+    return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time) && hands_over(t, row, s->ts);
 }
 
 // Whether a row's debt may really be that of a sample's variant: from another server, at another address, or

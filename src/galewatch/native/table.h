@@ -254,13 +254,20 @@ static inline bool stood_beside_a_debtor(const struct table *t, const struct row
     return false;
 }
 
+// Whether a row may leave its debt to one of its family that began at `ts`. One that merely fell silent may be
+// out of sight, and what begins after the silence limit may as well be another exporter.
+static inline bool hands_over(const struct table *t, const struct row *row, double ts) {
+    return !(row->flags & OWES) || row->flags & ENDED || ts <= silent_after(t, row);
+}
+
 // Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
 // same exporter at a new address. One that was healthy all the while measures something else.
 static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row) {
     if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
     if (LABELS(other->variant) == LABELS(row->variant)) return true;
+    if (!are_kin(t, row->variant, other->variant) || other->flags & APART || !hands_over(t, row, other->born)) return false;
     const struct machine now = replay(t, row, THE_END);
-    return are_kin(t, row->variant, other->variant) && !(other->flags & APART) && other->born > owes_since(row, &now);
+    return other->born > owes_since(row, &now);
 }
 
 // An alert counts from its arrival, but it says itself when it began.
