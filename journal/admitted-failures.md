@@ -5,7 +5,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 
 | Fixed | Tried, open | Impossible | No broken promise | Not tried, open |
 |---|---|---|---|---|
-| 24 | 25 | 10 | 25 | 23 |
+| 25 | 24 | 10 | 25 | 23 |
 
 | item | what was admitted | verdict | test, argument or reason |
 |---|---|---|---|
@@ -18,7 +18,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 7 | `recover` loses what only lost disks held | Impossible | The bytes exist nowhere. It says what may be lost, and starts stopped |
 | 8 | A batch is stored twice | Not tried, open | [227](bug-227-acknowledged-without-effect.md). With no `producer`, a resend is the same request as a new batch. For a forgotten producer the log holds the answer, and nothing was built. The Python client also stores a later batch twice, since it answers `gap` with a new name |
 | 9 | An entry that is set aside has no effect | Tried, open | Patches are fixed. A batch of events is not, and stops all actions with a page ([227](bug-227-acknowledged-without-effect.md)) |
-| 10 | Facts of subjects that have not joined are dropped | Tried, open | [464](bug-464-notices-push-out-a-fact.md) fixes the eviction by other signals. A fact is promised to count if its subject joins within 15 minutes. Notices for 20,000 other unknown subjects, which one request may carry, push out a `burn_in` with no doubt and no page. A subject that returns is a new one, and its actions in force page `returned` |
+| 10 | Facts of subjects that have not joined are dropped | Fixed | [464](bug-464-notices-push-out-a-fact.md), `tests/evidence/test_early_facts.py`. Only 20,000 other look-alikes push one out, and then a subject that joins starts in doubt, which holds and pages. A subject that returns is a new one, and its actions in force page `returned` |
 | 11 | Pages of a 0.4.0 log hash differently | Not tried, open | On the fixture it is `1.0` shown as `1`, and numbers are promised equal, not spelt alike. The run under load was not traced |
 | 12 | A rollback to a version whose samples came late | Fixed | [152](bug-152-samples-after-their-instances-left.md), `test_samples_count_for_their_version_after_its_instances_have_left` |
 | 13 | An action against the script, never traced | Tried, open | [229](bug-229-untraced-actions.md). The overtaken samples are [152](bug-152-samples-after-their-instances-left.md). The run at twice the fleet was not repeated |
@@ -136,7 +136,6 @@ These fixes are left to try, by harm and smallness together. Sizes are estimates
 
 | bug or item | harm | fix | lines | cost |
 |---|---|---|---|---|
-| Item 10 | The same, with no page. Shown | `WaitingRoom` drops notices and facts that hold nothing first. If it must drop a look-alike, subjects that join within 15 minutes start in doubt | 40 | A checkpoint field |
 | Bug 138 | A stop is lifted | `_prefix_to_lift` refuses every request with no `prefix`, and `needs_prefix` goes | 5 | Bare requests, and the tests that send them, must read the head |
 | Bug 372 | A faulty host is undrained | In `takes_its_place`, no OTLP scope takes a pooled row that owes | 10, in C | Hosts that were drained on scoped samples at the upgrade are left to a person |
 | Bug 227, the client | A batch is stored twice. The log's half is shown | If a copy went unanswered, or the producer was resumed, and the generation is the same, `gap` raises `Rejected` as `too_old` does | 20 | The caller must decide |

@@ -8,8 +8,19 @@
 
 **Fix.** Each signal has its own.
 
-**What is left.** The same fact about 20,000 other unlisted hosts still pushes it out, with no page. That limit is stated.
-
 **Test.** `test_notices_of_unknown_services_push_out_no_fact_of_a_host_that_is_about_to_join`.
 
 **Cost.** The bound on memory is multiplied by the number of signals that are facts or deploys.
+
+## The same fact about other hosts
+
+`burn_in` of 20,000 other unlisted hosts still pushed it out, with no page. So did 32 statements of the host's own other series.
+
+**Fix.** Subjects whose facts hold an action back have a room of their own, and a subject's statements that hold go last. If a look-alike must still go, its family is remembered. Every subject that joins
+within 15 minutes of it starts in doubt for that family: it is held back, and `outlived` pages if it has a symptom.
+
+**Tests.** `tests/evidence/test_early_facts.py`, one of them seeded.
+
+**Cost.** Twice the bound on memory, and two fields in the checkpoint. An early fact takes 11 µs of CPU among 1,000 subjects, where it took 7 or 8, and 20 to 25 among 60,000, where it took 13 to 15, at a load of 24 to 30.
+While over 20,000 unlisted hosts are under test, a host that joins must state the fact before it is drained.
+A subject with over 32 tests running before it joins keeps only 32, and deploy notices past the bound are still dropped, which leads to no action.

@@ -1,15 +1,22 @@
 """Facts and deploys that came before their subject was in the inventory. They count if it joins soon."""
 
+import math
+from collections.abc import Container
+
 import msgspec
 
-from galewatch.evidence.variants import UNLABELLED, Origin, origin_of
+from galewatch.evidence.facts import Facts, unheard
+from galewatch.evidence.variants import UNLABELLED, Origin, family_of, labels_of, origin_of
 from galewatch.policy.aliases import without_port
 from galewatch.policy.catalog import Key
 from galewatch.policy.world import World
 
 EARLY_S_MAX = 900.0
 SUBJECTS_MAX = 20_000
-"""Of one signal, so that a scraper of other services' versions pushes out no fact."""
+"""Of one signal, so that a scraper of other services' versions pushes out no fact. As many again may wait
+with a look-alike, so that nothing but others' look-alikes pushes one out."""
+FAMILIES_MAX = 8
+"""Of the look-alikes of one signal that were pushed out."""
 EACH_MAX = 4
 """Of one variant."""
 EVENTS_MAX = 32
@@ -41,47 +48,101 @@ class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: Key
     """With only the names that its signal needs."""
     events: tuple[Early, ...]
+    holds: bool = False
+    """Whether they would hold an action back."""
+
+
+class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The last look-alike of one family for which there was no room. It may be of any subject."""
+
+    signal: str
+    family: int | None
+    """None for all past `FAMILIES_MAX`."""
+    position: int
+    time: float
 
 
 class WaitingRoom:
     def __init__(self) -> None:
-        self._by_signal: dict[str, dict[Key, Awaited]] = {}
-        """The subject that has been quiet the longest comes first."""
+        self._rooms: dict[tuple[str, bool], dict[Key, Awaited]] = {}
+        """By signal and `holds`. The subject that has been quiet the longest comes first."""
+        self._dropped: dict[tuple[str, int | None], Dropped] = {}
 
     def __bool__(self) -> bool:
-        return any(self._by_signal.values())
+        return bool(self._dropped) or any(self._rooms.values())
 
     def save(self) -> list[Awaited]:
-        return [one for _, its in sorted(self._by_signal.items()) for one in its.values()]
+        return [one for _, its in sorted(self._rooms.items()) for one in its.values()]
 
-    def load(self, saved: list[Awaited]) -> None:
+    def save_dropped(self) -> list[Dropped]:
+        return list(self._dropped.values())
+
+    def load(self, saved: list[Awaited], dropped: list[Dropped]) -> None:
         for one in saved:
-            self._by_signal.setdefault(one.key[0], {})[one.key] = one
+            self._rooms.setdefault((one.key[0], one.holds), {})[one.key] = one
+        self._dropped = {(one.signal, one.family): one for one in dropped}
 
-    def add(self, key: Key, event: Early) -> None:
+    def add(self, key: Key, event: Early, holding: Container[float]) -> None:
+        """`holding` has the values of its signal that hold an action back."""
         if any(len(name or "") > NAME_CHARACTERS_MAX for name in key):
             return
-        awaited = self._by_signal.setdefault(key[0], {})
-        earlier = old.events if (old := awaited.pop(key, None)) else ()
+        earlier = old.events if (old := self._find(key, takes=True)) else ()
         events = sorted(
             {one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.stated_ts
         )
-        if len(its := [one for one in events if one.variant == event.variant]) > EACH_MAX:
-            events.remove(its[0])
-        awaited[key] = Awaited(key, tuple(events[-EVENTS_MAX:]))
-        for signal, room in list(self._by_signal.items()):
-            while room and (len(room) > SUBJECTS_MAX or not _fresh(next(iter(room.values())), event.time)):
-                del room[next(iter(room))]
-            if not room:
-                del self._by_signal[signal]
+        held = _held(events, holding)
+        for some, most in (
+            ([one for one in events if one.variant == event.variant], EACH_MAX),
+            (events, EVENTS_MAX),
+        ):
+            if len(some) > most:
+                events.remove(next((one for one in some if one not in held), some[0]))
+        room = self._rooms.setdefault((key[0], bool(held)), {})
+        room[key] = Awaited(key, tuple(events), bool(held))
+        self._expire(event.time)
+        if len(room) > SUBJECTS_MAX:
+            for one in _held(_fresh(room.pop(next(iter(room))), event.time), holding):
+                self._drop(key[0], one)
 
     def admit(self, key: Key, world: World, time: float) -> list[Early]:
         """What was said of a subject that has now joined, under any of its names. What was filed under an
         address that lost its port stays, since it may as well be about a host at another port."""
-        own, awaited = _own_keys(key, world), self._by_signal.get(key[0], {})
-        taken = (awaited.pop(k, None) if k in own else awaited.get(k) for k in spellings(key, world))
+        own = _own_keys(key, world)
+        taken = (self._find(one, takes=one in own) for one in spellings(key, world))
         events = (event for one in taken if one for event in _fresh(one, time))
         return sorted(events, key=lambda one: one.stated_ts)
+
+    def doubts(self, signal: str, time: float) -> Facts:
+        """The facts with which a subject joins."""
+        return tuple(
+            unheard(one.family, one.position, time)
+            for one in self._dropped.values()
+            if one.signal == signal and time - one.time <= EARLY_S_MAX
+        )
+
+    def _find(self, key: Key, takes: bool) -> Awaited | None:
+        for holds in False, True:
+            if key in (room := self._rooms.get((key[0], holds), {})):
+                return room.pop(key) if takes else room[key]
+        return None
+
+    def _drop(self, signal: str, event: Early) -> None:
+        family: int | None = family_of(event.variant)
+        if (signal, family) not in self._dropped and sum(
+            its == signal for its, _ in self._dropped
+        ) >= FAMILIES_MAX:
+            family = None
+        if not (old := self._dropped.get((signal, family))) or old.position < event.position:
+            self._dropped[signal, family] = Dropped(signal, family, event.position, event.time)
+
+    def _expire(self, time: float) -> None:
+        for which, room in list(self._rooms.items()):
+            while room and not _fresh(next(iter(room.values())), time):
+                del room[next(iter(room))]
+            if not room:
+                del self._rooms[which]
+        if self._dropped:
+            self._dropped = {its: one for its, one in self._dropped.items() if time - one.time <= EARLY_S_MAX}
 
 
 def spellings(key: Key, world: World) -> list[Key]:
@@ -99,3 +160,9 @@ def _own_keys(key: Key, world: World) -> list[Key]:
 
 def _fresh(awaited: Awaited, time: float) -> list[Early]:
     return [event for event in awaited.events if time - event.time <= EARLY_S_MAX]
+
+
+def _held(events: list[Early], holding: Container[float]) -> list[Early]:
+    """Of events in order, the last words of their variants that hold an action back."""
+    last = {labels_of(one.variant): one for one in events if not math.isnan(one.value)}
+    return [one for one in last.values() if one.value in holding]

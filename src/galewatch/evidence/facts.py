@@ -21,6 +21,8 @@ COPIES_LAG_S = 120.0
 """For so long a fast clock that has been put back can be mistaken for a lagging copy."""
 
 _ANY_LABELS, _OVERFLOW = -1, -2
+_OF_FAMILY = -3
+"""Less a family: in place of the labels of a fact that goes to the next of that family to speak."""
 
 _labels_of, _family_of, _as_sent = attrgetter("labels"), attrgetter("family"), attrgetter("sent_ts", "value")
 
@@ -225,6 +227,13 @@ def heard(
     return (*others, fact), fact.value != old.value
 
 
+def unheard(family: int | None, position: int, time: float) -> Fact:
+    """For a statement that may have been about this series, and was not kept. It is in doubt until its family
+    speaks or, with none, until it is retracted."""
+    labels = _OVERFLOW if family is None else _OF_FAMILY - family
+    return Fact((), (position, position), labels, doubted_at=time)
+
+
 def is_outlived(facts: Facts, holding: Container[float], silent_before: float) -> bool:
     """Whether they hold an action back only by variants that seem to be over: each has long been silent, and
     has ended, is in doubt, or is contradicted by a later one. A fact stated once is meant to last."""
@@ -288,7 +297,8 @@ def _heir_to(facts: Facts, variant: int, value: float, is_over: Callable[[Fact],
     """Which fact a variant takes over as it first speaks."""
     family, is_plain = family_of(variant), origin_of(variant) == Origin.PLAIN
     for at, one in enumerate(facts):
-        if one.labels == _ANY_LABELS or (one.is_relabelled and not is_plain) or one.is_unscoped(variant):
+        is_open = one.labels in (_ANY_LABELS, _OF_FAMILY - family)
+        if is_open or (one.is_relabelled and not is_plain) or one.is_unscoped(variant):
             return at
     kin = [at for at, one in enumerate(facts) if family and one.family == family]
     over = (at for at in kin if is_over(facts[at]))

@@ -21,7 +21,7 @@ from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys, Histories
-from galewatch.evidence.early import Awaited, Early, WaitingRoom
+from galewatch.evidence.early import Awaited, Dropped, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.ledger import BLANK, Ledger
 from galewatch.evidence.releases import Notice
@@ -61,6 +61,7 @@ class Observed(msgspec.Struct, frozen=True):
     verdict_turns: Allowance = msgspec.field(default_factory=backlog.new_turns)
     gaps: list[Gap] = []
     rations: Rations = msgspec.field(default_factory=Rations)
+    dropped: list[Dropped] = []
 
 
 OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes", "newcomers"
@@ -329,7 +330,7 @@ class Observations:
         if declared.role == "fact" and (renamed := renames.series_by_alias(key, world)) != STRAY:
             self._state(renamed, event, position)
         elif declared.role != "sample":
-            self._waiting.add(needed_names(key, declared.of), event)
+            self._waiting.add(needed_names(key, declared.of), event, self._holding.get(key[0], ()))
         elif origin_of(variant) == Origin.ALERT and math.isnan(value):
             self._unjudge(key[0], time, position)
         return None
@@ -405,7 +406,10 @@ class Observations:
             self._forget(signal, slots, position)
         for signal, slots in self._by_signal(touched.joined) if self._waiting else ():
             numbers = world.series[signal][[] if signal in tables.by_signal else slots]
+            doubts = self._waiting.doubts(signal, time)
             for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
+                if doubts and series not in self.facts:
+                    self.set_facts(series, doubts, position)
                 for event in self._waiting.admit(key, world, time) if key else ():
                     self._state(series, event, position)
 
@@ -445,6 +449,7 @@ class Observations:
             copy.copy(self.verdict_turns),
             list(self.histories.unlisted.gaps.values()),
             copy.deepcopy(self.histories.unlisted.rations),
+            self._waiting.save_dropped(),
         )
 
     def restore(self, saved: Observed) -> None:
@@ -456,6 +461,6 @@ class Observations:
         for series, ledger in saved.ledgers.items():
             self.histories.put(series, ledger)
         self.histories.unlisted = Unlisted(saved.newcomers, saved.gaps, saved.rations)
-        self._waiting.load(saved.awaited)
+        self._waiting.load(saved.awaited, saved.dropped)
         series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
         self._changed[series] = positions
