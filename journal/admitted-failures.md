@@ -137,7 +137,6 @@ These fixes are left to try, by harm and smallness together. Sizes are estimates
 | bug or item | harm | fix | lines | cost |
 |---|---|---|---|---|
 | Bug 138 | A stop is lifted | `_prefix_to_lift` refuses every request with no `prefix`, and `needs_prefix` goes | 5 | Bare requests, and the tests that send them, must read the head |
-| Bug 372 | A faulty host is undrained | In `takes_its_place`, no OTLP scope takes a pooled row that owes | 10, in C | Hosts that were drained on scoped samples at the upgrade are left to a person |
 | Bug 227, the client | A batch is stored twice. The log's half is shown | If a copy went unanswered, or the producer was resumed, and the generation is the same, `gap` raises `Rejected` as `too_old` does | 20 | The caller must decide |
 | Bug 227, numbers | Samples go to another series | `numbers_of` and `Columns` refuse 32 bits after generation 0, which leaves 1 in 2^28 | 6 | Such senders move to `columns.v2` |
 | Bug 109 | A stop is lost in silence | Page `away` after every gap with no majority, not only one of `AWAY_S` | 5 | A page for each power cut. It prevents no repeat |

@@ -20,5 +20,12 @@ While the first to report still owes the row's debt, each other that may have sh
 One that stayed silent until the first had paid was not waited for. Now the hand-over reads the labels of a pooled row's bad samples, and gives each of those series a copy of the row that only it
 can take (`gate/released/pooled_debts.py`, `tests/formats/test_pooled_debts.py`). If the log does not tell, no labelled series can pay, and a person is paged. That costs up to 2,000 more reads of the log.
 
-**Still open: OTLP scopes.** 0.6.0 did not store them, so the first scope to report takes the row. To refuse that would leave every host that was drained on OTLP samples to a person, though nearly all
-have one scope. The test is in `tests/known_bugs/test_what_fixes_left.py`.
+## OTLP scopes
+
+0.6.0 did not store them, so the first scope to report took the row. Now, where paying the row's debt would allow the undo of an action that is in force or under way, a scope takes it only
+if it reads bad, or between the thresholds as the row last did (`may_inherit` in `native/fold.c`). Tests are in `tests/formats/test_pooled_debts.py` and `tests/gate/test_labels_after_an_upgrade.py`.
+
+**Cost.** A drained host whose scoped samples are healthy from the first one after the upgrade is left to a person, who is paged `lost`. Not timed: the check runs when a variant first reports.
+
+**Still open.** Two scopes both read bad, one falls silent at the upgrade, and the other later recovers: the host is undrained. The log is that of one scope that recovers. To refuse it would leave every host
+that was drained on OTLP samples to a person, though nearly all have one scope. The test is in `tests/known_bugs/test_what_fixes_left.py`. A debt on which no action rests, and a fact, still go to the first scope to report.

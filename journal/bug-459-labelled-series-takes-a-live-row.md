@@ -4,8 +4,13 @@
 
 **How it showed.** A host's unlabelled series, healthy under 0.6.0, fired after the upgrade, and the host was drained. A series with `disk="sdb"` then read healthy, and the host was undrained although the first still read bad.
 
-**Cause.** `await_labels` lets any labelled variant take a plain row for 15 minutes, even once today's gateways have fed it with no labels. Only rows that owed a healthy run at the hand-over are guarded.
+**Cause.** `await_labels` let any labelled variant take a plain row for 15 minutes, even once today's gateways had fed it with no labels. Only rows that owed a healthy run at the hand-over were guarded.
 
-**Fix.** Not yet fixed.
+**Fix.** A row that fires after the hand-over awaits labels no longer (`settle` in `native/table.h`), so its debt is its own variant's. That holds for an OTLP series with no scope too.
 
-**Test.** `test_459_a_healthy_disk_does_not_pay_for_an_unlabelled_series_that_fired_after_the_upgrade`, in `tests/known_bugs/test_upgrades_and_machines.py`, is expected to fail.
+**Test.** `test_a_series_that_fires_after_the_upgrade_pays_its_own_debt`, in `tests/formats/test_pooled_debts.py`. The tester's script passes with the real 0.6.0.
+
+**Cost.** The fold cannot tell today's unlabelled samples from labelled ones that 0.6.0 stored after its last confirmed entry. A labelled or scoped series that first fires in those is left to a person, with a page.
+They are under a second's worth, unless 0.6.0's gates were down. It is one more comparison where a state changes, and was not timed.
+
+**Not chosen.** Letting a bad labelled sample take such a row would spare those pages, but that series could then pay for the unlabelled one.

@@ -6,10 +6,12 @@ import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.upgrade_debts import await_labels
-from galewatch.evidence.variants import PLAIN
+from galewatch.evidence.variants import PLAIN, Origin, variant
 from galewatch.gate.released.pooled_debts import recall_debtors
+from galewatch.policy.world import Need
 from tests.evidence.stage import Stage
-from tests.evidence.test_debts import labelled
+from tests.evidence.test_debts import labelled, scrape
+from tests.evidence.test_scopes import DISK, MEMORY, UNSCOPED
 from tests.formats.test_pooled_facts import LogOf
 
 
@@ -46,3 +48,46 @@ def test_no_labelled_series_pays_a_debt_that_the_log_does_not_give_it(disk, has_
     assert stage.seen.lost_firing(stage.time) == [stage.series()]
     stage.hardware(0, 0, 0)
     assert stage.state() == "clear"
+
+
+@pytest.mark.parametrize(
+    ("stored", "other"), [(PLAIN, variant(Origin.PLAIN, {"disk": "sdb"})), (UNSCOPED, DISK)]
+)
+@pytest.mark.parametrize("first", [0, 50])
+def test_a_series_that_fires_after_the_upgrade_pays_its_own_debt(stored, other, first):
+    stage = Stage()
+    scrape(stage, {stored: 0}, times=3)
+    await_labels(stage.seen, stage.time)
+    assert scrape(stage, {stored: 50}, times=3) == "firing"
+    scrape(stage, {other: first})
+    assert "clear" not in [scrape(stage, {other: 0}) for _ in range(5)]
+    assert scrape(stage, {stored: 0, other: 0}, times=3) == "clear"
+
+
+def drained_on_a_scope(last=50):
+    stage = Stage()
+    scrape(stage, {UNSCOPED: 50}, times=3)
+    scrape(stage, {UNSCOPED: last})
+    await_labels(stage.seen, stage.time, [Need("undrain_host", "h0")])
+    stage.restart()
+    return stage
+
+
+@pytest.mark.parametrize("away_s", [0, 200])
+@pytest.mark.parametrize("first", [0, 5])
+def test_a_healthy_scope_does_not_undrain_a_host_for_a_silent_one(first, away_s):
+    stage = drained_on_a_scope()
+    stage.expire(after_s=away_s)
+    scrape(stage, {DISK: first})
+    assert "clear" not in [scrape(stage, {DISK: 0}) for _ in range(5)]
+    assert "clear" not in [scrape(stage, {DISK: 0}, gap_s=50) for _ in range(5)]
+    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    scrape(stage, {DISK: 0, MEMORY: 50})
+    assert scrape(stage, {DISK: 0, MEMORY: 0}, times=4) == "clear"
+
+
+@pytest.mark.parametrize(("last", "first"), [(50, 50), (5, 5), (5, 50)])
+def test_a_scope_that_has_not_recovered_takes_the_debt_and_can_pay_it(last, first):
+    stage = drained_on_a_scope(last)
+    scrape(stage, {MEMORY: first})
+    assert scrape(stage, {MEMORY: 0}, times=4) == "clear"

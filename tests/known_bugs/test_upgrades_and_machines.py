@@ -5,24 +5,12 @@ import pytest
 
 from galewatch.discovery.prometheus import inventory_of
 from galewatch.discovery.table import Table
-from galewatch.evidence.upgrade_debts import await_labels
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.schema import Labels
-from tests.evidence.stage import Stage
-from tests.evidence.test_debts import labelled
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("bug 459: a row still awaits labels after today's gateways have stored it with none")
-def test_459_a_healthy_disk_does_not_pay_for_an_unlabelled_series_that_fired_after_the_upgrade():
-    stage = Stage()
-    stage.hardware(0, 0, 0)
-    await_labels(stage.seen, stage.time)
-    stage.hardware(50, 50, 50)
-    assert "clear" not in [labelled(stage, sdb=0) for _ in range(5)]
 
 
 @open_bug("bug 468: a service that 0.6.0 had merged is split, and no part keeps the id that is held")

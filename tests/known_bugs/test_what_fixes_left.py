@@ -6,6 +6,7 @@ import pytest
 
 from galewatch.evidence.upgrade_debts import await_labels
 from galewatch.evidence.variants import ENDED, family_of, scoped
+from galewatch.policy.world import Need
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import SDA, disk, scrape
 from tests.evidence.test_fact_successors import is_held
@@ -43,12 +44,13 @@ def test_359_a_new_exporters_own_test_does_not_end_that_of_one_that_is_away_for_
     assert is_held(stage)
 
 
-@still_open("bug 372: 0.6.0 stored no OTLP scopes, so the first to report takes the row that they shared")
-def test_372_a_healthy_scope_does_not_pay_for_a_silent_one_that_shared_its_row_under_0_6_0():
-    stage = Stage()
+@still_open("bug 372: 0.6.0 stored no OTLP scopes, so the first that reads bad takes their shared row")
+def test_372_a_scope_that_recovers_does_not_pay_for_a_silent_one_that_shared_its_row_under_0_6_0():
+    stage, other = Stage(), scoped(SDA, b"other")
     scrape(stage, {SDA: 50}, times=3)  # These are of another scope, which 0.6.0 ignored.
-    await_labels(stage.seen, stage.time)
-    assert "clear" not in [scrape(stage, {scoped(SDA, b"healthy"): 0}) for _ in range(5)]
+    await_labels(stage.seen, stage.time, [Need("undrain_host", "h0")])
+    scrape(stage, {other: 50})
+    assert "clear" not in [scrape(stage, {other: 0}) for _ in range(5)]
 
 
 @still_open("bug 465: a family is a hash of 13 bits")

@@ -13,22 +13,27 @@ import numpy as np
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.tables import StoredTable
 from galewatch.evidence.variants import PLAIN, Origin, origin_of
-from galewatch.native.layouts import CLEAR, FIRES, OWES, POOLED
+from galewatch.native.layouts import CLEAR, FIRES, HEIR, OWES, POOLED
 from galewatch.policy.world import Need, World
 
 HANDOVER_S = 900.0
 """Gateways of the earlier release may store events for so long after the last entry that it confirmed."""
 
 
-def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[Need]) -> None:
-    acted_on: dict[str, list[int]] = {}
-    """The slots of each condition on which an action rests."""
-    for need in filter(world.knows, in_force):
+def _awaited(world: World, needs: Iterable[Need], state: str) -> dict[str, list[int]]:
+    """For each condition, the slots in which these needs ask for that state."""
+    slots: dict[str, list[int]] = {}
+    for need in filter(world.knows, needs):
         action = world.policy.actions[need.kind]
-        for premise in (premise for premise in action.when if premise.state == "firing"):
+        for premise in (premise for premise in action.when if premise.state == state):
             signal = world.policy.conditions[premise.condition].signal
             series = world.series_about(signal, action.target, need.target)
-            acted_on.setdefault(premise.condition, []).extend(map(world.subject_of, series))
+            slots.setdefault(premise.condition, []).extend(map(world.subject_of, series))
+    return slots
+
+
+def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[Need]) -> None:
+    acted_on = _awaited(world, in_force, "firing")
     records = bytearray(observed["records"])
     for table in msgspec.convert(observed["tables"], list[StoredTable]):
         rows = table.rows.read(memoryview(records))
@@ -40,15 +45,22 @@ def debts_from_0_6_0(observed: dict[str, Any], world: World, in_force: Iterable[
     observed["records"] = bytes(records)
 
 
-def await_labels(seen: Observations, time: float) -> None:
+def await_labels(seen: Observations, time: float, undos: Iterable[Need] = ()) -> None:
     """Up to 0.6.0 all plain events had one variant, and so had all OTLP scopes. So a row's sender may come
-    under another from now on. The first takes the row, unless that is still heard after the hand-over."""
-    until = time + HANDOVER_S
-    for _, _, table in seen.tables:
+    under another from now on. The first takes the row, unless that is still heard after the hand-over, or
+    fires after it.
+
+    The log does not say which scope ran up a debt. So where paying it would allow one of `undos`, only a
+    scope that has not recovered takes the row.
+    """
+    until, guarded = time + HANDOVER_S, _awaited(seen.world, undos, "clear")
+    for _, condition, table in seen.tables:
         rows = table.rows[: table.native.used]
         is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0)
         may_be_pooled = (is_plain | (origin_of(rows["variant"]) == Origin.SCRAPE)) & (rows["heard"] > 0)
         rows["flags"][may_be_pooled] |= POOLED
         rows["until"][may_be_pooled & (rows["pod"] == 0)] = until
+        owes = may_be_pooled & ~is_plain & (rows["pod"] == 0) & (rows["flags"] & OWES != 0)
+        rows["flags"][owes & np.isin(rows["slot"], guarded.get(condition, []))] |= HEIR
     for series, its in seen.facts.items():
         seen.facts[series] = tuple(msgspec.structs.replace(one, unscoped_until=until) for one in its)

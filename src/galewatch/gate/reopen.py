@@ -8,7 +8,7 @@ dropped. `journal/reopening.md` has the designs that lose something.
 """
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import groupby
 from typing import Any
@@ -32,7 +32,7 @@ from galewatch.gate.released.recall import Recollection
 from galewatch.gate.roster import Roster
 from galewatch.log.attestations import MarkWithRows
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.world import World
+from galewatch.policy.world import Need, World, split_key
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
 _FORMAT_OF_0_6_0 = 3
@@ -141,6 +141,14 @@ class Reopening:
             self._shard.follow(touched)
             self.history.record_catalogs(filter(None, [touched.closed]))
 
+    def _undos(self) -> Iterator[Need]:
+        """Of the real actions that are in force or under way."""
+        for key, state in self.targets.items():
+            kinds = [kind for kind, force in state.in_force.items() if not force.shadow]
+            for kind in (*kinds, *([state.unfinished.kind] if state.unfinished else [])):
+                if undo := self._world.undos.get(kind):
+                    yield Need(undo, split_key(key)[1])
+
     def finish(self) -> Gate:
         saved, memory = self._saved, self._saved.memory
         machines = self._noted.machines or [worker.machine for worker in memory.roster.workers.values()]
@@ -152,7 +160,7 @@ class Reopening:
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
         if self.ignored_labels:
-            await_labels(self._shard.seen, self.clock.time)
+            await_labels(self._shard.seen, self.clock.time, self._undos())
         shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))

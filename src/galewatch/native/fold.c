@@ -80,10 +80,19 @@ static inline bool was_pooled_in(const struct row *row, const struct sample *s) 
     return scope && LABELS(difference) == scope && !REPLICA(difference);
 }
 
+// Whether the samples in a pooled row may have been this variant's. The log tells of plain events. Of scopes
+// it does not, so a debt that holds back an undo passes only to one that reads no better than the row did.
+static bool may_inherit(const struct table *t, const struct row *row, const struct sample *s) {
+    if (!row->variant) return !row->ended || row->ended == LABELS(s->variant);
+    const int leads = leads_to(&t->rule, s->value);
+    const bool is_as_before = leads == NEITHER && leads_to(&t->rule, row->value[DEPTH - 1]) == NEITHER;
+    return !(row->flags & HEIR) || leads == FIRING || is_as_before;
+}
+
 // Whether a new variant carries on from this row, with its state and a run towards firing.
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
-    if (awaits_labels(row) && was_pooled_in(row, s)) return row->variant || !row->ended || row->ended == LABELS(s->variant);
+    if (awaits_labels(row) && was_pooled_in(row, s)) return may_inherit(t, row, s);
     const bool is_kin = are_kin(t, row->variant, s->variant) && REPLICA(row->variant) == REPLICA(s->variant);
     return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time) && hands_over(t, row, s->ts);
 }

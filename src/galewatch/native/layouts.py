@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
-FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED, BY_HOST = 1, 2, 4, 8, 32, 256, 1024
+FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED, HEIR, BY_HOST = 1, 2, 4, 8, 32, 256, 512, 1024
 DEPTH = 4
 """How many samples a row's buffer holds."""
 STRETCHES = 5

@@ -31,7 +31,7 @@ enum {
     MOVED = 64,  // Another variant has taken it over, and has yet to file a sample.
     APART = 128,  // It read healthy while one of its family read bad, so it measures something else.
     POOLED = 256,  // An earlier release may have filed several series in it. See evidence/upgrade_debts.py.
-    HEIR = 512,  // One of those has taken it over with a debt, which may be another's.
+    HEIR = 512,  // One of those has taken it over with a debt, which may be another's. With POOLED, see `may_inherit`.
     BY_HOST = 1024,  // Its instance is listed, and its samples do not name it.
 };
 
@@ -302,6 +302,7 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     const int owes = now.state == UNKNOWN ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
     if (owes) row->flags ^= OWES, t->owing[row->slot] += owes;
     if (!(row->flags & OWES)) row->flags &= ~HEIR;
+    if (owes > 0) row->flags &= ~POOLED;  // A debt from after the upgrade is its own variant's.
     // A run may have enough samples, and not yet span enough time.
     const int run = now.count < t->rule.samples ? now.count : t->rule.samples - 1;
     if (run && now.leads != NEITHER && now.leads != now.state) set_run(t, row, now.leads, run);
