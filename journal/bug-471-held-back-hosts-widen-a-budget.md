@@ -1,9 +1,17 @@
 # 471. Hosts that a held-back list lacks widen the drain budget
 
-Found by a model-run tester, on real processes. **Not yet fixed.**
+Found by a model-run tester, on real processes.
 
 A file source went from 80 hosts to 20. While that loss was held back and paged, ten of the 20 were drained. After `inventory accept`, three were.
 
-**Cause.** The guard keeps a missing host as it was, ready, although it marks missing instances as not ready.
+**Cause.** The guard kept a missing host as it was, ready, although it marks missing instances as not ready.
 
-**Test.** `test_471_*` in `tests/known_bugs/test_connectors.py`, which is expected to fail.
+**Fix.** Every host that the guard keeps is `unlisted`, also for the ten minutes in which Prometheus has no target on it. A budget treats it as it treats an unready host:
+it is in the size only if an action has taken it out. Marking it unready was rejected, since a `keep` rule lets an unready host be drained.
+
+**Tests.** `test_hosts_that_a_source_lacks_widen_no_budget_until_it_lists_them_again` and `test_an_unlisted_host_still_serves_and_is_kept`. The tester's script now shows 3 drains and the budget's page.
+
+**Cost.** Availability: while a source lists too few hosts by mistake, fewer are drained, and none under the default policy if it lists none. Both the loss and the budget page.
+A host has one more field, with a default. Holding a loss back is now a patch: 5 ms of CPU for 60 hosts and 0.26 s for 15,000, with the test rig's checkpoints (load average 39).
+
+**Not covered.** Services and tenants that are held back still count in the size of the rollback and throttle budgets. Marking them would restate every missing service in one patch, in which nothing is decided.

@@ -36,7 +36,8 @@ def test_a_list_may_lack_a_quarter_or_two_but_never_all(had, listed, is_held):
     admitted = admit(guard, new, old)
 
     assert bool(guard.held) == is_held
-    assert admitted.hosts == (old.hosts | new.hosts if is_held else new.hosts)
+    kept = {name: Host(name, "r", unlisted=True) for name in old.hosts if is_held}
+    assert admitted.hosts == kept | new.hosts
 
 
 def test_additions_and_versions_pass_while_a_loss_is_held_and_it_ends_when_they_return():

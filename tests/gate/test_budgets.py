@@ -2,10 +2,14 @@
 
 import random
 
+import msgspec
 import pytest
 
+from galewatch.discovery.guard import Guard
+from galewatch.discovery.table import Table
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.policy.inventory import Host, Inventory
 from tests.cluster import small_inventory
 from tests.gate.rig import Followed, Rig, policy_with
 
@@ -270,3 +274,36 @@ def test_new_names_for_a_kind_and_its_timed_budget_refund_nothing(edits, has_lef
     assert rig.request("cordon_x", "h9").rule == "few_x"
     rig.wait(3601)
     assert rig.request("cordon_x", "h9").action
+
+
+@pytest.mark.parametrize("restores", [False, True])
+@pytest.mark.parametrize("per", ["fleet", "rack"])
+def test_hosts_that_a_source_lacks_widen_no_budget_until_it_lists_them_again(per, restores):
+    def follow(listed):
+        logged = Table(rig.gate.world.topology.inventory())
+        found = Table(Inventory([Host(host, "r") for host in listed], list(logged.tenants.values()), []))
+        rig.patch(**msgspec.to_builtins(logged.patch_to(guard.admit(found, logged, (), 0))))
+        rig.gate = Gate(rig.gate.checkpoint()) if restores else rig.gate
+
+    inventory = bare_hosts() | {"hosts": [{"id": host, "rack": "r"} for host in HOSTS]}
+    text = policy(f"few: {{type: budget, action: drain_host, per: {per}, share: 0.25}}")
+    rig, guard = Rig(text, inventory), Guard()
+    follow(HOSTS[:8])
+    assert guard.held
+    assert [bool(rig.request("drain_host", host).action) for host in HOSTS[:3]] == [True, True, False]
+    rig.fail("h5")
+    rig.wait(0.1)
+    assert rig.outcomes("drain_host", "h5") == ["few"]
+    follow(HOSTS)
+    rig.vote("drain_host", "h5")
+    assert {act.target for act in rig.live.values()} == {"h0", "h1", "h5"}
+
+
+def test_an_unlisted_host_still_serves_and_is_kept():
+    rig = Rig(policy("last: {type: keep, action: drain_host}"))
+    service = small_inventory()["services"][0] | {"hosts": ["h0", "h1"]}
+    rig.patch(
+        hosts=[{"id": host, "rack": "r0", "unlisted": True} for host in ("h0", "h1")], services=[service]
+    )
+    assert rig.request("drain_host", "h0").action
+    assert rig.request("drain_host", "h1").rule == "last"

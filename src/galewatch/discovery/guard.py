@@ -2,7 +2,7 @@
 
 When a list lacks much of the fleet, nothing shrinks until the source shows it again or a person accepts the
 loss. And a subject with an action in force, which would be forgotten with it, stays until it has been missing
-for a minute. Additions always pass.
+for a minute. Additions always pass. A host that is kept is `unlisted`, and widens no budget.
 
 A list of scrape targets says less still: a service has none while it is recreated, and a host may be given a
 name long after it was listed by its address. So whatever it lacks stays for ten minutes, and a host that is
@@ -197,7 +197,8 @@ def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
     taken = {alias for host in new.hosts for alias in host.aliases}
     for name in sorted(hosts - found.hosts.keys()):
         host = logged.hosts[name]
-        new.hosts.append(replace(host, aliases=tuple(alias for alias in host.aliases if alias not in taken)))
+        aliases = tuple(alias for alias in host.aliases if alias not in taken)
+        new.hosts.append(replace(host, aliases=aliases, unlisted=True))
     new.tenants.extend(logged.tenants[name] for name in sorted(tenants - found.tenants.keys()))
     taken = _instance_aliases(new)
     new.services.extend(_without_aliases(service, taken) for service in services)

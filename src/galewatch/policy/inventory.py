@@ -36,6 +36,8 @@ class Host(_Item, frozen=True):
     """If not, it is out of service, with all that runs on it."""
     protected: bool = False
     """A person is paged in place of the agent's action."""
+    unlisted: bool = False
+    """It is kept although its source lacks it. It may be gone, so it widens no budget."""
 
 
 class Tenant(_Item, frozen=True):

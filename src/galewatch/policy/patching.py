@@ -173,6 +173,7 @@ class Patcher:
         elif of == "host":
             self._place_host(slot, "", True)
             self._set_host_aliases(name, ())
+            topology.unlisted_hosts.pop(name, None)
         else:
             topology.tenants_by_label.pop(name, None)
         del self._targets[of][name]
@@ -184,7 +185,11 @@ class Patcher:
         self._touch(of, slot)
 
     def _put_host(self, host: Host) -> None:
-        self._place_host(self._put("host", host.id, host.rack, host.protected), host.rack, host.ready)
+        slot = self._put("host", host.id, host.rack, host.protected)
+        self._place_host(slot, host.rack, host.ready)
+        if _set(self._topology.unlisted_hosts, host.id, host.unlisted):
+            self._touch("host", slot)
+            self._touched.racks[host.rack] = None
         self._set_host_aliases(host.id, host.aliases)
 
     def _place_host(self, slot: int, rack: str, ready: bool) -> None:

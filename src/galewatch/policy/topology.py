@@ -90,7 +90,7 @@ class Touched(msgspec.Struct):
     targets: dict[tuple[Target, str], None] = {}
     """Those that joined, left, or changed in a way that can bear on an action."""
     racks: dict[str, None] = {}
-    """Those that have more or fewer ready hosts."""
+    """Those that have more or fewer ready hosts, or unlisted ones."""
     regrouped: list[tuple[str, str]] = []
     """Pairs of groups. The second must now read series that have a past, which the first was reading."""
     new_groups: list[str] = []
@@ -131,6 +131,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     former: list[Freed] = []
     namespaces: dict[int, str] = {}
     unconfirmed: dict[int, bool] = {}
+    unlisted_hosts: dict[str, bool] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -158,7 +159,7 @@ class Topology(Mapping[str, Service]):
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
         self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
-        self.unconfirmed = stored.unconfirmed
+        self.unconfirmed, self.unlisted_hosts = stored.unconfirmed, stored.unlisted_hosts
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
         }
@@ -207,6 +208,7 @@ class Topology(Mapping[str, Service]):
             former=self.former.epochs,
             namespaces=self.namespaces,
             unconfirmed=self.unconfirmed,
+            unlisted_hosts=self.unlisted_hosts,
         )
 
     def fit_catalog(self) -> None:
@@ -452,6 +454,7 @@ class Topology(Mapping[str, Service]):
                 self.host_aliases(name) or (),
                 ready=name not in self.unready_hosts,
                 protected=name in self.protected["host"],
+                unlisted=name in self.unlisted_hosts,
             )
             for name in self._names("host")
         ]

@@ -21,13 +21,13 @@ from galewatch.policy.world import World, split_key, target_key
 
 FLEET = "the fleet"
 
-Sort = Literal["budget", "unfinished", "out", "unready"]
+Sort = Literal["budget", "unfinished", "out", "unlisted", "unready"]
 
 
 class Pool(NamedTuple):
     sort: Sort
-    """Counted by a budget; with an unfinished action that excludes others; out of service; or both taken
-    out by an action and not ready."""
+    """Counted by a budget; with an unfinished action that excludes others; out of service; ready but
+    unlisted; or both taken out by an action and unready or unlisted."""
     name: str
     """The budget's, or the kind's."""
     with_shadows: bool
@@ -36,6 +36,7 @@ class Pool(NamedTuple):
 
 
 _OUT = Pool("out", "", False), Pool("out", "", True)
+_UNLISTED = Pool("unlisted", "", False)
 
 
 class Share(NamedTuple):
@@ -107,7 +108,7 @@ class Holdings:
         self._used = Counter[tuple[Pool, str]]()
         """By pool and scope."""
         self._shares: dict[str, Share] = {}
-        hosts = *silent_hosts, *world.topology.unready_hosts
+        hosts = *silent_hosts, *world.topology.unready_hosts, *world.topology.unlisted_hosts
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
 
@@ -145,7 +146,7 @@ class Holdings:
                 scope = _scope(self._budgets[pool.name], pool.rack)
                 self._add(pool, scope, change)
                 queues += _budget_queues(pool.name, scope)
-            elif pool.sort == "unready":
+            elif pool.sort in ("unready", "unlisted"):
                 self._add(pool, _rack_scope(share.rack), change)
                 self._add(pool, FLEET, change)
             elif pool.sort == "out":
@@ -167,24 +168,31 @@ class Holdings:
             more = 0, self._world.catalog.subjects("service") - len(self._out[0])
             self._out = [np.pad(counts, more) for counts in self._out]
             self._unfinished = {kind: np.pad(counts, more) for kind, counts in self._unfinished.items()}
-        queues, unready_hosts = [], self._world.topology.unready_hosts
+        queues = []
         for of, name in touched.targets:
             if of == "host" and name not in self._world.targets[of]:
                 self._silent_hosts.pop(name, None)
             key = target_key(of, name)
-            if key in self._shares or key in self._targets.states or name in unready_hosts:
+            if key in self._shares or key in self._targets.states or self._is_absent(of, name):
                 queues += self.update(key)
             if of == "service":
                 queues.append(keep_queue(name))
         for name, rule in self._budgets.items():
             if rule.per == "rack":
                 queues += (one for rack in touched.racks for one in _budget_queues(name, _rack_scope(rack)))
-            elif touched.host_readiness or touched.joined[self._world.policy.actions[rule.action].target]:
+            elif touched.racks or touched.joined[self._world.policy.actions[rule.action].target]:
                 queues += _budget_queues(name, FLEET)
         return queues
 
+    def _is_absent(self, of: Target, target: str) -> bool:
+        """Whether it is a host that widens a budget only if an action takes it out."""
+        topology = self._world.topology
+        return of == "host" and (target in topology.unready_hosts or target in topology.unlisted_hosts)
+
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
         is_unready = of == "host" and target in self._world.topology.unready_hosts
+        if (is_absent := self._is_absent(of, target)) and not is_unready:
+            yield _UNLISTED
         rack = self._world.topology.rack_of(target) if of == "host" else ""
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
         if act := state.unfinished:
@@ -197,7 +205,7 @@ class Holdings:
                 yield from self._places(name, of, shadow, rack)
             if kind in self._takes_out:
                 yield from _both("out", "", shadow)
-                yield from _both("unready", "", shadow) if is_unready else ()
+                yield from _both("unready", "", shadow) if is_absent else ()
         for window in state.windows:
             yield from self._places(window.rule, of, window.shadow, rack) if window.rack is None else ()
         if is_unready or (of == "host" and target in self._silent_hosts):
@@ -234,7 +242,7 @@ class Holdings:
     def budget(self, name: str, target: str, with_shadows: bool) -> tuple[int, int]:
         """How much the other targets in this one's scope take of a budget, and its limit.
 
-        A share of hosts is of those that are ready, or that an action took out, as this one would.
+        A share of hosts is of those that are ready and listed, or that an action took out, as this one would.
         """
         return self._use(Pool("budget", name, with_shadows, self._rack(self._budgets[name], target)), target)
 
@@ -250,16 +258,17 @@ class Holdings:
         if of == "host":
             in_fleet = size - len(topology.unready_hosts)
             size = topology.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
-            size += others_in(Pool("unready", "", budget.with_shadows)) + (target in topology.unready_hosts)
+            size -= self._used[_UNLISTED, scope]
+            size += others_in(Pool("unready", "", budget.with_shadows)) + self._is_absent(of, target)
         return others_in(budget), max(rule.at_least, share_of(rule.share, size))
 
     def budget_queue(self, name: str, target: str, with_shadows: bool) -> str:
         rule = self._budgets[name]
         of = self._world.policy.actions[rule.action].target
-        is_unready = of == "host" and target in self._world.topology.unready_hosts
+        is_absent = self._is_absent(of, target)
         pool = Pool("budget", name, with_shadows, self._rack(rule, target))
         is_counted = pool in self._shares.get(target_key(of, target), _NO_SHARE).pools
-        return _budget_queues(name, self.scope(rule, target))[is_unready + 2 * is_counted + 4 * with_shadows]
+        return _budget_queues(name, self.scope(rule, target))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
         services = self._world.topology.services_of(of, target)
