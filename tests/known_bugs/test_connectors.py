@@ -1,8 +1,6 @@
 """What sources, senders and reasoners are known to get wrong."""
 
 import asyncio
-import contextlib
-import json
 import sys
 from types import SimpleNamespace
 
@@ -10,10 +8,8 @@ import pytest
 
 from galewatch.discovery.guard import Guard
 from galewatch.discovery.table import Table
-from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.replica.models import setting
-from tests.ingest.decoding import POLICY, attributes, decode_logs
 from tests.models.scene import machine, outcome_of, setting_for
 
 
@@ -48,11 +44,3 @@ def test_473_a_reasoner_that_calls_exit_in_a_task_abstains(monkeypatch):
     except SystemExit:
         outcome = "the loop ended"
     assert outcome == "failed"
-
-
-@known("bug 474: nothing checks that a deploy notice has a version")
-def test_474_the_sender_of_a_deploy_notice_with_no_version_is_told():
-    record = {"eventName": "deploy", "attributes": attributes(service="s", version="v2")}
-    body = json.dumps({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]}).encode()
-    with contextlib.suppress(InvalidInput):
-        assert decode_logs(body, POLICY, as_json=True, now=1).complaint

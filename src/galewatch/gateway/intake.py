@@ -24,7 +24,8 @@ from galewatch.gateway.backend import Backend
 from galewatch.gateway.crowding import Crowding
 from galewatch.gateway.pace import Pace
 from galewatch.gateway.shares import Shares
-from galewatch.gateway.statements import Statements
+from galewatch.gateway.statements import Statements, service_without_version
+from galewatch.ingest.collector import no_version
 from galewatch.log.basis import Basis, Outdated
 from galewatch.log.entries import Batch, Kind, Refused, Stored
 
@@ -133,6 +134,8 @@ class Intake:
                 f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
             )
             raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
+        if "deploy" in estimate.work_s and (service := service_without_version(rows, signals)) is not None:
+            await self._backend.warn(*no_version(service))  # First, so that none is stored in silence.
         key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
         weight = batch.count + STATEMENT_WEIGHT * count
         async with self._statements.turn(

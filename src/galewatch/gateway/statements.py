@@ -20,8 +20,8 @@ from typing import NamedTuple, NoReturn
 
 from galewatch.cluster.config import Port
 from galewatch.errors import Unavailable
-from galewatch.evidence.frame import Rows
-from galewatch.evidence.variants import labels_of
+from galewatch.evidence.frame import Detail, Rows
+from galewatch.evidence.variants import ENDED, labels_of
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.shares import RESERVED_EVENTS, Shares
 from galewatch.log.basis import Outdated
@@ -52,6 +52,21 @@ class Estimate(NamedTuple):
     """By role."""
     versions: dict[int, int]
     is_release: bool
+
+
+def service_without_version(rows: Rows, signals: Mapping[str, Signal]) -> str | None:
+    """Of the first deploy notice that names none, and so says nothing. A stale marker is no notice."""
+
+    def is_blank(detail: Detail) -> bool:
+        # An early notice has that mark too, but a plain event is never a stale marker.
+        has_ended = rows.source and rows.variants is not None and rows.variants.item(detail.row) & ENDED
+        return not (detail.text or detail.integer or rows.value.item(detail.row).is_integer() or has_ended)
+
+    deploys = {name for name, signal in signals.items() if signal.role == "deploy"}
+    return next(
+        (one.key[1] or "" for one in rows.details if one.key and one.key[0] in deploys and is_blank(one)),
+        None,
+    )
 
 
 class Statements:

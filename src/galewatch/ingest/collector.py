@@ -28,6 +28,14 @@ _PAST_THE_ROOM = f"is past {limits.EXPANDED_BYTES_MAX >> 20} MiB of text and lab
 _TOO_MUCH_TO_READ = f"is past {limits.UNUSUAL_LABEL_BYTES_MAX >> 20} MiB of long labels: send smaller batches"
 
 
+def no_version(service: str) -> tuple[str, str]:
+    """The key and the text of the notice."""
+    return "no version", (
+        f"A deploy notice for the service {service[:100]!r} names no version, so that deploy is never rolled"
+        " back or gone back to. Send it again, with the version as an event's `text` or a log record's body"
+    )
+
+
 @dataclass
 class Collected:
     """One request's events, as columns."""

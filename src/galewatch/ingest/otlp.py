@@ -18,7 +18,7 @@ from opentelemetry.proto.resource.v1.resource_pb2 import Resource
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.variants import ENDED, GAP, Origin
-from galewatch.ingest.collector import Collected, Collector
+from galewatch.ingest.collector import Collected, Collector, no_version
 from galewatch.ingest.limits import (
     EVENTS_MAX,
     LABELS_MAX,
@@ -232,6 +232,8 @@ def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float)
                     value, text = None, str(content).removesuffix(".0")  # A build number.
                 # A record is no copy of a scrape, and comes when it likes.
                 series = collector.read(name, labels, Origin.PLAIN, text, of_point=_news(shared, own))
+                if signal and signal.role == "deploy" and not text:
+                    collector.notices.setdefault(*no_version(series.service or ""))
                 collector.add(series, ts, value)
     collector.check_readable()
     return collector.collect_added()
