@@ -164,6 +164,9 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     progress: float = -math.inf
     in_doubt: str | None = None
     """The version that it would go back to, if the evidence could tell whether that was good."""
+    noticed: float = -math.inf
+    """If the inventory brought it, and the last deploy with a date was of the same version: that date. Either
+    the inventory was wrong in between, or a person went to and fro."""
 
     @property
     def fresh_from(self) -> float:
@@ -227,6 +230,8 @@ class _Walk:
         """By version: the conditions that it was failing on when it was replaced, and not well on since."""
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
+        self._dated = self.release
+        """The last that had a date."""
 
     def roll_back(self, rollback: Rollback) -> None:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
@@ -255,6 +260,10 @@ class _Walk:
             else:
                 self._undone = None
             self._came = notice.ts
+            if notice.sent_ts is not None:
+                self._dated = new
+            elif notice.version == self._dated.version:
+                new = replace(new, noticed=self._dated.ts)
         else:
             position = old.position if rollback else min(old.position, notice.first_known)
             new = replace(old, position=position, progress=max(old.progress, notice.progress))

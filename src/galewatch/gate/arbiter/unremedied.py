@@ -58,6 +58,8 @@ class Unremedied:
         key, within_s = self._world.key_of(need), action.reverts_deploy_within_s
         standing = self._targets.standing_for(need)
         release = current_release(level.notices, standing.rollbacks, within_s, standing.unheeded)
+        if release.noticed > release.ts:  # That is no date to act on, but enough for a page.
+            release = msgspec.structs.replace(release, ts=release.noticed)
         if row and row.position == release.position:
             if (
                 row.page_key
@@ -110,6 +112,11 @@ class Unremedied:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
             return "cut short", "its instances send bad samples, and are replaced before those make a run"
+        if release.noticed > -math.inf:
+            return (
+                "cannot tell",
+                "since its notice the inventory has shown another version, and then it again",
+            )
         if level.may_be_old:
             return "cannot tell", "the hosts that came with it show no errors, and the others may not run it"
         if release.in_doubt:
