@@ -24,3 +24,5 @@ That takes an earlier turn, and a steady interval. In a new series, both of thes
 | Two servers with no replica label scrape every 6.3 s | Two | It does not |
 
 The logs are the same. To wait here too would bring bug 170 back: a sender that reports on change may send nothing more.
+
+To tell the servers by their addresses was tried, and brings other wrong drains ([230](bug-230-copies-pass-for-readings.md#the-senders-address-does-not-settle-it)).

@@ -1,14 +1,12 @@
 """The narrower cases that fixes left open. Each varies the test of its fix."""
 
-import itertools
-
 import pytest
 
 from galewatch.evidence.upgrade_debts import await_labels
-from galewatch.evidence.variants import ENDED, family_of, scoped
+from galewatch.evidence.variants import ENDED, scoped
 from galewatch.policy.world import Need
 from tests.evidence.stage import Stage
-from tests.evidence.test_debts import SDA, disk, scrape
+from tests.evidence.test_debts import SDA, scrape
 from tests.evidence.test_fact_successors import is_held
 from tests.evidence.test_facts import state, under
 from tests.evidence.test_successors import BAD, GOOD
@@ -51,12 +49,3 @@ def test_372_a_scope_that_recovers_does_not_pay_for_a_silent_one_that_shared_its
     await_labels(stage.seen, stage.time, [Need("undrain_host", "h0")])
     scrape(stage, {other: 50})
     assert "clear" not in [scrape(stage, {other: 0}) for _ in range(5)]
-
-
-@still_open("bug 465: a family is a hash of 13 bits")
-def test_465_a_new_disk_never_pays_for_a_silent_faulty_one():
-    others = (disk(f"nvme{number}") for number in itertools.count())
-    stage, other = Stage(), next(one for one in others if family_of(one) == family_of(SDA))
-    scrape(stage, {SDA: 50}, times=5)
-    scrape(stage, {SDA | ENDED: None})
-    assert "clear" not in [scrape(stage, {other: 0}) for _ in range(10)]

@@ -33,6 +33,7 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
     value: float
     version: str | None
     variant: int = UNLABELLED
+    kinship: int = 0
 
     @property
     def ts(self) -> float:

@@ -73,7 +73,7 @@ def _work_out(old: Table, new: Table, is_its_successor: bool, position: int) -> 
     state = np.where(is_clear, CLEAR, UNKNOWN)
     rows["since"][rows["state"] != state] = rows["began"][rows["state"] != state] = position
     rows["state"], rows["base_state"], rows["toward"], rows["run"] = state, state, NEITHER, 0
-    rows["flags"] &= ~np.uint32(FIRES if is_its_successor else FIRES | OWES)
+    rows["flags"] &= ~np.uint16(FIRES if is_its_successor else FIRES | OWES)
     oldest_ts = _oldest_ts(rows)
     rows["base_dated"][~is_clear] = oldest_ts[~is_clear]
     # Until a run settles the new condition, an old failure supports no action. But a deploy must still find

@@ -60,6 +60,7 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of one that `is_pooled`: the hashes of the labels under which its value was stated, if known."""
     unscoped_until: float = 0.0
     """If it was last heard by then, a release that ignored OTLP's scopes may have stored it."""
+    kinship: int = 0
 
     @property
     def is_pooled(self) -> bool:
@@ -86,10 +87,13 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
             self, statements=(), forgotten=rests_on, has_ended=False, doubted_at=time, replaced=0.0
         )
 
+    def is_of(self, family: int, kinship: int) -> bool:
+        return self.family == family and (self.kinship == kinship or not (self.kinship and kinship))
+
     def replaces(self, old: "Fact", is_over: Callable[["Fact"], bool]) -> bool:
         """Whether it is the same exporter at a new address: it began only after the old one last spoke. Two
         that were heard side by side measure different things."""
-        is_kin = self.family != 0 and self.family == old.family
+        is_kin = self.family != 0 and old.is_of(self.family, self.kinship)
         began_later = self.forgotten is None and self.statements[0].ts > old.heard
         return is_kin and began_later and is_over(old)
 
@@ -170,7 +174,13 @@ def gist(facts: Facts) -> tuple[tuple[float, ...], bool]:
 
 
 def heard(
-    facts: Facts, new: Statement, variant: int, holding: Container[float], silence_s: float, of_host: bool
+    facts: Facts,
+    new: Statement,
+    variant: int,
+    holding: Container[float],
+    silence_s: float,
+    of_host: bool,
+    kinship: int = 0,
 ) -> tuple[Facts, bool]:
     """The facts with one more statement, and whether their `gist` may have changed.
 
@@ -198,11 +208,11 @@ def heard(
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
-        return heard(parted, new, variant, holding, silence_s, of_host)[0], True
-    if at is None and any(one.family == family and new.ts <= one.replaced for one in facts):
+        return heard(parted, new, variant, holding, silence_s, of_host, kinship)[0], True
+    if at is None and any(one.is_of(family, kinship) and new.ts <= one.replaced for one in facts):
         return facts, False
     if at is None:
-        at = _heir_to(facts, variant, new.value, is_over)
+        at = _heir_to(facts, variant, kinship, new.value, is_over)
     if at is None and len(facts) >= VARIANTS_MAX:
         if new.value not in holding:
             return facts, False
@@ -219,6 +229,8 @@ def heard(
         fact = replace(fact, replaced=old.heard)
     if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled or fact.senders:
         fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False, senders=())
+    if fact.kinship != kinship:
+        fact = replace(fact, kinship=kinship)
     if fact.unscoped_until and old.labels != labels:
         fact = replace(fact, unscoped_until=0.0)
     if gone := [one for one in others if fact.replaces(one, is_over)]:
@@ -293,14 +305,16 @@ def _out_of_pool(facts: Facts, labels: int) -> Facts:
     return *others, *([replace(pool, senders=rest)] if rest else []), max(own, key=attrgetter("heard"))
 
 
-def _heir_to(facts: Facts, variant: int, value: float, is_over: Callable[[Fact], bool]) -> int | None:
+def _heir_to(
+    facts: Facts, variant: int, kinship: int, value: float, is_over: Callable[[Fact], bool]
+) -> int | None:
     """Which fact a variant takes over as it first speaks."""
     family, is_plain = family_of(variant), origin_of(variant) == Origin.PLAIN
     for at, one in enumerate(facts):
         is_open = one.labels in (_ANY_LABELS, _OF_FAMILY - family)
         if is_open or (one.is_relabelled and not is_plain) or one.is_unscoped(variant):
             return at
-    kin = [at for at, one in enumerate(facts) if family and one.family == family]
+    kin = [at for at, one in enumerate(facts) if family and one.is_of(family, kinship)]
     over = (at for at in kin if is_over(facts[at]))
     return min(over, key=lambda at: facts[at].value != value, default=None)
 

@@ -107,7 +107,7 @@ def _charge(rows: Records, chosen: Records) -> None:
 def _emptied(owing: Records, source: Table, table: Table, position: int) -> Records:
     """Rows for `table` that owe what these do, and have no samples."""
     rows, machines = blank_rows(len(owing), table.row_type), source.machines(owing)
-    for name in "slot", "variant", "pod", "until":
+    for name in "slot", "variant", "kinship", "pod", "until":
         rows[name] = owing[name]
     for name in "proof_first", "proof_last":
         rows[f"base_{name}"] = machines[name]

@@ -57,6 +57,8 @@ class Rows(msgspec.Struct, frozen=True):
     """Each row's `pod_number`, or 0, `NO_INSTANCE` or `NO_HOST`. None if all are 0."""
     unmatched_instances: Sequence[str | None] = ()
     """What each of `unmatched` gave as its instance."""
+    kinships: Integers | None = None
+    """Each row's `kinship`. None if all are 0."""
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -68,6 +70,7 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     variants: Packed | None = None
     """New in format 2."""
     pods: Packed | None = None
+    kinships: Packed | None = None
 
 
 class _PerThread(threading.local):
@@ -102,6 +105,7 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             _compressor.compress(msgspec.msgpack.encode(details)) if any(details) else b"",
             _pack_optional(batches, [rows.variants for rows in batches]),
             _pack_optional(batches, [rows.pods for rows in batches]),
+            _pack_optional(batches, [rows.kinships for rows in batches]),
         )
     )
 
@@ -167,6 +171,9 @@ class Frame:
     def pods(self) -> Integers | None:
         """As in `Rows`."""
         return self._unpack_optional(self._stored.pods)
+
+    def kinships(self) -> Integers | None:
+        return self._unpack_optional(self._stored.kinships)
 
     def _unpack_optional(self, packed: Packed | None) -> Integers | None:
         if packed is None:

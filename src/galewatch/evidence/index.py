@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event, parse_pieces, pod_number
 from galewatch.evidence.frame import Detail, Rows
 from galewatch.evidence.shorthands import Completions, Place, Shorthands
-from galewatch.evidence.variants import BARE, Origin, mark_early, variant
+from galewatch.evidence.variants import BARE, Origin, kinship, mark_early, variant
 from galewatch.native.events import ODD, WORDED, SeriesTable
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
@@ -246,9 +246,10 @@ class SeriesIndex:
             if not self._shorthands.learn([events[row] for row in rows], series[rows], pods[rows]):
                 self._shorthands = None
 
-    def _plain_variants(self, details: list[Detail], count: int) -> Integers | None:
-        """Labels tell apart the series of plain events too. One with an empty value is no label."""
-        variants = None
+    def _plain_variants(self, details: list[Detail], count: int) -> tuple[Integers | None, Integers | None]:
+        """And their kinships. Labels tell apart the series of plain events too. One with an empty value is no
+        label."""
+        variants = kinships = None
         for detail in details:
             if detail.key and detail.key[0] in self._facts:
                 variants = np.zeros(count, np.int64) if variants is None else variants
@@ -258,7 +259,9 @@ class SeriesIndex:
                 if labels := {name: value for name, value in detail.labels.items() if value}:
                     scraper = {name: labels.pop(name) for name in self._scrapers.among(labels)}
                     variants[detail.row] = variant(Origin.PLAIN, labels, None, scraper)
-        return variants
+                    kinships = np.zeros(count, np.int64) if kinships is None else kinships
+                    kinships[detail.row] = kinship(labels)
+        return variants, kinships
 
     def _finish(
         self,
@@ -278,8 +281,9 @@ class SeriesIndex:
                 is_blank = source == ALERTS and not any(key[1:])
                 if (key[0] in self._stated or is_blank) and series[detail.row] == STRAY:
                     early.append(detail.row)
+        kinships = None
         if source is None and variants is None:
-            variants = self._plain_variants(details, len(series))
+            variants, kinships = self._plain_variants(details, len(series))
         if early:
             variants = np.zeros_like(series) if variants is None else variants.copy()
             variants[early] = mark_early(variants[early])
@@ -295,6 +299,7 @@ class SeriesIndex:
             unmatched,
             pods if pods is not None and pods.any() else None,
             instances,
+            kinships,
         )
 
 

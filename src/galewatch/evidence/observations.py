@@ -279,7 +279,7 @@ class Observations:
             return lambda _: None
         resolver = resolver or Resolver(samples)
         samples = resolver.samples
-        fold = Fold(samples.columns, samples.variants, samples.pods, samples.spans)
+        fold = Fold(samples.columns, samples.optional_columns, samples.spans)
         cursor, positions, numbers = fold.cursor, samples.positions, samples.series
 
         def fold_before(end: int) -> None:
@@ -321,7 +321,10 @@ class Observations:
         else:
             variant = samples.variant_of_statement(at)
         sent_ts, value, version = samples.ts.item(at), samples.value.item(at), samples.version_at(at)
-        event = Early(position, time, sent_ts, value, version, UNLABELLED if variant == EARLY else variant)
+        kinship = 0 if samples.kinships is None else samples.kinships.item(at)
+        event = Early(
+            position, time, sent_ts, value, version, UNLABELLED if variant == EARLY else variant, kinship
+        )
         if world.present[series]:
             return self._state(series, event, position)
         key: Key | None = samples.strays.get(position) if series == STRAY else self._key_of(series)
@@ -359,7 +362,13 @@ class Observations:
             old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
             statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)
             new, may_differ = facts.heard(
-                old, statement, event.variant, holding, policy.unknown_after_s, declared.of == "host"
+                old,
+                statement,
+                event.variant,
+                holding,
+                policy.unknown_after_s,
+                declared.of == "host",
+                event.kinship,
             )
             if may_differ:
                 self.set_facts(series, new, position)

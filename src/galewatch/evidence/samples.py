@@ -48,6 +48,7 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     catalog_versions: list[int]
     pods: Packed | None = None
     stray_instances: dict[int, str] = {}
+    kinships: Packed | None = None
 
 
 _decoder = msgspec.msgpack.Decoder(PackedSamples)
@@ -85,10 +86,16 @@ class Samples:
     """The instances that `strays` named, by position."""
     ignores_labels: bool = False
     """It is to be folded as the earlier release that stored it did."""
+    kinships: Integers | None = None
+    """As in `Rows`."""
 
     @property
     def columns(self) -> Columns:
         return self.positions, self.series, self.ts, self.value
+
+    @property
+    def optional_columns(self) -> tuple[Integers | None, ...]:
+        return self.variants, self.pods, self.kinships
 
     @classmethod
     def read(cls, entries: Sequence[Entry]) -> "Samples":
@@ -104,6 +111,7 @@ class Samples:
             catalog_versions=[frame.catalog_version for frame in frames],
             frames=frames,
             pods=_joined(frames, [frame.pods() for frame in frames]),
+            kinships=_joined(frames, [frame.kinships() for frame in frames]),
         )
 
     def annotate(self, rows: Iterable[int], signals: Container[str]) -> None:
@@ -155,15 +163,25 @@ class Samples:
 
     def select(self, rows: Integers | NDArray[np.bool_] | slice) -> "Samples":
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
-        variants, pods = (None if column is None else column[rows] for column in (self.variants, self.pods))
-        return self.with_rows(columns, variants, pods)
+        return self.with_rows(columns, *(None if its is None else its[rows] for its in self.optional_columns))
 
     def with_rows(
-        self, columns: Sequence[NDArray[Any]], variants: Integers | None, pods: Integers | None = None
+        self,
+        columns: Sequence[NDArray[Any]],
+        variants: Integers | None,
+        pods: Integers | None = None,
+        kinships: Integers | None = None,
     ) -> "Samples":
         positions, series, ts, value = columns
         return replace(
-            self, positions=positions, series=series, ts=ts, value=value, variants=variants, pods=pods
+            self,
+            positions=positions,
+            series=series,
+            ts=ts,
+            value=value,
+            variants=variants,
+            pods=pods,
+            kinships=kinships,
         )
 
     def split_after(self, position: int) -> tuple["Samples", "Samples"]:
@@ -182,9 +200,9 @@ class Samples:
             bounds = list(pairwise(accumulate(counts, initial=0)))
             for column, dtype in zip((self.positions - first, *self.columns[1:]), _PLAIN_TYPES, strict=True):
                 pieces.append([column[start:stop].astype(dtype).tobytes() for start, stop in bounds])
-        variants, pods = (
+        optional = (
             [None] * len(counts) if column is None else pack(column, counts)
-            for column in (self.variants, self.pods)
+            for column in self.optional_columns
         )
         return [
             PackedSamples(
@@ -200,9 +218,10 @@ class Samples:
                 self.catalog_versions,
                 its_pods,
                 self.stray_instances,
+                its_kinships,
             )
-            for (offsets, series, ts, value), count, its, its_pods in zip(
-                zip(*pieces, strict=True), counts, variants, pods, strict=True
+            for (offsets, series, ts, value), count, its, its_pods, its_kinships in zip(
+                zip(*pieces, strict=True), counts, *optional, strict=True
             )
         ]
 
@@ -226,6 +245,7 @@ class Samples:
             catalog_versions=packed.catalog_versions,
             pods=_unpacked(packed.pods, packed.count),
             stray_instances=packed.stray_instances,
+            kinships=_unpacked(packed.kinships, packed.count),
         )
 
 

@@ -9,6 +9,8 @@ same layout.
     bits 48-60  the *family*: a hash of those labels less the scraper's, such as `instance` and `pod`. When
                 an exporter moves, its series end, and others of the same families take their places
     bits 61-62  a mark on this one row, which is no part of the variant
+
+So few bits would take one series in 8,191 for another's successor. So a row also has a `kinship`.
 """
 
 import enum
@@ -62,6 +64,11 @@ def variant(
     identity = xxhash.xxh32_intdigest(_encode({**labels, **scraper})) if scraper else family
     which = (family & 0x1FFF or 1) << 48 | (identity or 1) << 16 | origin
     return which | (xxhash.xxh32_intdigest(replica.encode()) & 0x3FFF or 1) << 2 if replica else which
+
+
+def kinship(labels: Mapping[str, str], scope: bytes = b"") -> int:
+    """16 more bits of the family. Earlier releases stored none, which is 0 and agrees with any."""
+    return xxhash.xxh32_intdigest(_encode(labels) + scope) >> 16 or 1
 
 
 def as_labelled(labels: Mapping[str, str] | None) -> int:

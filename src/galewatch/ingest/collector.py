@@ -46,6 +46,7 @@ class Collected:
     value: Floats
     variants: Integers
     """With their marks."""
+    kinships: Integers
     size: int
     """About how many bytes the events take."""
     rejected: int
@@ -61,7 +62,9 @@ class Collected:
         if not all(stay := [not directory.is_leaving(name) for name in rows.unmatched_instances]):
             keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
-        return msgspec.structs.replace(rows, ts=self.ts, value=self.value, variants=variants)
+        return msgspec.structs.replace(
+            rows, ts=self.ts, value=self.value, variants=variants, kinships=self.kinships
+        )
 
 
 class Collector:
@@ -138,6 +141,7 @@ class Collector:
             ts[is_kept],
             value[is_kept],
             variants[is_kept],
+            traits["kinship"][is_kept].astype(np.int64),
             int(sizes.sum(where=is_kept)) + len(series) * BYTES_AN_EVENT,
             self._rejected,
             "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import Origin, scoped, variant
+from galewatch.evidence.variants import Origin, kinship, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.subjects import NOBODY, Subjects, first
@@ -43,12 +43,13 @@ TRAITS = np.dtype(
         ("target", np.int64),  # A hash of its `job` and `instance`, or 0 if it lacks either.
         ("metric", np.int64),  # A hash of its name.
         ("size", np.uint32),  # Of its names, labels and text.
-        ("flags", np.uint32),
+        ("flags", np.uint16),
+        ("kinship", np.uint16),
         ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
     ]
 )
 Traits = NDArray[np.void]
-_PACKS = [struct.Struct(f"=4q{2 + count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
+_PACKS = [struct.Struct(f"=4qI2H{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
 """For each number of buckets."""
 _NEVER = -1
 """The version of a meaning that must be read afresh each time."""
@@ -57,7 +58,7 @@ _NEVER = -1
 class Series(Event, gc=False):
     """An event without its time and value."""
 
-    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, WRONG)
+    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, WRONG, 0)
     """One item of `TRAITS`. A request's are joined, and read as columns."""
 
 
@@ -137,7 +138,7 @@ class SeriesReader:
                 labels["__name__"] = name
             scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
             which = variant(origin, labels, replica, scraper)
-            which = scoped(which, scope) if scope else which
+            which, kin = scoped(which, scope) if scope else which, kinship(labels, scope)
             service, host, tenant, instance = named
             series = Series(
                 0,
@@ -156,7 +157,7 @@ class SeriesReader:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
             service, host = first(names.service, labels), first(names.host, labels)
             series = Series(0, signal, service, host, first(names.tenant, labels), None, text, labels or None)
-            which, flags = int(origin), 0
+            which, kin, flags = int(origin), 0, 0
             size = limits.bytes_in((signal, text, *labels, *labels.values()))
         if size > limits.EVENT_BYTES_MAX:
             return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
@@ -165,7 +166,9 @@ class SeriesReader:
             buckets, version = set(), _NEVER
         flags |= UP if name == "up" else 0
         target_hash = hash(target) if all(target) else 0
-        series.traits = _PACKS[len(buckets)](which, version, target_hash, hash(name), size, flags, *buckets)
+        series.traits = _PACKS[len(buckets)](
+            which, version, target_hash, hash(name), size, flags, kin, *buckets
+        )
         return series
 
     def _keep(self, fresh: dict[int, Series], traits: Traits, stale: Traits) -> None:

@@ -27,6 +27,7 @@ enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 struct sample {
     int64_t position, variant;
     uint32_t pod, stamp;
+    uint16_t kinship;
     double sent_ts, value;
     double ts;  // What it counts as dated.
     double time;  // The log's.
@@ -93,7 +94,7 @@ static bool may_inherit(const struct table *t, const struct row *row, const stru
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
     if (awaits_labels(row) && was_pooled_in(row, s)) return may_inherit(t, row, s);
-    const bool is_kin = are_kin(t, row->variant, s->variant) && REPLICA(row->variant) == REPLICA(s->variant);
+    const bool is_kin = are_kin(t, row, s->variant, s->kinship) && REPLICA(row->variant) == REPLICA(s->variant);
     return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time) && hands_over(t, row, s->ts);
 }
 
@@ -102,7 +103,7 @@ static bool takes_its_place(const struct table *t, const struct row *row, const 
 static bool may_owe_for(const struct table *t, const struct row *row, const struct sample *s) {
     if (row->flags & HEIR && was_pooled_in(row, s)) return true;
     const bool is_twin = LABELS(row->variant) && LABELS(row->variant) == LABELS(s->variant);
-    return row->flags & OWES && row->pod == s->pod && (is_twin || are_kin(t, row->variant, s->variant));
+    return row->flags & OWES && row->pod == s->pod && (is_twin || are_kin(t, row, s->variant, s->kinship));
 }
 
 // The link to the row that a full series gives up for a bad sample, or null. Variants that were seen only
@@ -158,7 +159,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     int state = is_watched && !may_owe ? CLEAR : UNKNOWN;
     if (row) {
         *news |= CHANGED;
-        row->variant = s->variant, row->pod = s->pod, row->flags &= ~ENDED;
+        row->variant = s->variant, row->kinship = s->kinship, row->pod = s->pod, row->flags &= ~ENDED;
         if (silent_after(t, row) >= s->time) return row;
         if (follows_on(t, row, s)) {
             row->since = row->began = s->position, hint(t, slot);
@@ -178,7 +179,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
             drop_row(t, link);
         }
         row = add_row(t, slot);
-        row->variant = s->variant, row->pod = s->pod;
+        row->variant = s->variant, row->kinship = s->kinship, row->pod = s->pod;
     }
     const double until = awaits_labels(row) && !row->pod ? row->until : 0;
     const double heir = awaits_labels(row) && !row->variant ? row->ended : 0;
@@ -338,7 +339,7 @@ static bool has_run_since(const struct table *t, const struct row *row, const st
 static bool is_contradicted(const struct table *t, const struct row *row) {
     if (leads_to(&t->rule, row->value[DEPTH - 1]) != CLEAR) return false;
     FOR_ROWS(debtor, t, row->slot) {
-        const bool is_kin = are_kin(t, row->variant, debtor->variant) && LABELS(row->variant) != LABELS(debtor->variant);
+        const bool is_kin = are_kin(t, row, debtor->variant, debtor->kinship) && LABELS(row->variant) != LABELS(debtor->variant);
         const bool is_bad = debtor->flags & OWES && leads_to(&t->rule, debtor->value[DEPTH - 1]) == FIRING;
         if (is_kin && is_bad && debtor->pod == row->pod && debtor->heard >= row->heard) return true;
     }
@@ -390,7 +391,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
 
     int news = row->pod != s->pod || row->born != born ? CHANGED : END;
     if (ORIGIN(row->variant) != RULE || !FAMILY(row->variant)) row->variant = s->variant;
-    row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
+    row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
     struct series *series = &t->series[row->slot];
     if (has_one_sample(t, row) && leads_to(&t->rule, row->value[DEPTH - 1]) == FIRING && series->strangers)
@@ -431,7 +432,7 @@ static int take_for_all_alerts(struct table *t, int64_t slot, struct sample s) {
     int news = END;
     FOR_ROWS(row, t, slot) {
         if (!is_alert(row->variant) || silent_after(t, row) < s.time || isnan(row->value[DEPTH - 1])) continue;
-        s.variant = row->variant, s.pod = row->pod;
+        s.variant = row->variant, s.kinship = row->kinship, s.pod = row->pod;
         news |= take_into(t, row, &s, false);
     }
     return news;
@@ -485,7 +486,7 @@ static inline bool take_routine(struct table *t, struct row *row, const struct s
     const int leads = leads_to(&t->rule, s->value);
     const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
-    if (row->variant != s->variant || is_alert(s->variant) || row->pod != s->pod) return false;
+    if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
     if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
     if (row->stamp[DEPTH - 1] == GAP_STAMP || fingerprint(s) == row->anchor) return false;
     if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
@@ -530,7 +531,7 @@ struct cursor {
     const int64_t *positions;
     const uint64_t *series;
     const double *ts, *value;
-    const int64_t *variants, *pods;  // Each is null if it would be all zeros.
+    const int64_t *variants, *pods, *kinships;  // Each is null if it would be all zeros.
     int64_t count;
     const struct span *spans;
     int64_t span_count;
@@ -571,7 +572,7 @@ int64_t fold(struct cursor *c) {
         const struct sample sample = {
             .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
             .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
-            .time = time, .by_host = pod == NO_INSTANCE,
+            .time = time, .by_host = pod == NO_INSTANCE, .kinship = c->kinships ? c->kinships[at] : 0,
         };
         int news = END;
         for (struct table *const *t = &c->tables[route->table]; *t; t++)

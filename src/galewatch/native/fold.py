@@ -54,7 +54,10 @@ class _Cursor(ctypes.Structure):
     _fields_ = (
         *((name, c_void_p) for name in ("tables", "routes")),
         ("series_count", c_int64),
-        *((name, c_void_p) for name in ("positions", "series", "ts", "value", "variants", "pods")),
+        *(
+            (name, c_void_p)
+            for name in ("positions", "series", "ts", "value", "variants", "pods", "kinships")
+        ),
         ("count", c_int64),
         ("spans", c_void_p),
         *((name, c_int64) for name in ("span_count", "before", "next", "span")),
@@ -65,16 +68,18 @@ class Fold:
     def __init__(
         self,
         columns: Columns,
-        variants: Integers | None,
-        pods: Integers | None,
+        optional_columns: Sequence[Integers | None],
         spans: Sequence[tuple[int, float]],
     ) -> None:
+        """The optional columns are the variants, the pods and the kinships."""
+        variants, pods, kinships = optional_columns
         if not spans:
             raise Malformed("samples came without their log time")
         times, count = np.array(spans, _SPAN), len(columns[0])
-        self._kept_alive = columns, variants, pods, times
+        self._kept_alive = columns, optional_columns, times
         optional = (
-            None if column is None else address(column, np.int64, count) for column in (variants, pods)
+            None if column is None else address(column, np.int64, count)
+            for column in (variants, pods, kinships)
         )
         self.cursor = _Cursor(
             None, None, 0, *addresses(columns), *optional, count, times.ctypes.data, len(times)

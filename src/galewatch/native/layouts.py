@@ -43,8 +43,8 @@ def row_type(earlier: int) -> np.dtype[Any]:
     """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`."""
     return _record(
         next="<u4", slot="<u4", variant="<i8", pod="<u4", anchor="<u4", run="<u2", state="u1", toward="u1",
-        flags="<u4", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8", resumed="<f8",
-        since="<i8", began="<i8",
+        flags="<u2", kinship="<u2", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8",
+        resumed="<f8", since="<i8", began="<i8",
         **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
         trace=("<u8", STRETCHES * _STRETCH_WORDS),
         value=("<f8", DEPTH), sent_ts=("<f8", DEPTH),

@@ -42,7 +42,8 @@ struct row {
     uint32_t anchor;  // See `is_sent_again`.
     uint16_t run;  // How many samples in a row lead away from the state.
     uint8_t state, toward;
-    uint32_t flags;
+    uint16_t flags;
+    uint16_t kinship;  // More bits of its family, or 0 if they are not known.
     double heard;  // The newest `ts` that came with a value.
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
                          // A POOLED row of plain events has in `ended` the LABELS that alone may take it, or 0.
@@ -236,9 +237,10 @@ static inline double owes_since(const struct row *row, const struct machine *now
     return is_uncleared(now) ? now->fired_ts : row->born;
 }
 
-// Whether two variants may be one exporter at two addresses.
-static inline bool are_kin(const struct table *t, int64_t one, int64_t other) {
-    return t->rule.exporters_move && FAMILY(one) && FAMILY(one) == FAMILY(other);
+// Whether a row and a variant may be one exporter at two addresses.
+static inline bool are_kin(const struct table *t, const struct row *row, int64_t variant, uint16_t kinship) {
+    const bool agrees = row->kinship == kinship || !row->kinship || !kinship;
+    return t->rule.exporters_move && FAMILY(variant) && FAMILY(row->variant) == FAMILY(variant) && agrees;
 }
 
 // Whether a row is of a second exporter, which was there already when one of its family fired. If it were
@@ -246,7 +248,7 @@ static inline bool are_kin(const struct table *t, int64_t one, int64_t other) {
 static inline bool stood_beside_a_debtor(const struct table *t, const struct row *row) {
     if (!t->owing[row->slot] || row->flags & OWES || row->pod) return false;
     FOR_ROWS(debtor, t, row->slot) {
-        if (!(debtor->flags & OWES) || debtor->pod || !are_kin(t, row->variant, debtor->variant)) continue;
+        if (!(debtor->flags & OWES) || debtor->pod || !are_kin(t, row, debtor->variant, debtor->kinship)) continue;
         if (LABELS(row->variant) == LABELS(debtor->variant) || row->heard < debtor->born) continue;
         const struct machine now = replay(t, debtor, THE_END);
         if (row->flags & APART || row->born <= owes_since(debtor, &now)) return true;
@@ -265,7 +267,7 @@ static inline bool hands_over(const struct table *t, const struct row *row, doub
 static inline bool succeeds(const struct table *t, const struct row *other, const struct row *row) {
     if (other->heard <= row->heard || other->pod != row->pod || !LABELS(row->variant)) return false;
     if (LABELS(other->variant) == LABELS(row->variant)) return true;
-    if (!are_kin(t, row->variant, other->variant) || other->flags & APART || !hands_over(t, row, other->born)) return false;
+    if (!are_kin(t, row, other->variant, other->kinship) || other->flags & APART || !hands_over(t, row, other->born)) return false;
     const struct machine now = replay(t, row, THE_END);
     return other->born > owes_since(row, &now);
 }

@@ -125,11 +125,12 @@ class Dealer:
         strays = np.flatnonzero(places == STRAY)
         run.annotate([*strays.tolist(), *np.flatnonzero(self._is_worded[places]).tolist()], self._signals)
         places[strays[np.isin(run.positions[strays], list(run.strays))]] = unknown
-        columns = [*run.columns, *(column for column in (run.variants, run.pods) if column is not None)]
+        columns = [*run.columns, *(column for column in run.optional_columns if column is not None)]
         for shares, _, table in self._tables if len(run.series) else ():
             dealt, counts = deal(columns, places, table)
+            rest = iter(dealt[4:])
             rows = run.with_rows(
-                dealt[:4], None if run.variants is None else dealt[4], None if run.pods is None else dealt[-1]
+                dealt[:4], *(None if its is None else next(rest) for its in run.optional_columns)
             )
             pieces = zip(shares, rows.pack(counts[: len(shares)]), strict=True)
             packed |= {share: piece for share, piece in pieces if piece.count}
