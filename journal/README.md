@@ -483,3 +483,5 @@ Redesigns and checks that came of them:
 | [479](bug-479-no-abort-while-every-gate-hangs.md) | a stop aborts nothing while every gate hangs (open) |
 | [480](bug-480-returned-host-while-halted.md) | halted gates miss the healthy run of a vetoed host that left and returned (open) |
 | [481](bug-481-a-timeout-swallows-a-cancellation.md) | A request that timed out swallowed its cancellation |
+| [487](bug-487-old-generation-after-a-restore.md) | answers from a restored log name the old generation (open) |
+| [489](bug-489-calls-after-a-restore.md) | a worker calls the target after a restore's stop (open) |
