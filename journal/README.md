@@ -485,3 +485,5 @@ Redesigns and checks that came of them:
 | [481](bug-481-a-timeout-swallows-a-cancellation.md) | A request that timed out swallowed its cancellation |
 | [487](bug-487-old-generation-after-a-restore.md) | answers from a restored log name the old generation (open) |
 | [489](bug-489-calls-after-a-restore.md) | a worker calls the target after a restore's stop (open) |
+| [488](bug-488-worker-added-again-elsewhere.md) | a worker that was added again elsewhere is dialled at its old address (open) |
+| [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread (open) |
