@@ -93,7 +93,10 @@ def test_a_refused_page_holds_up_no_other(cluster, pager):
             ok(cluster, "resolve", decision["action"]["id"], "done")
 
 
-def test_nothing_is_called_past_a_stop_that_the_gates_have_yet_to_apply(cluster):
+def test_only_an_abort_is_sent_past_a_stop_that_the_gates_have_yet_to_apply(cluster):
+    def others():
+        return sum("abort" not in call for call in target.taken)
+
     def slow(call):
         return 202 if "kind" in call else 200, {"state": "failed" if "abort" in call else "running"}
 
@@ -104,9 +107,10 @@ def test_nothing_is_called_past_a_stop_that_the_gates_have_yet_to_apply(cluster)
         eventually(lambda: len(target.taken) > 1, "a settle")
         with cluster.paused("gate", *cluster.running):
             cluster.json("POST", "/v1/stop")
-            before = len(target.taken)
+            before = others()
             time.sleep(4)  # It would settle once a second.
-            assert len(target.taken) <= before + 1  # One call may have been on its way.
+            eventually(lambda: any("abort" in call for call in target.taken), "an abort")
+            assert others() <= before + 1  # One call may have been on its way.
         assert cluster.ended(running) == "failed"
     assert target.taken[-1]["abort"] == "admin stopped all actions"
     ok(cluster, "resume")

@@ -9,6 +9,7 @@ from yarl import URL
 from galewatch.actuators import http
 from galewatch.actuators.base import Attempt, Outcome, Withheld
 from galewatch.actuators.webhook import Webhook
+from galewatch.errors import Unavailable
 from galewatch.executor import view as viewing
 from galewatch.executor.tending import Tending
 from galewatch.executor.view import View
@@ -262,3 +263,33 @@ def test_an_action_is_tended_until_its_undo_is_claimed(claimed):
         tended.rig.claim(tended.rig.last_act())
     assert tended.rig.last_act().state == ("claimed" if claimed else "pending")
     assert tended.once()[1] == ["h5"] * (not claimed)
+
+
+@pytest.mark.parametrize(
+    ("record", "gates_up", "is_told"),
+    [
+        (records.Stop(True, author="ann"), 0, True),
+        (records.Stop(True, author="ann"), 1, False),  # It may be a repeat, which that gate can tell.
+        (records.NewGeneration(1, "it is a copy"), 0, False),
+    ],
+)
+def test_a_stop_is_taken_from_the_log_only_if_no_gate_has_applied_it(monkeypatch, record, gates_up, is_told):
+    async def barrier():
+        return Head(2, 2, stop_index=2)
+
+    async def entries(index, **_):
+        return [Entry(index, 1, index, 1, 0.0, 0.0, Kind.STOP, [], [], pack_record(record))]
+
+    async def hung(*_):
+        raise Unavailable("no answer")
+
+    async def sound(*_):
+        return work.Work(2, 2, False, [], {}, 0, [], 1)
+
+    monkeypatch.setattr(viewing, "STALL_S", 0)
+    links = [SimpleNamespace(call=call) for call in [hung] * (5 - gates_up) + [sound] * gates_up]
+    log, gates = (
+        SimpleNamespace(barrier=barrier, entries=entries),
+        SimpleNamespace(beside_gates=lambda _: links),
+    )
+    assert asyncio.run(View("n1", log, gates).unapplied_stop()) == (record if is_told else None)

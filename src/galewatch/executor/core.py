@@ -9,6 +9,7 @@ Invariants:
 - It neither takes nor keeps work for an actuator that it cannot use, so that work falls to another machine.
 - An abort does not depend on the claimant, which may never hear of it. If the action goes on, each executor
   tells the target itself. Nor does it depend on the log, which takes no claim while its disks are full.
+  Nor on the gates, if it is for a stop, which the log takes without them.
 """
 
 import math
@@ -16,6 +17,7 @@ from collections.abc import Container
 from dataclasses import dataclass, replace
 from typing import Literal
 
+import msgspec
 import xxhash
 
 from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
@@ -105,6 +107,16 @@ class Executor:
     def actuators(self) -> set[str]:
         """The setting, and the former ones at which an attempt is unfinished."""
         return {self._setting, *(self._actuator_of(job.act) for job in self._jobs.values())} - {""}
+
+    @property
+    def has_running(self) -> bool:
+        """Whether a stop would abort anything."""
+        return any(map(_is_running, self._jobs.values()))
+
+    def hear_stop(self, reason: str, now: float) -> None:
+        """Of a stop in the log that is newer than all that it has seen, and that no gate tells of."""
+        for job in filter(_is_running, self._jobs.values()):
+            job.act, job.due = msgspec.structs.replace(job.act, abort=reason), now
 
     def turn(self, key: str, tries: int = 0) -> int:
         """How many other zones get a piece of work before this one. Each try starts with another."""
@@ -298,6 +310,10 @@ _TOLD: dict[Outcome, Learnt] = {
     Outcome.UNSENT: "unsent",
     Outcome.CANNOT_SETTLE: "unknown",
 }
+
+
+def _is_running(job: Job) -> bool:
+    return job.act.state != "pending" and not (job.act.abort or job.act.off_limits)
 
 
 def _has_taken_effect(result: Result, act: Act) -> bool:

@@ -12,7 +12,7 @@ from galewatch.actuators import api as executor_api
 from galewatch.actuators.base import Outcome, Reply
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
-from galewatch.errors import Unavailable
+from galewatch.errors import Malformed, Unavailable
 from galewatch.executor.core import Call, Executor
 from galewatch.executor.forgotten import recognise
 from galewatch.executor.health import Health
@@ -31,6 +31,7 @@ from galewatch.wire.rpc import Server
 log = logging.getLogger(__name__)
 
 STEP_EVERY_S = 0.1
+STOPS_EVERY_S = 1.0
 
 
 async def serve(site: Site) -> None:
@@ -67,6 +68,7 @@ class ExecutorServer:
                 self._view.follow(lambda: self._core.actions, self._see),
                 self._keep_stepping(),
                 self._keep_posting(),
+                self._watch_for_stops(),
                 self._tending.run(self._core.turn),
                 self._settings.keep_applied(),
                 self._paging.follow_gate(self._core.turn),
@@ -107,6 +109,14 @@ class ExecutorServer:
                 with contextlib.suppress(Unavailable):
                     appended = await self._gates.append(Steps(steps) if len(steps) > 1 else steps[0])
                     await self._gates.ask(api.REACH, appended.index)
+
+    async def _watch_for_stops(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(STOPS_EVERY_S)
+            with contextlib.suppress(Unavailable, Malformed):
+                if self._core.has_running and (stop := await self._view.unapplied_stop()):
+                    self._core.hear_stop(stop.as_reason, time.monotonic())
+                    self._tell()
 
     async def _call(self, call: Call) -> None:
         # Settling can carry an action forward, as it does a drain, so it too needs the permit.

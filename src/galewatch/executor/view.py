@@ -11,8 +11,9 @@ from typing import NoReturn
 
 from galewatch.actuators.base import Withheld
 from galewatch.bell import Bell
+from galewatch.cluster.config import Port
 from galewatch.errors import Unavailable
-from galewatch.gate import api, work
+from galewatch.gate import api, records, work
 from galewatch.gate.client import GateClient
 from galewatch.log import restraints
 from galewatch.log.client import LogClient
@@ -72,6 +73,25 @@ class View:
         except Unavailable as error:
             raise Withheld(str(error)) from error
         raise Withheld("its checks for new orders took too long")
+
+    async def unapplied_stop(self) -> records.Stop | None:
+        """The log's newest stop, if this view lacks it and no gate gets that far.
+
+        While any gate has, the executors that follow it do what the stop asks. Only a gate can tell a stop
+        from a repeat of one that was lifted.
+        """
+        index = (await self._log.barrier()).stop_index
+        if await self._advanced.wait(lambda: self.index >= index, STALL_S):
+            return None
+        wanted = work.WorkWanted(self._machine, index, [], index)
+        calls = (link.call(work.WORK, wanted, STALL_S) for link in self._gates.beside_gates(Port.GATE))
+        if any(isinstance(told, work.Work) for told in await asyncio.gather(*calls, return_exceptions=True)):
+            return None
+        for entry in (await self._log.entries(index, max_bytes=1))[:1]:
+            # A new generation also stops all actions, but leaves them alone: they may be another cluster's.
+            if self.index < index and isinstance(stop := records.unpack_record(entry.payload), records.Stop):
+                return stop
+        return None
 
     async def _catch_up(self) -> None:
         stepped = time.monotonic()

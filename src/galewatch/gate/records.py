@@ -220,6 +220,10 @@ class Switch(Order, frozen=True, kw_only=True):
 class Stop(Switch, frozen=True):
     stopped: bool
 
+    @property
+    def as_reason(self) -> str:
+        return f"{self.author} stopped all actions"
+
 
 class Hold(Switch, frozen=True):
     of: Target

@@ -95,7 +95,7 @@ class Rules:
         """A person's own action overrules a hold on its kind alone, and protection."""
         controls, of = self._controls, self._world.policy.actions[need.kind].target
         if controls.stop:
-            return Block("stop", f"{controls.stop.author} stopped all actions", STOP_QUEUE)
+            return Block("stop", controls.stop.as_reason, STOP_QUEUE)
         if hold := controls.hold_on(of, need.target):
             return Block("hold", f"{hold.author} put a hold on {need.target}")
         if not by_person and (hold := controls.hold_on(of, need.target, need.kind)):
