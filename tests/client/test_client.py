@@ -171,3 +171,51 @@ def test_a_running_client_says_that_it_distrusts_the_cluster_and_takes_a_new_aut
         assert (await first)["number"] == 1
 
     run(tmp_path, scenario, tls)
+
+
+@pytest.mark.parametrize("call", ["send", "flush"])
+def test_a_call_returns_though_another_task_goes_on_adding(tmp_path, monkeypatch, call):
+    async def scenario(gateway, client):
+        producer, request, began = Producer(client), client.request, asyncio.Event()
+
+        async def while_adding(*arguments, **options):
+            began.set()
+            await producer.add(note("more"))
+            assert len(gateway.texts) < 20, "the call is starved"
+            return await request(*arguments, **options)
+
+        monkeypatch.setattr(client, "request", while_adding)
+        await producer.add(note("first"))
+        await began.wait()
+        await (producer.send([note("own")]) if call == "send" else producer.flush())
+        assert "first" in gateway.texts and len(gateway.texts) < 20
+        monkeypatch.undo()
+        await producer.__aexit__(None)
+
+    run(tmp_path, scenario)
+
+
+def test_a_rejection_is_kept_if_its_send_is_cancelled_before_it_hears(tmp_path, monkeypatch):
+    async def scenario(gateway, client):
+        producer, request, sending = Producer(client), client.request, []
+
+        async def cancelling(*arguments, body, **options):
+            try:
+                return await request(*arguments, body=body, **options)
+            finally:
+                if b"refused" in body:
+                    sending[0].cancel()
+
+        monkeypatch.setattr(client, "request", cancelling)
+        await producer.add(note("first"))
+        # They take turns, so the last one's batch is delivered by the second.
+        calls = producer.flush(), producer.__aexit__(None), producer.send([note("refused")])
+        first, leaving, own = map(asyncio.create_task, calls)
+        sending.append(own)
+        await asyncio.wait([first, leaving, own])
+        assert own.cancelled()
+        with pytest.raises(BatchRejected):
+            await leaving
+            await producer.flush()
+
+    run(tmp_path, scenario)

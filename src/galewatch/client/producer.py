@@ -93,6 +93,7 @@ class Producer:
         try:
             # One event's rejection must not cost the events that were added before it.
             if failure is None or issubclass(failure, Rejected):
+                await self._deliver()
                 await self.flush()
         finally:
             if self._flusher:
@@ -123,8 +124,10 @@ class Producer:
             await self.flush()
 
     async def flush(self) -> None:
-        """Returns once everything given to this producer is stored."""
-        await self._deliver()
+        """Returns once everything that was given to this producer before the call is stored."""
+        self._queue_buffer()
+        if self._queue:
+            await self._deliver(self._queue[-1])
         for number, rejection in enumerate(self._unreported):
             if not isinstance(rejection, BatchRejected):
                 raise self._unreported.pop(number)
@@ -169,6 +172,10 @@ class Producer:
             await self._deliver(own)
         except _StaysQueued as error:  # From here, a rejection would tell the caller to send its batch again.
             raise Unavailable(str(error)) from None
+        except asyncio.CancelledError:
+            if isinstance(own.outcome, Rejected):  # Another call had just delivered it.
+                self._unreported.append(own.outcome)
+            raise
         finally:
             own.awaited = False
         if isinstance(own.outcome, Rejected):
@@ -195,8 +202,15 @@ class Producer:
             self._buffer.clear()
 
     async def _deliver(self, until: _Queued | None = None) -> None:
-        async with self._turn:
-            while not (until and until.outcome) and (self._queue or self._buffer):
+        """Each turn is for one batch, or a caller would wait for all that others go on adding."""
+
+        def is_done() -> bool:
+            return bool(until.outcome) if until else not (self._queue or self._buffer)
+
+        while not is_done():
+            async with self._turn:
+                if is_done():
+                    return
                 if not self._queue:
                     self._queue_buffer()
                 queued = self._queue[0]
