@@ -1,4 +1,4 @@
-# Bug 227: an acknowledged patch could be set aside, and three limits that remain
+# Bug 227: an acknowledged patch could be set aside, and two limits that remain
 
 **Found by** the project itself, in its manual and its simulator.
 
@@ -14,9 +14,16 @@ has. `Members` lists the forebears. Tags are worked out as before, so numbers th
 few seconds late. `tests/recovery/test_tags.py` fails without it. Counting was rejected: two restores of one backup would
 then always share a tag, and that is the case in which numbers were really lost.
 
+Two restores of one backup can still draw one tag, once in 127. So after the first generation only the series that it had numbered get 32 bits: its history is a single line,
+and those numbers mean the same in every restore. The gate notes them as runs when that generation ends. Refusing all 32-bit numbers after a restore would have cut off each such sender at the worst time.
+The cost is that a series which is new since then needs `columns.v2`. A cluster that an earlier release restored keeps the numbers that it has, so for those the chance remains.
+
+**The client.** It met a forgotten producer's `gap` with a new name, so a batch in doubt was stored twice. A model-run review found that by reading. The log now says in the `gap` whether its table is full.
+If not, it has forgotten nobody, and the client goes on as before. If so, and a copy may have arrived, the client raises `BatchInDoubt` with the batch. A patch raises `Unavailable`, and a batch with expired
+numbers gets that `gap` in place of `stale`. The generation would not have told: a producer that resumes has seen none. `test_a_batch_in_doubt_is_not_stored_again_once_its_producer_is_forgotten` holds it.
+
 | Still open | Why |
 |---|---|
-| A 32-bit number passes in about one in 100 generations that do not know of its own | Nothing in a backup tells of its other restores, and there are seven spare bits. 64-bit numbers, which the client uses, have 28 |
 | A forgotten producer's first batch is stored twice | To tell a repeat from a new producer's batch is to test membership in a set that grows without limit. Bounded memory must err, by storing twice or by refusing new producers. Fingerprints would only move the limit |
 | A batch of events that is set aside counts for nothing | The log acknowledges it with no gate, as it must, and the gates cannot fold it. Actions stop, and a person is paged |
 
@@ -30,9 +37,6 @@ undefined after a failure, so each halving is a restart from a seal, on which tw
 
 **Why each stays.** These are arguments. Nothing more was built for them.
 
-- *Numbers.* Two restores of one backup into fresh folders start from the same bits, and share nothing afterwards. Each must give N series some of the 2^32 numbers, and can only draw them.
-  So a number from one is valid in the other with a chance of at least N in 2^32, and the two requests are then the same bytes: there is nothing to page about.
-  That floor is 1 in 8,600 for 500,000 series, so today's 1 in 127 could be narrowed, but not closed. Refusing 32-bit numbers after every restore would close it, by cutting off each such sender at every recovery.
 - *Producers.* After k names, a ledger of b bits is in the same state for two different sets of them once k is large enough. Batch 1 under a name in only one set must be stored in one history and not in the other.
   The whole log does hold the answer. But each new producer's first batch would then wait for a search of it, or of an index that grows for ever, and fail while the archive is down.
   A page would come for every new name once any had been forgotten. A repeat of any later batch is refused with `gap`.
@@ -40,9 +44,7 @@ undefined after a failure, so each halving is a restart from a seal, on which tw
   Acknowledging only after a fold would break the promise that events are taken with every gate down. The batch stays in the log, actions stop and a person is paged, which is the rule where the evidence cannot tell.
   The part of a frame that the gates could have folded is lost to them too, and that is not proved to be necessary.
 
-A model-run review added, from reading, that the Python client meets a forgotten producer's `gap` with a new name. So a later batch that was in doubt is stored twice too.
-
-**Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`. The three that remain are
+**Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`. The two that remain are
 in `tests/known_bugs/test_gateway.py`.
 
 **Cost.** A patch needs two gates. Medians of two runs each beside 0.6.0, over HTTP with 10,000 hosts and 40,000 services, at

@@ -43,6 +43,8 @@ class Controls(msgspec.Struct):
     """How many decisions there were when the generation began."""
     untagged_generation: int = 0
     """The one whose series numbers carry no tag: the first, or that in which 0.5.0 gave them out."""
+    inherited_series: tuple[int, ...] | None = None
+    """`Catalog.ever_named` when the first generation ended. Those mean the same in every restore."""
     settings: dict[SettingName, Setting] = {}
     follower: Follow | None = None
     source_read: Moment = Moment(0.0, 0.0)
@@ -71,6 +73,8 @@ class Controls(msgspec.Struct):
     have gone far past it by then, and no `resume` in between knew of this stop."""
     is_halted: bool = False
     """Deciding has failed again and again, so none is tried until the stop is lifted."""
+    fails_while_halted: bool = False
+    """Even so an entry was set aside. Vetoes are then not looked at by the clock, which may be the cause."""
 
     def setting(self, name: SettingName) -> str | None:
         return self.settings[name].value if name in self.settings else None

@@ -8,11 +8,15 @@ log that was recovered from a backup gives out again the numbers that it lost. S
     bits 32 and up  the version at which the catalog's number was last freed, xor a longer tag
 
 Both tags are 0 in the first generation. A number that was never reused can do without the upper half.
+
+Seven bits cannot tell all the restores of one backup apart. So after the first generation only the
+*inherited* series, which it numbered, can do without: those numbers mean the same in every restore.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import FINER_THAN_SECONDS, NO_HOST, NO_INSTANCE
@@ -34,8 +38,23 @@ def _tags(generation: int, bits: int) -> int:
     return ((drawn(generation) >> 43) << 32 if bits == 64 else 0) | tag(generation) << _SERIES_BITS
 
 
+def _too_new(series: Integers, bits: int, inherited: Sequence[int] | None) -> NDArray[np.bool_]:
+    """`inherited` is as `Catalog.ever_named` gives it."""
+    if bits == 64 or inherited is None:
+        return np.zeros(len(series), np.bool_)
+    too_new: NDArray[np.bool_] = (np.searchsorted(inherited, series, side="right") & 1 == 0) & (
+        series != STRAY
+    )
+    return too_new
+
+
 def numbers_of(
-    keys: list[Key], index: SeriesIndex, bits: int, generation: int = 0, instances: Sequence[str | None] = ()
+    keys: list[Key],
+    index: SeriesIndex,
+    bits: int,
+    generation: int = 0,
+    instances: Sequence[str | None] = (),
+    inherited: Sequence[int] | None = None,
 ) -> Integers:
     """0 for names that stand for no one series. A number cannot say which unlisted pod it is about."""
     series = index.find(keys, instances or None)
@@ -43,11 +62,11 @@ def numbers_of(
         found, pods = index.locate([keys[row] for row in rows], [instances[row] for row in rows if instances])
         series[rows] = np.where((pods == NO_INSTANCE) | (pods == NO_HOST), found, STRAY)
     freed_at = index.freed_at.take(series)
-    if bits < 64 and freed_at.any():
+    if bits < 64 and (wide := (freed_at > 0) | _too_new(series, bits, inherited)).any():
         raise Refusal(
             "conflict",
-            f"item {int(freed_at.argmax()) + 1}: its number once meant another series, so it needs 64 bits:"
-            " ask with ?bits=64 and send columns.v2, or send JSON Lines",
+            f"item {int(wide.argmax()) + 1}: its number may once have meant another series, so it needs 64"
+            " bits: ask with ?bits=64 and send columns.v2, or send JSON Lines",
         )
     return np.where(series == STRAY, STRAY, (freed_at << 32 | series) ^ _tags(generation, bits))
 
@@ -69,17 +88,21 @@ class Columns:
             if bad.any():
                 raise InvalidInput(f"row {int(bad.argmax()) + 1}: {cause}")
 
-    def rows(self, index: SeriesIndex, generation: int = 0) -> Rows:
+    def rows(self, index: SeriesIndex, generation: int = 0, inherited: Sequence[int] | None = None) -> Rows:
         """It also raises for a number that is newer than the index."""
         numbers = self._numbers ^ _tags(generation, self._bits)
         series, held_freed_at = numbers & _LOWER_HALF, numbers >> 32
         freed_at, in_range = index.freed_at.take(series, mode="clip"), series < index.catalog.size
         wrong = ~(in_range & index.named.take(series, mode="clip")) | (freed_at != held_freed_at)
-        if not wrong.any():
+        too_new = _too_new(series, self._bits, inherited)
+        if not (wrong.any() or too_new.any()):
             return index.rows_of_columns(series, self._ts, self._value)
         for cause, stale in (
             ("its series left the inventory or the policy", in_range & (freed_at > held_freed_at)),
-            ("the cluster has been recovered", (series > _SERIES) & (self._numbers != 0) & bool(generation)),
+            (
+                "the cluster has been recovered",
+                ((series > _SERIES) | too_new) & (self._numbers != 0) & bool(generation),
+            ),
         ):
             if stale.any():
                 row = int(stale.argmax()) + 1

@@ -70,7 +70,9 @@ async def post_events(request: web.Request) -> web.Response:
         try:
             with index.spelling_out() if basis.is_ageless else contextlib.nullcontext():
                 rows = (
-                    columns.rows(index, _tagged(backend, basis.generation))
+                    columns.rows(
+                        index, _tagged(backend, basis.generation), backend.settings.controls.inherited_series
+                    )
                     if columns
                     else index.rows_of_lines(body)
                 )
@@ -137,9 +139,8 @@ async def post_series(request: web.Request) -> web.Response:
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
     keys = [(name.signal, name.service, name.host, name.tenant) for name in names]
     instances = [name.instance for name in names]
-    numbers = numbers_of(
-        keys, backend.names.index, bits, _tagged(backend, backend.basis.generation), instances
-    )
+    tagged, inherited = _tagged(backend, backend.basis.generation), backend.settings.controls.inherited_series
+    numbers = numbers_of(keys, backend.names.index, bits, tagged, instances, inherited)
     return json_response(numbers.tolist())
 
 

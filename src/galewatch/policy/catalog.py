@@ -227,6 +227,13 @@ class Catalog(msgspec.Struct, dict=True):
             series = first + np.flatnonzero(named[block.of][block.start : block.stop])
             yield from (series[at : at + _NAMED_AT_ONCE] for at in range(0, len(series), _NAMED_AT_ONCE))
 
+    def ever_named(self) -> tuple[int, ...]:
+        """The series that have or had a meaning, as the first of each run and the first after it."""
+        had = self.freed_at(np.arange(self.size)) > 0
+        for series in self.named_series():
+            had[series] = True
+        return tuple(np.flatnonzero(np.diff(had, prepend=False, append=False)).tolist())
+
     # Changes. Whoever makes them raises the version.
 
     def assign(self, naming: Naming) -> None:

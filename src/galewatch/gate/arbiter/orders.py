@@ -203,6 +203,8 @@ class Orders:
         if order.generation <= controls.generation:
             return
         controls.generation, controls.generation_after = order.generation, self._memory.totals.decisions
+        if controls.inherited_series is None:
+            controls.inherited_series = self._world.catalog.ever_named()
         if order.machines:
             self._memory.roster.replace_all(order.machines, self._clock)
             self._memory.roster.place(self._world.groups, self._clock)
