@@ -7,7 +7,7 @@ Every bit that a member can read at T2 is the same in both, and the first must g
 
 **Fix.** A worker and the archive each keep a *sighting*: the generation, index and time of a committed entry (`log/sightings.py`). If the log lacks that entry, or has another there,
 the leader begins a generation, which stops all actions and pages. A worker then restarts its processes, which may have read what is gone.
-With neither, a gap of five minutes in the log pages `away`, and says what to check. It stops nothing.
+With neither, any gap of over 5 s in the log pages `away`, and says what to check. It stops nothing. That is longer than a failover, and shorter than two boots.
 
 | not used | why |
 |---|---|
@@ -28,16 +28,16 @@ The request now names the number to exceed.
 **Why a webhook cannot tell.** `settle` answers `void` both for an attempt that it never heard of and for one that it voided before, so only an executed id leaves a trace that can be read.
 To read it the cluster must name the lost id, from the snapshot alone. But the run that was lost began from that same snapshot. It would have asked about that id too, and so voided it, and never executed it.
 Sending a foreseeable id or an old fence with `execute` is issuing the action twice, and breaks the promise that neither is reused. Stopping after every power cut breaks the promise to go on with no person.
-A page after every power cut would not prevent the repeat, and could say nothing that tells the two apart. So the tester's case, which has only a webhook, still fails.
+The page does not prevent the repeat. So the tester's case, which has only a webhook, still fails, though no longer in silence.
 
 **What else is left.** An archive or worker that is silent for 5 s is passed over, since three members must act without them. A worker that is newer than the snapshots is not asked, and calls by itself.
 The archive's sighting, and a restarted worker's, can be a minute old, unless there has been a stop or an election. Snapshots that include memory restart no process, so only the lookouts and the labels see them.
 Kubernetes objects are not searched at a start, so an action on an untouched one can run under a stop that was lost.
 
 **Tests.** `tests/system/test_snapshots.py`, which also checks that a power cut begins no generation, `tests/log/test_start_check.py`, `tests/actuators/kubernetes/test_forgotten_actions.py`
-and `test_a_log_that_was_long_away_pages_and_stops_nothing`. The hold, the labels and the future generation each have a test on real processes that failed with that fix taken out.
+and `test_a_log_that_was_away_pages_and_stops_nothing`. The hold, the labels and the future generation each have a test on real processes that failed with that fix taken out.
 The rest is in `tests/known_bugs/test_operations.py`.
 
-**Cost.** Each worker, and the leader if there is an archive, makes two barriers and four small reads a second. The archive gets one small write a minute. A power cut of five minutes pages once.
+**Cost.** Each worker, and the leader if there is an archive, makes two barriers and four small reads a second. The archive gets one small write a minute. Every power cut pages once, and so can a majority's restart if one of them then leads, or a step of three clocks by over 5 s.
 With a dead worker or archive, a leader that has just started holds actions for about 5 s, or 10 s if a sighted entry cannot be read either. An action on a Kubernetes object that bears an earlier one
 costs a barrier and two questions to the gate. These are bounds from the code, and were not timed.

@@ -14,6 +14,10 @@
 The first must lift the second stop and the other must not. So every rule refuses some proper requests, and only requiring `prefix` would refuse every late one.
 A redirect that supplies the `prefix` would tell a live sender from a dead one, but curl and urllib follow none for a POST.
 
+**The full fix, tried.** The least that refuses every late request is to want a `prefix` for each lift of a switch that was ever lifted before. That is two lines, and the expected failure then passes.
+But a script that stops and resumes twice with no `prefix`, as the manual allows, then gets 409 and leaves the agent stopped for good. An earlier tester's case did so at its second round. It was not kept.
+A sender that repeats its request under one `Idempotency-Key` is safe without a `prefix` once any copy has been answered.
+
 **Tests.** `test_a_lift_that_names_no_position_cannot_choose_between_two_orders`, `test_a_late_lift_spares_the_order_that_followed_its_retry_and_the_client_lifts_it`
 and `tests/gate/test_late_lifts.py`. `tests/known_bugs/test_orders.py` shows the rest.
 

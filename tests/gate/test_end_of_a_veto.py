@@ -152,3 +152,19 @@ def test_an_upgrade_does_not_take_a_host_that_has_yet_to_report_for_healthy(rig)
     rig.heal("spare")
     rig.wait(2)
     assert not is_vetoed(rig)
+
+
+@pytest.mark.parametrize(("healthy", "stands"), [(3, False), (1, True), (0, True)])
+def test_a_healthy_run_of_a_host_that_has_returned_ends_it_while_the_gates_are_halted(rig, healthy, stands):
+    rig.patch(hosts=[SPARE])
+    cancel_drain(rig, "spare")
+    halt(rig)
+    rig.patch(remove={"hosts": ["spare"]})
+    rig.patch(hosts=[SPARE])
+    rig.wait(1)
+    if healthy:
+        rig.send("hw_errors", *[0] * healthy, host="spare")
+    rig.wait(2)
+    rig.fail("spare")
+    rig.record(records.Stop(False))
+    assert is_vetoed(rig) == stands

@@ -126,3 +126,19 @@ def test_a_resume_that_could_not_know_of_the_gates_own_stop_does_not_lift_it(rig
     rig.fail("h5")
     assert rig.record(records.Stop(False, prefix=too_soon)).error == "stale"
     assert rig.record(records.Stop(False, prefix=seen)).error is None
+
+
+def test_a_look_at_a_veto_that_fails_costs_a_halted_gate_one_entry(monkeypatch):
+    def faulty(*_):
+        raise OverflowError("planted")
+
+    rig = Members()
+    rig.fail("h5")
+    rig.vote("drain_host", "h5")
+    rig.record(records.Approve(rig.last_act().id, False))
+    for _ in range(3):
+        rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
+    monkeypatch.setattr("galewatch.gate.partition.shard.is_recovery", faulty)
+    for _ in range(5):
+        rig.wait(1)
+    assert rig.set_aside == 1

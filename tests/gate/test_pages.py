@@ -121,9 +121,9 @@ def test_a_notice_of_the_restored_version_does_not_hide_that_the_rollback_did_no
     assert list(rig.pages) == ["no better rollback_deploy"]
 
 
-def test_a_log_that_was_long_away_pages_and_stops_nothing(rig):
+def test_a_log_that_was_away_pages_and_stops_nothing(rig):
     rig.wait(600)
-    for away_s, keys in (240, []), (1800, ["away"]):
+    for away_s, keys in (4, []), (6, ["away"]), (1800, ["away"]):
         rig.time, rig.term = rig.time + away_s, rig.term + 1
         rig.wait(0)
         assert list(rig.pages) == keys

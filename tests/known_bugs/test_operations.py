@@ -20,8 +20,8 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("bug 109: with no worker or archive, recent snapshots of all five look like a power cut")
-def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
+@open_bug("bug 109: with no worker or archive, snapshots of all five look like a power cut")
+def test_109_a_stop_outlasts_snapshots_that_are_put_back(tmp_path):
     with running_cluster(tmp_path) as cluster:
         kill_all(cluster)
         shutil.copytree(cluster.folder, tmp_path / "snapshot")
@@ -31,7 +31,7 @@ def test_109_a_stop_that_snapshots_undo_is_kept_or_somebody_is_told(tmp_path):
         for name in cluster.names:
             put_back(tmp_path / "snapshot", cluster.folder, name)
         asyncio.run(cluster.start_all())
-        assert is_stopped(cluster) or cluster.json("GET", "/v1/overview")["pages"]
+        assert is_stopped(cluster)
 
 
 @open_bug("bug 236: a machine that no list in reach names is taken at its word about its address")

@@ -11,6 +11,7 @@ import pytest
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import Port, Site
+from galewatch.gate.clock import DOWN_S
 from galewatch.log import records, sightings
 from galewatch.log.sightings import Sighting
 from galewatch.wire import machine
@@ -136,3 +137,16 @@ def test_a_worker_that_saw_a_generation_in_the_future_begins_only_one(tmp_path):
         first = eventually(lambda: generation(cluster), "a new generation")
         assert first > future
         eventually(lambda: sightings.unpack(kept.read_bytes()).generation == first, "its sighting")
+
+
+def test_with_nothing_that_outlives_the_snapshots_a_person_is_told_of_the_gap(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        take_snapshots(cluster, tmp_path / "snapshots")
+        asyncio.run(cluster.start_all())
+        cluster.json("POST", "/v1/stop")
+        time.sleep(DOWN_S + 1)  # What is lost lasted longer than a failover.
+        kill_all(cluster)
+        for name in cluster.names:
+            put_back(tmp_path / "snapshots", cluster.folder, name)
+        asyncio.run(cluster.start_all())
+        assert any("put back from snapshots" in page for page in pages(cluster))

@@ -28,7 +28,7 @@ from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.checkpoint import Checkpoint, Effect
-from galewatch.gate.clock import Moment
+from galewatch.gate.clock import DOWN_S, Moment
 from galewatch.gate.controls import check_tenants
 from galewatch.gate.levels import Batch, Level, joined_targets
 from galewatch.gate.memory import Answer, Memory, Retracted, remember
@@ -45,7 +45,6 @@ from galewatch.policy.world import Edit, Need, World
 PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 VETOES_EVERY_S = 3600.0
-AWAY_S = 300.0
 POLICIES_MAX = 1000
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 WHOLE = Layout()
@@ -107,7 +106,7 @@ class Gate:
                 before = self.clock.now
             self._advance(entry)
             if is_step:
-                self._page_if_long_away(before)
+                self._page_if_away(before)
                 self._step(entry)
             elif entry.kind is Kind.MARK and self.memory.controls.unseen_stop:
                 self._read_mark(entry)
@@ -134,6 +133,7 @@ class Gate:
             self.arbiter.pages.notify(Cause(f"set aside {entry.first}", f"A report was lost: {cause}", {}))
         else:
             if controls.is_halted or len(controls.set_aside_at) == FAILURES_TO_HALT:
+                controls.fails_while_halted = controls.is_halted
                 controls.is_halted = self.shard.is_halted = True
                 self.shard.forget_levels()
                 cause += ". The gates keep failing, so they decide nothing. Undo any recent edit first"
@@ -145,13 +145,14 @@ class Gate:
         output, self._output = self._output, Output()
         return output
 
-    def _page_if_long_away(self, before: Moment) -> None:
-        """Only a person can tell a long power cut from snapshots of every member that were put back."""
+    def _page_if_away(self, before: Moment) -> None:
+        """Only a person can tell a power cut from snapshots of every member that were put back."""
         clock = self.clock
         away_s = (clock.time - before.time) - (clock.steady - before.steady)
-        if away_s >= AWAY_S and clock.index > self.decides_after + 1:
+        if away_s > DOWN_S and clock.index > self.decides_after + 1:
+            span = f"{away_s:.0f} seconds" if away_s < 120 else f"{away_s / 60:,.0f} minutes"
             summary = (
-                f"The log has nothing from the {away_s / 60:,.0f} minutes before position {clock.position}."
+                f"The log has nothing from the {span} before position {clock.position}."
                 " If its machines were only down, all is well. If they were put back from snapshots, every"
                 " later stop, hold and action is forgotten: run `galewatch stop`, and check the fleet"
             )
@@ -315,6 +316,8 @@ class Gate:
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
             if not self.memory.controls.is_halted:
                 self.arbiter.outages.review()
+            elif not self.memory.controls.fails_while_halted:  # A new series' healthy run moves nothing.
+                self.shard.look_for_recoveries(self.arbiter.vetoes.needs(), self.clock.position)
             self.arbiter.pages.review()
         if before // VETOES_EVERY_S != now // VETOES_EVERY_S:
             self.arbiter.vetoes.forget_departed()

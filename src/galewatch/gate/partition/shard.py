@@ -171,7 +171,12 @@ class Shard:
 
     def _moved_while_halted(self, series: int, position: int) -> None:
         """Only a recovery that ends a veto or a dismissal is looked for: it may be over by the `resume`."""
-        for need in () if self._is_patching else self.seen.world.needs_reading(series):
+        if not self._is_patching:
+            self.look_for_recoveries(self.seen.world.needs_reading(series), position)
+
+    def look_for_recoveries(self, needs: Iterable[Need], position: int) -> None:
+        """While it is halted."""
+        for need in needs:
             since, partition = self.vetoed_since(need), self._partition_of(need)
             if partition is None or (since is None and need not in self.dismissals):
                 continue
