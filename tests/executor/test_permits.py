@@ -16,7 +16,7 @@ from galewatch.executor.view import View
 from galewatch.gate import api, records, work
 from galewatch.gate.overview import overview
 from galewatch.log.basis import latest_after
-from galewatch.log.entries import Entry, Head, Kind
+from galewatch.log.entries import Entry, Head, Kind, Latest
 from galewatch.log.orders import pack_record
 from tests.actuators.test_webhook import respond, serving
 from tests.gate.rig import ACTUATOR, Rig
@@ -131,6 +131,22 @@ def test_an_effect_waits_for_a_gate_that_lags_however_long_it_takes(monkeypatch)
     machine = Machine(monkeypatch)
     machine.begin = begin
     assert machine.confirm() == [20]
+
+
+@pytest.mark.parametrize("barriers_before", [0, 1])
+def test_a_view_of_entries_that_a_restore_has_lost_allows_nothing(monkeypatch, barriers_before):
+    def restore():
+        machine.head, machine.applied = Head(9, 9, 8, Latest(generation=1)), 9
+
+    def begin():
+        if barriers_before:
+            machine.at_barrier = restore
+        else:
+            restore()
+
+    machine = Machine(monkeypatch)
+    machine.head, machine.applied, machine.begin = Head(50, 50), 50, begin
+    assert machine.confirm()[-1] == 9
 
 
 def test_a_stop_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch):

@@ -17,6 +17,7 @@ from galewatch.gate import api, records, work
 from galewatch.gate.client import GateClient
 from galewatch.log import restraints
 from galewatch.log.client import LogClient
+from galewatch.log.entries import Head
 
 STEP_GAP_S = 0.004
 """For each machine, so that all executors together append at most 250 records a second."""
@@ -35,21 +36,22 @@ class View:
         self.gap_s = STEP_GAP_S
         self._needed = 0
         """The highest index that a check has waited for."""
+        self._start: Head | None = None
+        """The first head that it saw of the log's present generation."""
         self._advanced, self._hurried = Bell(), Bell()
 
     async def follow(self, held: Callable[[], list[str]], see: Callable[[work.Work], None]) -> NoReturn:
         """It starts from the head, so that a gate that is catching up cannot bring back old settings."""
-        head = None
         while True:
             try:
+                start = self._start or await self._barrier()
                 if not self.index:
-                    head = head or await self._log.barrier()
-                    await self._gates.ask(api.REACH, head.index)
+                    await self._gates.ask(api.REACH, start.index)
                 told = await self._next_work(held())
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
                 continue
-            if told:
+            if told and start is self._start:
                 self.index, self.gap_s = told.index, STEP_GAP_S * max(told.machines, 1)
                 see(told)
                 self._advanced.ring()
@@ -64,11 +66,11 @@ class View:
         try:
             for _ in range(CHECK_TRIES):
                 await self._catch_up()
-                seen, asked = self.index, time.monotonic()
+                seen, start, asked = self.index, self._start, time.monotonic()
                 if reason := await objection():
                     raise Withheld(reason)
-                needed = restraints.newest_on(await self._log.barrier(), target, action)
-                if needed <= seen and time.monotonic() - asked < CHECK_LIFETIME_S:
+                needed = restraints.newest_on(await self._barrier(), target, action)
+                if needed <= seen and start is self._start and time.monotonic() - asked < CHECK_LIFETIME_S:
                     return
         except Unavailable as error:
             raise Withheld(str(error)) from error
@@ -80,7 +82,7 @@ class View:
         While any gate has, the executors that follow it do what the stop asks. Only a gate can tell a stop
         from a repeat of one that was lifted.
         """
-        index = (await self._log.barrier()).stop_index
+        index = (await self._barrier()).stop_index
         if await self._advanced.wait(lambda: self.index >= index, STALL_S):
             return None
         wanted = work.WorkWanted(self._machine, index, [], index)
@@ -93,9 +95,16 @@ class View:
                 return stop
         return None
 
+    async def _barrier(self) -> Head:
+        """In a new generation the view starts over, since its index may be of entries that are gone."""
+        head = await self._log.barrier()
+        if self._start is None or head.latest.generation != self._start.latest.generation:
+            self._start, self.index, self._needed = head, 0, 0
+        return head
+
     async def _catch_up(self) -> None:
         stepped = time.monotonic()
-        head = await self._log.barrier()
+        head = await self._barrier()
         self._needed = max(self._needed, head.index)
         self._hurried.ring()
         while time.monotonic() - stepped < STALL_S:
