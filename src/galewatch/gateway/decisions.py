@@ -16,6 +16,7 @@ from galewatch.gateway.http import (
     BACKEND,
     authorize,
     check_tokens,
+    current_names,
     head_of,
     json_response,
     lines_response,
@@ -58,6 +59,9 @@ async def get_decisions(request: web.Request) -> web.Response:
         )
         lines = await _fill_page(backend, found, limit, wanted)
         if lines or loop.time() >= deadline or request.transport is None:
+            if backend.settings.controls.generation != head_of(request).latest.generation:
+                await current_names(request)
+                await backend.names.reach_settings(index)
             response = lines_response(b"\n".join([*lines, b""]))
             response.headers[GENERATION_AFTER_HEADER] = str(backend.settings.controls.generation_after)
             return response

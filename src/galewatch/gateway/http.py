@@ -162,8 +162,9 @@ def takes_turns(handler: Handler) -> Handler:
 
 async def name_generation(request: web.Request, response: web.StreamResponse) -> None:
     """Positions and decision numbers from one generation may mean something else in the next."""
-    if (backend := request.app[BACKEND]).configured:
-        response.headers[GENERATION_HEADER] = str(backend.settings.controls.generation)
+    # Every request that reads or writes the log has first brought the tokens into its generation.
+    if (tokens := request.app[BACKEND].tokens).is_loaded:
+        response.headers[GENERATION_HEADER] = str(tokens.basis.generation)
 
 
 def json_response(value: object) -> web.Response:
