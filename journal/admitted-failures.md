@@ -5,18 +5,18 @@ An item with several parts has the verdict of its main one, and the rest is name
 
 | Fixed | Tried, open | Impossible | No broken promise | Not tried, open |
 |---|---|---|---|---|
-| 25 | 25 | 10 | 25 | 22 |
+| 24 | 25 | 10 | 24 | 21 |
 
 | item | what was admitted | verdict | test, argument or reason |
 |---|---|---|---|
 | 1 | A power cut or a machine's rollback loses an entry | Fixed | The power cut: [226](bug-226-admitted-losses.md), `test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write`. A machine that is rolled back with its witness, while both other holders are away, is three faults of five: the three that are up never saw the entry |
-| 2 | Snapshots of all five are put back | Tried, open | [109](bug-109-machine-snapshots.md). A worker or an archive notices it, unless it is silent or its sighting is too old. With only a webhook, it is the same state as after a power cut. A page for each such start, and a precondition in the call, were not tried |
+| 2 | Snapshots of all five are put back | Tried, open | [109](bug-109-machine-snapshots.md). A worker or an archive notices it, unless it is silent or its sighting is too old. With only a webhook, it is the same state as after a power cut. Every such start now pages `away`. A precondition in the call was not tried |
 | 3 | An archive that was never mounted | Not tried, open | Fixed if `/etc/fstab` lists it ([226](bug-226-admitted-losses.md)). Otherwise, on one host, every system call answers as for a lawful folder. But members could keep their segments, which is safe in both cases |
 | 4 | Two copies overwrite a segment | Fixed | [226](bug-226-admitted-losses.md), `test_two_copies_that_upload_one_segment_at_once_do_not_overwrite_each_other`. AWS itself has not been run |
 | 5 | A file that is damaged on every holder | No broken promise | That is five members with lost data, where two are allowed. It pages `history_lost` |
 | 6 | Backups that miss a segment | Tried, open | `galewatch backup` is whole (`tests/recovery/test_backup.py`). A plain `cp` of a running member is not, and fails aloud ([226](bug-226-admitted-losses.md)) |
 | 7 | `recover` loses what only lost disks held | Impossible | The bytes exist nowhere. It says what may be lost, and starts stopped |
-| 8 | A batch is stored twice | Not tried, open | [227](bug-227-acknowledged-without-effect.md). With no `producer`, a resend is the same request as a new batch. For a forgotten producer the log holds the answer, and nothing was built. The Python client also stores a later batch twice, since it answers `gap` with a new name |
+| 8 | A batch is stored twice | Tried, open | [227](bug-227-acknowledged-without-effect.md). With no `producer`, a resend is the same request as a new batch. A forgotten producer's later batches are fixed (`test_a_batch_in_doubt_is_not_stored_again_once_its_producer_is_forgotten`). For its first the log holds the answer, and nothing was built |
 | 9 | An entry that is set aside has no effect | Tried, open | Patches are fixed. A batch of events is not, and stops all actions with a page ([227](bug-227-acknowledged-without-effect.md)) |
 | 10 | Facts of subjects that have not joined are dropped | Fixed | [464](bug-464-notices-push-out-a-fact.md), `tests/evidence/test_early_facts.py`. Only 20,000 other look-alikes push one out, and then a subject that joins starts in doubt, which holds and pages. A subject that returns is a new one, and its actions in force page `returned` |
 | 11 | Pages of a 0.4.0 log hash differently | Not tried, open | On the fixture it is `1.0` shown as `1`, and numbers are promised equal, not spelt alike. The run under load was not traced |
@@ -40,7 +40,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 29 | Late samples, and counters that stay at zero | No broken promise | A sample that is older than four others changes no run. Silence is no recovery, and pages `silent under` |
 | 30 | Limits on pods, variants and statements | No broken promise | Beliefs must be bounded. Past each limit it holds back and pages |
 | 31 | An alert that fires again waits for a repeat | Impossible | It is the same notification as a late copy. It pages if no repeat comes. A running Grafana has not been tried |
-| 32 | A number passes for another series | Tried, open | [227](bug-227-acknowledged-without-effect.md). 64-bit numbers, the client's, are safe to 28 bits |
+| 32 | A number passes for another series | Fixed | [227](bug-227-acknowledged-without-effect.md), `test_a_number_never_means_another_series_among_restores_that_share_a_tag`. 64-bit numbers are safe to 28 bits. Restores that 0.6.0 made keep their old chance |
 | 33 | A subject that changes group within the feeder's lag | Not tried, open | Later samples and grafts repair the replicas, and the gate, which misses nothing, checks every premise. It was not reproduced |
 | 34 | A replica votes on a partial view | Fixed | [233](bug-233-votes-on-a-partial-view.md), `tests/replica/test_hearing_witnesses.py`. Peers are trusted not to lie |
 | 35 | Fixed thresholds on public traces | No broken promise | It did what those policies declare |
@@ -48,7 +48,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 37 | 0.5.0 starts on a member that missed the upgrade | Fixed | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md), `test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out` |
 | 38 | A paused executor calls late | Fixed | [134](bug-134-calls-after-a-stop.md), `tests/executor/test_permits.py`. A pause between the last check and the write cannot be seen, and only the target's fence stops it |
 | 39 | Calls on their way after a stop | Impossible | A sent request cannot be recalled, and only the target can abort its work. All that is not yet sent is withheld ([134](bug-134-calls-after-a-stop.md), [424](bug-424-a-hold-during-a-catch-up.md)) |
-| 40 | A delayed `resume` | Tried, open | [138](bug-138-a-delayed-resume.md). Only a request with no `prefix` is left. Refusing those is a full fix, and was not tried |
+| 40 | A delayed `resume` | Tried, open | [138](bug-138-a-delayed-resume.md). Only a request with no `prefix` is left. Refusing all that cannot be told from a late one was tried, and leaves scripts that follow the manual stopped for good |
 | 41 | `unknown` with a target that cannot settle | Impossible | A lost request and a lost answer look the same, and a retry could act twice. It pages |
 | 42 | A person's cordon is lifted | Impossible | `kubectl cordon` sends nothing for a cordoned node ([234](bug-234-protected-pods-and-refusals.md)) |
 | 43 | A drain evicts protected pods | Fixed | [234](bug-234-protected-pods-and-refusals.md), `test_only_a_persons_drain_evicts_a_protected_pod` |
@@ -96,7 +96,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 85 | Missed goals of speed | No broken promise | They were goals. The promise is 15 s |
 | 86 | Scenarios that were not measured | Not tried, open | [Performance](../docs/performance.md) says which |
 | 87 | No kubelet, Flux or systemd was run | No broken promise | The manual says so, and claims nothing of them |
-| 88 | The documents disagree | Fixed | [238](bug-238-documents-promise-less.md). `tests/test_docs.py` checks the links. The manual still says that a late order cannot lift a newer one, which is item 40's matter |
+| 88 | The documents disagree | Fixed | [238](bug-238-documents-promise-less.md). `tests/test_docs.py` checks the links. |
 | 89 | A lenient judge of outages | Not tried, open | The benchmark still excuses every dependant of a struck service, and its miss rates come after that. `journal/scoring-outages.md` says so |
 | 90 | An outage excuses every page | Tried, open | An outage now excuses a `deploy` page only while its own stands (bug 237, `tests/check/`). A wrong cause is still only a figure. That was not tried |
 | 91 | A pod's version may be either of two | Not tried, open | Where the checker doubts when a pod began to fire, it still accepts either version. Bug 432 mended another fault in the same code |
@@ -136,12 +136,8 @@ These fixes are left to try, by harm and smallness together. Sizes are estimates
 
 | bug or item | harm | fix | lines | cost |
 |---|---|---|---|---|
-| Bug 138 | A stop is lifted | `_prefix_to_lift` refuses every request with no `prefix`, and `needs_prefix` goes | 5 | Bare requests, and the tests that send them, must read the head |
-| Bug 227, the client | A batch is stored twice. The log's half is shown | If a copy went unanswered, or the producer was resumed, and the generation is the same, `gap` raises `Rejected` as `too_old` does | 20 | The caller must decide |
-| Bug 227, numbers | Samples go to another series | `numbers_of` and `Columns` refuse 32 bits after generation 0, which leaves 1 in 2^28 | 6 | Such senders move to `columns.v2` |
-| Bug 109 | A stop is lost in silence | Page `away` after every gap with no majority, not only one of `AWAY_S` | 5 | A page for each power cut. It prevents no repeat |
 | Bug 109 | An action runs twice | `execute` names the target's last fence that the log knows, and a webhook that has seen a later one says so. On Kubernetes, list the labelled objects at a start | 80 each | Webhooks must take part |
-| Bug 235 | A stop waits | Raise `reserve_bytes` from 16 to about 200 MiB | 2 | That much of each disk |
+| Bug 235 | A stop waits | Raise `reserve_bytes` from 16 to about 200 MiB | 2 | That much of each disk: 1 GB for five members on one host, and for each cluster of the tests |
 | Item 3 | Segments lie beneath a later mount | Keep segments while the archive is on the root's or the data's file system | 15 | Such an archive frees no room |
 | Bug 227, producers | A first batch is stored twice | Keep a hash of each forgotten name, and answer `too_old` | 80 | 16 bytes a name for ever, as the index of decisions grows |
 | Bug 227, set aside | After `resume`, a lost look-alike holds nothing back | Put the facts that the frame names in doubt, if it can be read | 60 | Those subjects wait for a statement |
