@@ -15,6 +15,6 @@ which mixes stops, holds, edits, undos and restores, and fails on 18 of 20 seeds
 `test_a_need_that_is_woken_and_loses_its_place_to_another_is_not_decided_again` expected two waiting needs to race for one place. A person's action now takes that place.
 
 **Cost.** CPU time of a `resume` with 40 and 10,000 needs stopped, under both budgets: 2 ms and 0.38 s before, 4 ms and 0.96 s after (one run each, load average 73). It opens 1,000 slots in place of 10,000.
-A younger need waits until an older one's slot has closed, which is at most 13 s for each budget's worth of them ([477](bug-477-turns-after-a-stop.md)). A case has one more field, with a default.
+A younger need waits until an older one's slot has closed, which is at most 13 s, and at first was that for each budget's worth of them ([477](bug-477-turns-after-a-stop.md)). A case has one more field, with a default.
 
 **Not covered.** Hosts that are not ready, and targets that a budget counts already, have other room, and so queues of their own. There is no order between those queues. Two needs that have never been blocked still race.

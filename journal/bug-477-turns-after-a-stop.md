@@ -1,13 +1,26 @@
 # Bug 477: after a stop, older needs that take nothing hold a budget's room in turn
 
-**Found by** a model-run tester, on real processes. **Not yet fixed.** It came with the fix of 449.
+**Found by** a model-run tester, on real processes. It came with the fix of 449.
 
 **How it showed.** During a stop, eight hosts failed in a rack that allows one drain. The reasoner gave no answer about the first seven, and
 was for draining the eighth. That was drained 96 s after `resume`, with the budget unused until then. Before that fix it took 0.3 s. The seven paged as escalated.
 
-**Cause.** A stop gives every need a ticket, and `Slots._out_of_turn` lets only as many open a slot as the budget has room for. One that ends with
+**Cause.** A stop gave every need a ticket, and `Slots._out_of_turn` lets only as many open a slot as the budget has room for. One that ends with
 no action hands the room to the next, whose 13 s begin only then. So the wait is one slot for each budget's worth of older needs, and not one slot in all.
 
-It also pages falsely. After an outage during a stop, `resume` paged `rollback_budget` with none of it used, since waiting behind older needs pages as soon as a full budget does. No test shows that.
+It also paged falsely. After an outage during a stop, `resume` paged `rollback_budget` with none of it used, since waiting behind older needs pages as soon as a full budget does.
 
-**Test.** `tests/known_bugs/test_turns_after_a_stop.py`.
+**Fix.** Opening a slot and committing are now separate questions, in a budget's own queue as after a stop. When a need that held room is escalated, the next 64 open their slots side by side, and still commit in turn.
+Of those, one whose votes have never been enough holds no room, since the replicas have had a slot's time for it. One whose votes have only lapsed keeps its place.
+Waiting behind older needs pages after the usual 60 s. The first in a queue looks again when the room has gone, so a full budget with `page` still pages at once.
+
+Opening every waiting need's slot whenever there is room would be simpler. It was rejected, since each freed place in a storm would cost thousands of calls.
+
+**Tests.** `test_older_needs_that_get_no_votes_delay_another_by_one_slot_at_most`, the seeded `test_among_needs_that_get_no_votes_room_goes_to_the_oldest_that_does`, and `test_a_budget_pages_at_once_when_it_is_full_*`.
+On real processes the eighth host is drained after 12.8 s, and the outage brings no budget's page.
+
+**Cost.** With 40 and 10,000 needs stopped, a `resume` takes 4 ms and 1.1 s of CPU before, and 5 ms and 0.9 s after. If then no slot gets a vote, their escalation takes 2 ms and 0.29 s before, and 4 ms and 0.66 s after,
+and opens all 9,000 other slots (one run each, load average 41). A case has two more fields, with defaults.
+
+**Not covered.** Needs that had votes and then get none hold the room for a second slot. More than 64 silent ones take a slot more for each 64-fold. After a wasted slot, needs that never had votes race.
+Needs that are dismissed still take their turns one by one, each for as long as its calls take.

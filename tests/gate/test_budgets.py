@@ -10,6 +10,7 @@ from galewatch.discovery.table import Table
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.inventory import Host, Inventory
+from galewatch.policy.world import Need
 from tests.cluster import small_inventory
 from tests.gate.rig import Followed, Rig, policy_with
 
@@ -307,3 +308,54 @@ def test_an_unlisted_host_still_serves_and_is_kept():
     )
     assert rig.request("drain_host", "h0").action
     assert rig.request("drain_host", "h1").rule == "last"
+
+
+def stopped_with(hosts, more=""):
+    """They failed in this order during a stop, and the budget has one place."""
+    rig = Rig(policy(budget("fleet", 1, more)), bare_hosts())
+    rig.record(records.Stop(True))
+    for host in hosts:
+        rig.fail(host)
+        rig.wait(0.1)
+    return rig
+
+
+@pytest.mark.parametrize("older", [1, 7])
+def test_older_needs_that_get_no_votes_delay_another_by_one_slot_at_most(older):
+    rig = stopped_with([*HOSTS[:older], "h39"])
+    rig.record(records.Stop(False))
+    for _ in range(15):
+        rig.wait(1)
+        rig.vote("drain_host", "h39")
+    assert [act.target for act in rig.live.values()] == ["h39"]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_among_needs_that_get_no_votes_room_goes_to_the_oldest_that_does(seed):
+    """Its votes may have lapsed, and the youngest have theirs first."""
+    rng = random.Random(seed)
+    hosts = rng.sample(HOSTS, 10)
+    backed = sorted(rng.sample(hosts, 3), key=hosts.index)
+    rig = stopped_with(hosts)
+    for host in backed:
+        rig.vote("drain_host", host)
+    for _ in range(rng.choice([0, 7])):
+        rig.fail(*hosts)
+        rig.wait(10)
+    rig.record(records.Stop(False))
+    for _ in range(15):
+        rig.wait(1)
+        rig.gate = Gate(rig.gate.checkpoint()) if rng.random() < 0.3 else rig.gate
+        for host in reversed(backed):
+            if Need("drain_host", host) in rig.gate.arbiter.cases.open:
+                rig.vote("drain_host", host)
+    assert [act.target for act in rig.live.values()] == backed[:1]
+
+
+def test_a_budget_pages_at_once_when_it_is_full_and_not_while_older_needs_hold_its_room():
+    rig = stopped_with(HOSTS[:3], ", page: true")
+    rig.record(records.Stop(False))
+    rig.wait(1)
+    assert "few the fleet" not in rig.pages
+    rig.vote("drain_host", "h0")
+    assert "few the fleet" in rig.pages

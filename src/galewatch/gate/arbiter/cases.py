@@ -5,11 +5,15 @@ for, the oldest first. Those keep their places until they act or give up, so the
 
 Every queue is in one order, that of the tickets, and a need keeps its ticket from queue to queue. So a need
 only ever waits for older ones, and no two can hold each other up.
+
+A need that gets no votes holds its room for nothing. So when one is escalated, the next ones open their slots
+*ahead* of their turns, side by side, and still commit in turn.
 """
 
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import islice
 from typing import Literal
 
 import msgspec
@@ -34,6 +38,10 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The position at which it was first blocked."""
     wants: dict[str, str] = {}
     """If it has waited and its slot is open: the queue of each budget that it is to take, with its rule."""
+    is_ahead: bool = False
+    """It may have a slot before its turn, because an older need has wasted its own."""
+    was_backed: bool = False
+    """Its votes have been enough while it waited. They may have lapsed since."""
     parked: bool = False
     """It may stay blocked for long, so the replicas need not keep their votes fresh."""
     blocked_since: float = NEVER
@@ -54,6 +62,8 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def places(self) -> dict[str, str]:
         """The queues in which it has one, each with its rule."""
+        if self.is_ahead and not self.was_backed:
+            return {}  # The replicas have had a slot's time for it too, so nobody waits for it any longer.
         return ({self.queue: self.rule} if self.queue else {}) | (self.wants if self.slot else {})
 
 
@@ -128,6 +138,13 @@ class Cases:
         queue, case = self._queues.get(name, []), self[need]
         return bisect_left(queue, (case.ticket, need)) if case.has_waited else len(queue)
 
+    def call_ahead(self, name: str, most: int) -> None:
+        """Lets the first so many in a queue that have no slot open one."""
+        waiting = (need for _, need in self._queues.get(name, ()) if need not in self.open)
+        for need in list(islice(waiting, most)):
+            self.put(need, msgspec.structs.replace(self[need], is_ahead=True))
+            self.due.add(need)
+
     def wake(self, queues: list[str]) -> None:
         self._woken.update(queues)
 
@@ -137,7 +154,10 @@ class Cases:
             if queue := self._queues.get(name):
                 _, first = queue[0]
                 places = int(min(len(queue), max(0, room(self[first].places[name], first, name))))
-                self.due.update(need for _, need in queue[:places] if need not in self.open)
+                # With no room the first still looks, to page for a budget that older needs have now filled.
+                self.due.update(
+                    need for _, need in queue[: places or 1] if not places or need not in self.open
+                )
         self._woken.clear()
         due = sorted(
             (not case.has_waited, case.ticket, need) for need in self.due if (case := self.by_need.get(need))

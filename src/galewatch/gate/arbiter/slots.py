@@ -17,7 +17,7 @@ from galewatch.evidence.premises import AGENT, Plan, Symptoms, plan
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
-from galewatch.gate.arbiter.rules import Block, Rules
+from galewatch.gate.arbiter.rules import PAGE_AFTER_S, Block, Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.unremedied import Unremedied
@@ -39,6 +39,8 @@ ESCALATE_AFTER_RESUMING_S = 10.0
 REVIEW_FIRST_S, REVIEW_LAST_S = 10.0, 3600.0
 DISMISSAL_PAGES_AFTER_S = 75.0
 """Its first review comes after a minute, and has had its 15 s."""
+CALLED_AHEAD = 64
+"""By each need that wastes its turn. Not all, or one slow answer in a storm would cost thousands of calls."""
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """An open slot makes every worker report at once, so for this long only a recent prefix is taken."""
@@ -84,7 +86,7 @@ class Slots:
             if case.rests != "look_alike":
                 self._close(need, case, "no_action", because, grounds, rule="unless")
             case = Case(case.level, rests="look_alike")
-        elif block := self._rules.at_commit(need, grounds.plan.params) or self._out_of_turn(need, case):
+        elif block := self._rules.at_commit(need, grounds.plan.params) or self._out_of_turn(case, grounds):
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
@@ -108,14 +110,21 @@ class Slots:
         summary = f"The policy calls for {need.kind} of {need.target}, and the replicas are against it"
         return case, [Cause(f"dismissed {need.kind}", summary, {"target": need.target})]
 
-    def _out_of_turn(self, need: Need, case: Case) -> Block | None:
+    def _out_of_turn(self, case: Case, grounds: Grounds) -> Block | None:
         """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
+        need = grounds.need
         if case.slot and not case.has_waited:
             return None  # Whoever waits now came after it.
+        if case.is_ahead and not self._is_backed(case, grounds):
+            return None  # It cannot commit yet.
         for rule, queue in self._rules.budget_queues(need) if self._cases.has_queues else ():
             if (older := self._cases.older_in(queue, need)) and older >= self._rules.room(rule, need, queue):
-                return self._rules.behind_older(rule, need)
+                block = self._rules.behind_older(rule, need)
+                return block and replace(block, page_after_s=PAGE_AFTER_S)  # The budget is not full.
         return None
+
+    def _is_backed(self, case: Case, grounds: Grounds) -> bool:
+        return (tally := case.level.tally) is not None and tally.carries(self._ayes(tally, grounds))
 
     def _is_worth_keeping(self, need: Need, level: Level) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
@@ -177,6 +186,7 @@ class Slots:
             rule=block.rule,
             queue=block.queue,
             ticket=case.ticket if case.has_waited else self._clock.position,
+            was_backed=case.was_backed or self._is_backed(case, grounds),
             parked=not block.is_brief,
             blocked_since=since,
             wake_at=soonest(time, time + block.wait_s, page_at, grounds.plan.expires),
@@ -214,6 +224,8 @@ class Slots:
             return Case(case.level, rests="dismissed", dismissed_since=min(case.dismissed_since, time))
         if case.slot and time >= self._escalates_at(case.slot.opened):
             self._close(need, case, "escalated", "the replicas did not agree in time", grounds)
+            for queue in case.wants:
+                self._cases.call_ahead(queue, CALLED_AHEAD)
             review_at = time + min(REVIEW_FIRST_S * 4 ** min(case.escalations, 8), REVIEW_LAST_S)
             case = Case(case.level, rests="escalated", escalations=case.escalations + 1, review_at=review_at)
         if case.rests == "escalated" and time < case.review_at and not (is_enough or blaming):
@@ -222,6 +234,7 @@ class Slots:
         wake_at = soonest(time, self._escalates_at(slot.opened))
         awaits = {vote.worker: _changed_at(case, grounds) for vote in (ayes if is_enough else blaming)}
         wants = {queue: rule for rule, queue in self._rules.budget_queues(need)} if case.has_waited else {}
+        case = replace(case, was_backed=True) if is_enough and case.has_waited else case
         return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wants=wants, wake_at=wake_at)
 
     def _escalates_at(self, opened: float) -> float:
