@@ -6,7 +6,7 @@
 
 **Cause.** `SystemExit` is no `Exception`.
 
-**Fix.** It is an abstention, while loading and while reasoning. An exit in a task of the reasoner's own is [473](bug-473-reasoner-exits-in-a-task.md).
+**Fix.** It is an abstention, while loading and while reasoning. An exit in a task of the reasoner's own was [473](bug-473-reasoner-exits-in-a-task.md).
 
 **Test.** `test_a_reasoner_that_calls_exit_abstains`.
 

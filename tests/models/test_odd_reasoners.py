@@ -8,6 +8,7 @@ from email.utils import formatdate
 from types import SimpleNamespace
 
 import pytest
+import uvloop
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import ModelSettings
@@ -124,3 +125,33 @@ def test_a_call_that_outlives_its_cancellation_concludes_nothing(when_cancelled,
     stances = SimpleNamespace(sampled_at=lambda _: [], conclude=lambda asked, _: concluded.append(asked))
     asyncio.run(scene())
     assert concluded == [second] * is_asked_again
+
+
+async def in_a_group(work):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(work)
+
+
+async def two_deep(work):
+    await asyncio.create_task(in_a_group(work))
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+@pytest.mark.parametrize("start", [asyncio.gather, lambda work: asyncio.wait_for(work, 60), two_deep])
+def test_a_reasoner_that_calls_exit_in_a_task_abstains_and_other_tasks_still_can(start, run, monkeypatch):
+    async def leave(code):
+        sys.exit(code)
+
+    async def reason(_):
+        asyncio.create_task(leave("never started")).cancel()
+        await start(leave("the reasoner's"))
+
+    async def scene():
+        outcomes.append((await outcome_of(machine().open(setting_for("python:x")))).outcome)
+        await asyncio.gather(leave("the worker's"))
+
+    outcomes, point = [], SimpleNamespace(load=lambda: lambda _: SimpleNamespace(reason=reason))
+    monkeypatch.setattr(setting, "entry_point", lambda _: point)
+    with pytest.raises(SystemExit, match="the worker's"):
+        run(scene())
+    assert outcomes == ["failed"]

@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
+from contextvars import ContextVar
 from functools import partial
 from importlib import import_module
+from typing import Any
 
 from galewatch.cluster.config import ModelSettings, ReasonerSettings, Site
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import Abstention, BoundedReasoner, Charge, Meter, Model
 from galewatch.replica.reasoner import Conclusion, Question, Reasoner, SeededReasoner
 from galewatch.trouble import Trouble
+
+_is_supplied = ContextVar("is_supplied", default=False)
+"""True in a call of an entry point's reasoner, and in every task that stems from one."""
 
 
 class Reasoners:
@@ -57,8 +62,13 @@ class _Supplied:
             self._reasoner: Reasoner = setting.entry_point(model).load()(model)
 
     async def answer(self, question: Question, charge: Charge) -> Conclusion:
-        with _despite_exits():
-            return await self._reasoner.reason(question)
+        asyncio.get_running_loop().set_task_factory(_new_task)
+        before = _is_supplied.set(True)
+        try:
+            with _despite_exits():
+                return await self._reasoner.reason(question)
+        finally:
+            _is_supplied.reset(before)
 
     async def close(self) -> None:
         pass
@@ -71,3 +81,17 @@ def _despite_exits() -> Iterator[None]:
         yield
     except SystemExit:
         raise Abstention("failed", "it raised SystemExit") from None
+
+
+def _new_task(loop: asyncio.AbstractEventLoop, work: Any, **options: Any) -> asyncio.Task[Any]:
+    """An exit leaves the loop straight from the task that it is raised in, such as one of `gather`."""
+    if not (_is_supplied.get() and asyncio.iscoroutine(work)):
+        return asyncio.Task(work, loop=loop, **options)
+    task = asyncio.Task(_to_its_end(work), loop=loop, **options)
+    task.add_done_callback(lambda _: work.close())  # It may be cancelled before it starts.
+    return task
+
+
+async def _to_its_end(work: Coroutine[Any, Any, Any]) -> Any:
+    with _despite_exits():
+        return await work
