@@ -25,11 +25,14 @@ class Provider(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.url, self.answer = f"http://127.0.0.1:{self.server_port}/v1", lambda body: vote()
         self.requests, self.at_once, self.most_at_once, self.lock = [], 0, 0, threading.Lock()
+        self.models = ["the-only-one"]
 
 
 class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
-        self._reply(200, {"object": "list", "data": [{"id": "the-only-one", "object": "model"}]})
+        self._reply(
+            200, {"object": "list", "data": [{"id": one, "object": "model"} for one in self.server.models]}
+        )
 
     def do_POST(self):
         server, body = self.server, json.loads(self.rfile.read(int(self.headers["Content-Length"])))

@@ -322,3 +322,29 @@ def test_telemetry_is_quoted_as_data_and_the_runbook_is_not():
     assert json.loads(prompt.data)["beliefs"][0]["claim"] == attack
     assert not any(marker in prompt.data for marker in ("<|", "[INST]", "[/INST]", "\n"))
     assert len(prompt_for(question("x" * 10**6)).data) < 1000
+
+
+def test_a_rotated_key_is_read_after_one_refusal(provider, tmp_path):
+    async def scene():
+        reasoner = machine(tmp_path).open(logged(tmp_path, setting_for(with_key(provider.url) + "?old=1")))
+        assert (await outcome_of(reasoner)).act
+        (tmp_path / "secrets" / "reasoner-1").write_text(with_key(provider.url, "rotated") + "?new=1")
+        provider.answer = lambda body: vote() if provider.requests[-1]["key"] == "rotated" else (401, {})
+        assert (await outcome_of(reasoner)).outcome == "failed"
+        assert (await outcome_of(reasoner)).act
+
+    asyncio.run(scene())
+    assert provider.requests[-1]["path"].endswith("?new=1")
+
+
+@pytest.mark.parametrize(("served", "asked"), [(["new"], "new"), (["new", "the-only-one"], "the-only-one")])
+def test_a_servers_only_model_is_looked_up_again_after_a_refusal(provider, served, asked):
+    async def scene():
+        reasoner = machine().open(provider.url)
+        assert (await outcome_of(reasoner)).act
+        provider.models, provider.answer = served, lambda body: (404, {})
+        assert (await outcome_of(reasoner)).outcome == "failed"
+        provider.answer = lambda body: vote()
+        assert (await outcome_of(reasoner)).summary.startswith(f"{asked}: Yes")
+
+    asyncio.run(scene())

@@ -1,6 +1,9 @@
 """A model behind the OpenAI-compatible chat API, through the official client. Importing it takes a second."""
 
+import asyncio
+import contextlib
 import logging
+from collections.abc import Callable
 
 import msgspec
 import openai
@@ -41,18 +44,27 @@ class _Completion(msgspec.Struct):
 
 
 class ChatModel:
-    def __init__(self, settings: ModelSettings, url: URL) -> None:
-        """`url` has the key as its password, or else as its user."""
-        self._settings, self._name = settings, settings.name
-        self._secrets = [text for text in (url.password or url.user, *url.query.values()) if text]
+    def __init__(self, settings: ModelSettings, read_url: Callable[[], URL]) -> None:
+        """The URL has the key as its password, or else as its user. Reading it may block."""
+        self._settings, self._name, self._read_url = settings, settings.name, read_url
+        self._was_refused = False
+        """Its key may have been rotated, or the server's only model replaced."""
+        url = read_url()
         self._client = openai.AsyncOpenAI(
             base_url=str(url.with_user(None).with_query(None)),
-            api_key=url.password or url.user or "none",
-            default_query=dict(url.query),
+            api_key="none",
             max_retries=0,  # The replica asks again, with what it knows by then.
             timeout=settings.timeout_s + 1,
             http_client=openai.DefaultAsyncHttpxClient(follow_redirects=False),
         )
+        self._secrets = set[str]()
+        self._use_key_of(url)
+
+    def _use_key_of(self, url: URL) -> None:
+        """The copy shares the client's connections."""
+        key = url.password or url.user
+        self._secrets.update(text for text in (key, *url.query.values()) if text)
+        self._client = self._client.copy(api_key=key or "none", set_default_query=dict(url.query))
 
     async def close(self) -> None:
         await self._client.close()
@@ -67,6 +79,7 @@ class ChatModel:
                 "rate_limited", "it answers 429", retry_after_s(error.response.headers)
             ) from None
         except openai.APIStatusError as error:
+            self._was_refused = True
             charge.settle(0, 0)
             hint = _HINTS.get(error.status_code, "")
             raise Abstention(
@@ -82,7 +95,14 @@ class ChatModel:
 
     async def _complete(self, question: Question, charge: Charge) -> _Completion:
         prompt, settings = prompt_for(question), self._settings
-        self._name = self._name or await self._only_model()
+        was_refused, self._was_refused = self._was_refused, False
+        if was_refused:
+            self._use_key_of(await asyncio.to_thread(self._read_url))
+        if not self._name:
+            self._name = await self._only_model()
+        elif was_refused and not settings.name:
+            with contextlib.suppress(openai.APIError, Abstention):  # The old name may still do.
+                self._name = await self._only_model()
         charge.reserve(len(prompt.instructions + prompt.data) // BYTES_PER_TOKEN, settings.output_tokens_max)
         async with self._client.chat.completions.with_streaming_response.create(
             model=self._name,

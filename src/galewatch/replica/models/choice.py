@@ -49,8 +49,10 @@ class Reasoners:
         model = settings.models[place]
         if model.url.startswith(setting.PYTHON):
             return _Supplied(model)
-        url = setting.url_with_key(self._site.folder, settings, place, self._site.cluster.reasoner)
-        chat: Model = import_module("galewatch.replica.models.chat").ChatModel(model, url)
+        read_url = partial(
+            setting.url_with_key, self._site.folder, settings, place, self._site.cluster.reasoner
+        )
+        chat: Model = import_module("galewatch.replica.models.chat").ChatModel(model, read_url)
         return chat
 
 
