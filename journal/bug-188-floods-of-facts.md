@@ -33,3 +33,4 @@ more round trip to the leader.
 
 **What is left.** One body is still folded whole, since a batch is stored whole. Small requests of facts or repeats do not pay
 for a slow host, so a flood of them would fill a gate that is three to five times slower than the estimates.
+The delay by one body has no test: it is the fold's CPU time on a busy host, which no simulated clock or count shows.

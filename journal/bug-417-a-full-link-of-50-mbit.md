@@ -92,3 +92,4 @@ at a load of 68 had 22% late and 266 missed, so a busy host outweighs any of the
 stays if no follower's link is about 2.5 times as wide as its own.
 
 **What is left.** An heir that turns slow in its first 20 s stays until they end. A slow leader stays if its followers' writes take over 0.1 s.
+Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to fail.

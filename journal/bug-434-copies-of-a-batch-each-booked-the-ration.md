@@ -38,3 +38,5 @@ slowest after 29 s.
 160,000 notices at a load of 190, two of ten unrelated drains were late, the slower after 21 s. That was one run.
 The flood of facts was late too (22 s, load 175), though only one body was taken, so that was the body's own fold. Without the
 attempt, the slowest drains took 8.1 s (notices, load 147) and 6.9 s (facts, load 159), in one run each.
+
+**What is left.** The rate is the whole cluster's. `tests/known_bugs/test_slow_machines.py` has a test of that, which is expected to fail.

@@ -16,3 +16,4 @@ there too, the next gets 503 unread, and the client moves on. The client and the
 **Cost.** Several producers whose own links are slow each get a 503 once a minute at each machine.
 
 **What is left.** A lone slow producer is not moved, and nor are senders with no `producer`, such as Prometheus.
+Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to fail.

@@ -1,0 +1,58 @@
+"""A slow machine keeps the lead or its senders, and five machines share one ration. Time is simulated."""
+
+import random
+
+import pytest
+
+from galewatch.gateway import statements
+from galewatch.log.ration import Ration
+from galewatch.log.requests import Declined
+from tests.gateway.test_crowding import refusals, slow
+from tests.log.test_overload import MBIT
+from tests.log.test_slow_leaders import Senders, linked
+
+
+def known(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def gives_way(stage):
+    """Whether the leader goes within 8 s, once its link is full."""
+    narrow = stage.leader
+    stage.bytes_per_s = {narrow: 10 * MBIT}
+    Senders(random.Random(0), 10, 2).run(stage, 8)
+    return stage.leader not in (narrow, None)
+
+
+@pytest.mark.parametrize("led_s", [25, known(0, "bug 417: an heir stays for its whole trial")])
+def test_417_an_heir_that_turns_slow_gives_way(led_s):
+    if not gives_way(stage := linked(1000)):
+        pytest.fail("there is no heir")
+    stage.run(led_s)
+    assert gives_way(stage)
+
+
+@pytest.mark.parametrize("sync_s", [0.01, known(0.15, "bug 417: slow followers excuse any lateness")])
+def test_417_a_narrow_leader_gives_way_whatever_its_followers_disks(sync_s):
+    stage = linked(1000)
+    stage.sync_s = dict.fromkeys(stage.names, sync_s)
+    assert gives_way(stage)
+
+
+@pytest.mark.parametrize(
+    "producers",
+    [
+        ("a", "b"),
+        known(("a",), "bug 452: it takes two slow producers"),
+        known((None, "b"), "bug 452: a sender with no producer, such as Prometheus, is not timed"),
+    ],
+)
+def test_452_a_machine_at_which_every_body_is_slow_sends_its_sender_on(producers):
+    assert producers[0] in dict(refusals(dict.fromkeys(producers, slow)))
+
+
+@pytest.mark.parametrize("machines", [1, known(5, "bug 434: the ration is the whole cluster's")])
+def test_434_each_machine_takes_3000_new_versions_a_second(machines):
+    book, work_s = Ration().book, {"deploy": 1000 * (statements.WORK_S["deploy"] + statements.NEW_VERSION_S)}
+    times = [third / 3 for third in range(180) for _ in range(machines)]
+    assert not any(isinstance(book(work_s, time), Declined) for time in times)
