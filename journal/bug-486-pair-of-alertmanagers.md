@@ -1,6 +1,6 @@
 # 486. Behind a pair of Alertmanagers, an alert's end is ignored
 
-Found by a model-run tester, on real processes. **Not yet fixed.**
+Found by a model-run tester, on real processes.
 
 With two gossiping Alertmanagers, the example's route and no fault, each alert came as firing, resolved, firing and resolved: the second peer sends what it saw 15 s before. None of four healthy hosts was undrained, and each paged that it had stopped reporting. One Alertmanager was right.
 
@@ -8,4 +8,13 @@ An alert that is a look-alike held for good, with no page. With three peers, one
 
 **Cause.** A resolved that ends as it did before is ignored as a late copy, even while the firing one before it is in doubt.
 
-**Test.** `test_486_*` in `tests/known_bugs/test_odd_answers.py`, which is expected to fail.
+And a firing copy was confirmed by any other 5 s later, although peers are 15 s apart.
+
+**Fix.** Each peer's last word is true, so a resolved ends a doubted firing. Only a repeat that comes a minute after the resolved confirms one, which is later than the fifth peer's copy. An alert that is a fact
+follows its last notification, unless that is a resolved from before it last began.
+
+**Tests.** `test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_peers_take_turns` is seeded over two to five peers. `test_a_look_alike_ends_once_the_slow_peer_has_resolved_it_too` replaces a test that required the bug.
+`test_a_late_copy_of_a_resolved_alert_clears_nothing` now spaces its notifications by 30 s, since at 10 s they are what three peers send.
+
+**Cost.** An alert that Alertmanager gave up for resolved, and that fires on with its first start, supports a new action up to a minute later, where it was 5 s. It blocks an undo at once, as before.
+If such an alert is a look-alike, a slow peer's resolved ends it again until the next firing notification. The two histories have the same notifications.

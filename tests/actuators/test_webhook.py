@@ -238,3 +238,21 @@ def test_missing_credentials_are_a_reason_and_not_a_crash():
     actuator = Webhook(url)
     assert asyncio.run(actuator.probe()) == "cannot read secrets/actuator"
     assert asyncio.run(actuator.execute(ATTEMPT)).outcome == Outcome.UNSENT
+
+
+@pytest.mark.parametrize(
+    ("verb", "status", "outcome"),
+    [
+        ("execute", 200, Outcome.DONE),
+        ("execute", 202, Outcome.RUNNING),
+        ("execute", 403, Outcome.REFUSED),
+        ("settle", 200, Outcome.LOST),
+    ],
+)
+def test_a_status_stands_though_its_body_is_cut_short_unless_the_body_is_the_answer(verb, status, outcome):
+    async def answer(request):
+        request.transport.write(b"HTTP/1.1 %d X\r\nContent-Length: 100\r\n\r\n{" % status)
+        request.transport.close()
+        return web.Response()
+
+    assert call(verb, answer)[0] is outcome

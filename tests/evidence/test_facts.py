@@ -32,9 +32,16 @@ def test_a_look_alike_holds_while_any_of_its_series_says_so(origin):
     assert not state(stage, 0, memory)
 
 
-def test_alerts_count_in_their_order_of_arrival_but_a_late_resolved_ends_nothing():
+@pytest.mark.parametrize("ended", [START - 30, START - 31])
+def test_a_look_alike_ends_once_the_slow_peer_has_resolved_it_too(ended):
     stage, alert = Stage(), under("memory", Origin.ALERT)
-    notifications = (1, START - 600), (0, START - 30), (1, START - 600), (0, START - 30), (0, START)
+    notifications = (1, START - 600), (0, START - 30), (1, START - 600), (0, ended)
+    assert [state(stage, value, alert, ts) for value, ts in notifications] == [True, False, True, False]
+
+
+def test_a_resolved_from_before_an_alert_began_again_ends_nothing():
+    stage, alert = Stage(), under("memory", Origin.ALERT)
+    notifications = (1, START - 600), (0, START - 30), (1, START - 20), (0, START - 30), (0, START)
     assert [state(stage, value, alert, ts) for value, ts in notifications] == [True, False, True, True, False]
 
 

@@ -1,6 +1,7 @@
 """Several series of one subject, senders that repeat readings, and alerts."""
 
 import itertools
+import random
 
 import msgspec
 import pytest
@@ -193,6 +194,21 @@ def test_an_alert_that_fires_again_with_its_first_start_is_unknown_until_it_is_r
     assert [notify(stage, 0, stage.time), notify(stage, 1, stage.time)] == ["clear", "firing"]
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_peers_take_turns(seed):
+    """Each Alertmanager peer sends what it saw 15 s earlier for each peer that goes before it."""
+    draw, stage, sent = random.Random(seed), alerting(), [(0, 1), (100, 0)]
+    for lag_s in range(15, 15 * draw.randint(2, 5), 15):
+        stale_at = 100 + lag_s - draw.uniform(0, 15)
+        sent += [(stale_at, 1), (stale_at + lag_s + 1, 0)]
+    sent.sort()
+    states = [
+        notify(stage, value, START if value else START + 100, after_s=at - before)
+        for (before, _), (at, value) in itertools.pairwise([(-1, 0), *sent])
+    ]
+    assert states[-1] == "clear" and "firing" not in states[states.index("clear") :]
+
+
 def test_a_late_copy_of_a_firing_alert_supports_nothing_and_is_reported_as_lost():
     stage = alerting()
     states = [notify(stage, value, ts) for value, ts in ((1, START - 60), (0, START), (1, START - 60))]
@@ -203,7 +219,7 @@ def test_a_late_copy_of_a_firing_alert_supports_nothing_and_is_reported_as_lost(
 def test_a_late_copy_of_a_resolved_alert_clears_nothing(began_again):
     stage = alerting()
     for value, ts in (1, START - 60), (0, START), (1, began_again), (1, began_again):
-        notify(stage, value, ts, after_s=10)
+        notify(stage, value, ts, after_s=30)
     assert [notify(stage, 0, START), notify(stage, 0, stage.time)] == ["firing", "clear"]
 
 

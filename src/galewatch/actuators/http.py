@@ -7,7 +7,7 @@ import re
 import ssl
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from email.utils import mktime_tz, parsedate_tz
 
 import aiohttp
@@ -133,7 +133,10 @@ class Caller:
         bytes_max: int = ANSWER_BYTES_MAX,
         *,
         path_is_secret: bool = False,
+        status_suffices: bool = False,
     ) -> None:
+        """If the `status_suffices`, an answer whose body breaks off counts as one with no body."""
+        self._status_suffices = status_suffices
         self._tls, self._bytes_max, self._path_is_secret = tls, bytes_max, path_is_secret
         self._total_s = CONNECT_TIMEOUT_S + timeout_s
         self._session: aiohttp.ClientSession | None = None  # A session can be made only on a running loop.
@@ -153,7 +156,7 @@ class Caller:
         With a `permit`, no byte is sent until that has returned, and its `Withheld` is passed on.
         """
         permitted = _PermittedBody(body, permit) if permit else None
-        where, tls_name = url, None
+        where, tls_name, head = url, None, None
         if address:
             where, tls_name = url.with_host(address), url.raw_host if url.scheme == "https" else None
             headers = {"Host": url.with_user(None).raw_authority, **(headers or {})}
@@ -174,9 +177,10 @@ class Caller:
                     server_hostname=tls_name,
                 ) as response,
             ):
-                wait_s = retry_after_s(response.headers)
-                answered = await read_bounded(response, self._bytes_max)
-                return Answer(response.status, answered, wait_s, url, self._path_is_secret)
+                head = Answer(
+                    response.status, b"", retry_after_s(response.headers), url, self._path_is_secret
+                )
+                return replace(head, body=await read_bounded(response, self._bytes_max))
         # These errors' own texts may quote the whole URL, and so its credentials.
         except aiohttp.ClientConnectorError as error:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: {error.__cause__}") from error
@@ -186,6 +190,8 @@ class Caller:
         except (aiohttp.ClientError, OSError, ValueError) as error:
             if permitted and permitted.refusal:
                 raise permitted.refusal from None
+            if head and self._status_suffices:
+                return head
             outcome = Outcome.UNSENT if permitted and permitted.is_kept_back else Outcome.LOST
             raise NoAnswer(outcome, f"no answer from {url.origin()}: {type(error).__name__}") from error
 

@@ -49,7 +49,7 @@ class Pager:
     def __init__(self, urls: Callable[[], list[URL]]) -> None:
         """`urls` gives one webhook, which gets each page as JSON, or the peers of an Alertmanager cluster."""
         self._urls = urls
-        caller = partial(Caller, path_is_secret=True)
+        caller = partial(Caller, path_is_secret=True, status_suffices=True)
         self._caller, self._peer_callers = caller(), defaultdict[tuple[URL, str | None], Caller](caller)
         """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
         self._calls: set[asyncio.Task[str | None]] = set()

@@ -28,7 +28,7 @@ class Webhook:
     def __init__(self, url: Callable[[], URL], timeout_s: float = EXECUTE_TIMEOUT_S) -> None:
         """`url` is asked at each call, so that new credentials take effect at once."""
         self._url = url
-        self._patient, self._prompt = Caller(timeout_s=timeout_s), Caller()
+        self._patient, self._prompt = Caller(timeout_s=timeout_s, status_suffices=True), Caller()
         self._connects = True
         self._rejected: Attempt | None = None
         """One that this machine was not allowed to settle."""

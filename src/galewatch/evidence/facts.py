@@ -135,12 +135,13 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return replace(self, statements=tuple(kept), forgotten=forgotten)
 
     def is_repeat(self, new: Statement, is_alert: bool) -> bool:
-        """An alert that fires again keeps its first start, so only its "resolved" can be told for a copy."""
-        compared = self.statements[-1:] if is_alert and new.value else self.statements
+        """An alert that fires again may keep its first start, and a slow peer says all again. So its last
+        word holds, unless that is a "resolved" from before it last began."""
+        compared = self.statements[-1:] if is_alert else self.statements
         if (new.sent_ts, new.value) in map(_as_sent, compared):
             return True
         if is_alert:
-            return not new.value and any(old.sent_ts > new.sent_ts for old in self.statements)
+            return not new.value and any(old.value and old.sent_ts > new.sent_ts for old in self.statements)
         return self._is_old_as_sent(new)
 
     def _is_old_as_sent(self, new: Statement) -> bool:

@@ -20,7 +20,8 @@ enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 
 #define GAP_STAMP UINT32_MAX
 #define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
-#define ALERT_DOUBTED_S 5.0  // Copies of one notification come closer together than this.
+#define ALERT_DOUBTED_S 5.0  // Copies that peers send at once come closer together than this.
+#define PEERS_LAG_S 60.0  // The fifth of Alertmanager's peers sends what it saw this long before.
 #define FASTEST_SCRAPE_S 0.25
 #define PAUSE_MIN_S 5.0
 
@@ -224,15 +225,18 @@ static inline bool is_sent_again(struct row *row, const struct sample *s, double
 }
 
 // A notification says how an alert stands now, so it is dated at its arrival. But Alertmanager's peers may
-// each send one, late. False for a "resolved" that is older than the alert's latest start.
-static bool hear_alert(struct row *row, const struct sample *s) {
+// each send one, late. False for a "resolved" that is older than the alert's latest start, or than a firing
+// that has been confirmed. One that follows a doubted firing is that slow peer catching up.
+static bool hear_alert(const struct table *t, struct row *row, const struct sample *s) {
     const double sent_ts = smaller(s->sent_ts, s->time);
     if (s->value == 0) {
-        if (row->flags & FIRES && (sent_ts < row->born || (sent_ts <= row->ended && row->born < row->ended))) return false;
+        const bool is_outlived = !(row->flags & DOUBTED) && sent_ts <= row->ended && row->born < row->ended;
+        if (row->flags & FIRES && (sent_ts < row->born || is_outlived)) return false;
         row->ended = larger(row->ended, sent_ts), row->flags &= ~DOUBTED;
     } else if (!isnan(s->value)) {
         // An alert that really fires again may keep its first start too. Only that one will be repeated.
-        if (row->value[DEPTH - 1] == 0 && sent_ts < row->ended) row->flags |= DOUBTED, row->until = s->time + ALERT_DOUBTED_S;
+        const double until = larger(s->time + ALERT_DOUBTED_S, BUFFER_TS(t, row)[DEPTH - 1] + PEERS_LAG_S);
+        if (row->value[DEPTH - 1] == 0 && sent_ts < row->ended) row->flags |= DOUBTED, row->until = until;
         else if (s->time >= row->until || sent_ts >= row->ended) row->flags &= ~DOUBTED;
         row->born = larger(row->born, sent_ts);
     }
@@ -386,7 +390,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
     const int fired = is_late ? fired_before_deploys(t, row) : 0;
     const double born = row->born;
-    if (alert && !hear_alert(row, s)) return END;
+    if (alert && !hear_alert(t, row, s)) return END;
     if (alert) trace_alert(t, row, s);
 
     int news = row->pod != s->pod || row->born != born ? CHANGED : END;

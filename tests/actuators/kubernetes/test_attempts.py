@@ -10,6 +10,7 @@ import xxhash
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.kubernetes import api
 from galewatch.actuators.kubernetes.api import Api
+from galewatch.gate.overview import overview
 from tests.actuators.kubernetes.scene import (
     abort,
     action,
@@ -21,6 +22,7 @@ from tests.actuators.kubernetes.scene import (
     settle,
     tend,
 )
+from tests.executor.test_core import Scene, answers
 from tests.programs import eventually
 
 
@@ -150,15 +152,28 @@ def test_a_rollback_that_0_4_0_wedged_under_its_throttle_is_finished_and_the_thr
 
 @pytest.mark.parametrize("status", [429, 503])
 def test_a_write_that_a_busy_server_turns_away_is_tried_again(plane, name, monkeypatch, status):
-    async def turned_away(*arguments):
+    async def turned_away(self, *_):
         monkeypatch.undo()
+        self.may_have_written = True
         raise api.ApiError(status, b"")
 
     monkeypatch.setattr(Api, "write", turned_away)
     drain = action("drain_host", name)
 
-    assert [execute(plane, drain), settle(plane, drain)] == [Outcome.DEFERRED, Outcome.VOID]
+    assert [execute(plane, drain), settle(plane, drain)] == [Outcome.LOST, Outcome.VOID]
     assert execute(plane, replace(drain, attempt=2)) == Outcome.RUNNING
+
+
+def test_an_aborted_drain_whose_cordon_was_made_but_answered_502_is_in_force(plane, name, monkeypatch):
+    async def made_but_502(*arguments):
+        monkeypatch.undo()
+        await Api.write(*arguments)
+        raise api.ApiError(502, b"")
+
+    monkeypatch.setattr(Api, "write", made_but_502)
+    drain = action("drain_host", name)
+    outcomes = execute(plane, drain), abort(plane, drain)
+    assert overview(Scene().run(answers(*outcomes), 10).rig.gate).in_force
 
 
 def test_a_write_that_is_sent_twice_is_made_once_and_not_called_refused(plane, name, monkeypatch):

@@ -115,7 +115,10 @@ async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
     except ApiError as error:
         if error.gone and change.is_undo:
             return _NOTHING_TO_UNDO
-        return Reply(Outcome.REFUSED if error.permanent else Outcome.DEFERRED, str(error))
+        if error.permanent:
+            return Reply(Outcome.REFUSED, str(error))
+        # A proxy's 502, or a 429 to the library's resend, may follow a write that was made.
+        return Reply(Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error))
 
 
 async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply:
