@@ -1,6 +1,7 @@
 """Providers and reasoners that are within their rights, and telemetry that imitates a chat template."""
 
 import asyncio
+import contextlib
 import json
 import sys
 import time
@@ -12,13 +13,15 @@ import uvloop
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import ModelSettings
+from galewatch.policy.world import Need
 from galewatch.replica import worker
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import BoundedReasoner, Meter
 from galewatch.replica.models.prompt import prompt_for
-from galewatch.replica.reasoner import Conclusion
+from galewatch.replica.reasoner import Conclusion, Seat
 from tests.models.provider import running_provider
 from tests.models.scene import NO_DISK, machine, outcome_of, question, setting_for
+from tests.programs import PATIENCE_S
 
 YES = Conclusion(True, {}, "yes", [])
 
@@ -155,3 +158,35 @@ def test_a_reasoner_that_calls_exit_in_a_task_abstains_and_other_tasks_still_can
     with pytest.raises(SystemExit, match="the worker's"):
         run(scene())
     assert outcomes == ["failed"]
+
+
+def test_calls_that_ignore_their_cancellation_are_late_give_their_turns_back_and_do_not_pile_up(monkeypatch):
+    async def reason(asked):
+        begun.append(asked.need.target)
+        while asked.need.target == "stuck" and not over.is_set():
+            with contextlib.suppress(asyncio.CancelledError):
+                await over.wait()
+        return YES
+
+    async def ask(reasoner, host):
+        asking = asyncio.create_task(outcome_of(reasoner, question(seat=Seat(Need("drain_host", host)))))
+        await asyncio.wait([asking], timeout=PATIENCE_S)
+        return getattr(asking.result(), "outcome", "a vote")
+
+    async def scene():
+        reasoner = (reasoners := machine()).open(setting_for("python:x", calls_at_once=1, timeout_s=1))
+        try:
+            while "stuck" not in begun:  # Loading may outlast a call.
+                assert await ask(reasoner, "stuck") == "late"
+            assert await ask(reasoner, "stuck") == "late"
+            assert [trouble.key for trouble in reasoners.troubles] == ["reasoner_failing"]
+            while await ask(reasoner, "well") != "a vote":  # A busy host may make it late.
+                pass
+            assert begun.count("stuck") == 1
+        finally:
+            over.set()
+
+    begun, over = [], asyncio.Event()
+    point = SimpleNamespace(load=lambda: lambda _: SimpleNamespace(reason=reason))
+    monkeypatch.setattr(setting, "entry_point", lambda _: point)
+    asyncio.run(asyncio.wait_for(scene(), 2 * PATIENCE_S))

@@ -11,7 +11,7 @@ from typing import Any
 from galewatch.cluster.config import ModelSettings, ReasonerSettings, Site
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import Abstention, BoundedReasoner, Charge, Meter, Model
-from galewatch.replica.reasoner import Conclusion, Question, Reasoner, SeededReasoner
+from galewatch.replica.reasoner import Conclusion, Question, Reasoner, Seat, SeededReasoner
 from galewatch.trouble import Trouble
 
 _is_supplied = ContextVar("is_supplied", default=False)
@@ -62,15 +62,25 @@ class _Supplied:
     def __init__(self, model: ModelSettings) -> None:
         with _despite_exits():
             self._reasoner: Reasoner = setting.entry_point(model).load()(model)
+        self._calls: dict[Seat, asyncio.Task[Conclusion]] = {}
 
     async def answer(self, question: Question, charge: Charge) -> Conclusion:
+        """It runs in a task of its own, which is left behind if it ignores its cancellation. The next call
+        for its seat waits for that one, so they cannot pile up."""
+        while earlier := self._calls.get(question.seat):
+            await asyncio.wait([earlier])
         asyncio.get_running_loop().set_task_factory(_new_task)
-        before = _is_supplied.set(True)
+        call = self._calls[question.seat] = asyncio.create_task(self._reason(question))
+        call.add_done_callback(lambda _: self._calls.pop(question.seat))
         try:
-            with _despite_exits():
-                return await self._reasoner.reason(question)
+            return await asyncio.shield(call)
         finally:
-            _is_supplied.reset(before)
+            call.cancel()
+
+    async def _reason(self, question: Question) -> Conclusion:
+        _is_supplied.set(True)
+        with _despite_exits():
+            return await self._reasoner.reason(question)
 
     async def close(self) -> None:
         pass
