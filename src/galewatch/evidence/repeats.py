@@ -1,8 +1,9 @@
 """A scraper repeats every service's version for ever. Where nothing has happened since the last repeat, the
 next is only noted: no timeline is derived, and nothing is judged.
 
-Its verdict could matter only after a rollback, and is a stand-in that says that all was well. Late samples or
-a retraction have that judged in full, as they would any other.
+Its verdict could matter only after a rollback, and is a stand-in that says that all was well, or that the
+same instances were still failing. Late samples or a retraction have that judged in full, as they would any
+other.
 """
 
 from __future__ import annotations
@@ -27,12 +28,13 @@ if TYPE_CHECKING:
 def take_if_idle(series: int, new: Notice, position: int, seen: Observations) -> bool:
     """Whether it was such a repeat. The log is at `position`."""
     history, ledger = seen.histories.by_series.get(series, ()), seen.histories.ledgers.get(series, BLANK)
-    if not (_follows_a_calm_repeat(history, new) and _has_rested(series, last := history[-1], ledger, seen)):
+    if not (_follows_a_repeat(history, new) and _is_in_order(series, last := history[-1], ledger, seen)):
         return False
-    assert last.before
+    if not (verdict := _same_verdict(seen.world.subject_name(series, "service"), last, new, ledger, seen)):
+        return False
     repeat = replace(
         new,
-        before=Verdict(new.version, last.before.start, new.ts),
+        before=verdict,
         progress=last.progress,
         crashed_at=last.crashed_at,
         counts_from=last.counts_from,
@@ -42,26 +44,46 @@ def take_if_idle(series: int, new: Notice, position: int, seen: Observations) ->
     return True
 
 
-def _follows_a_calm_repeat(history: History, new: Notice) -> bool:
+def _follows_a_repeat(history: History, new: Notice) -> bool:
     if not is_mere_repeat(history) or (last := history[-1]).version != new.version:
         return False
-    if last.sent_ts in (None, new.sent_ts) or last.last_ts >= new.ts or last.never_ready:
-        return False
-    verdict = last.before
-    return verdict is not None and not (verdict.failing or verdict.seeming or verdict.doubted)
+    return not (last.sent_ts in (None, new.sent_ts) or last.last_ts >= new.ts or last.never_ready)
 
 
-def _has_rested(series: int, last: Notice, ledger: Ledger, seen: Observations) -> bool:
-    """Whether its rollout is in order, and no symptom of the service has fired since that notice."""
+def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Observations) -> bool:
+    """Whether its rollout is, and the inventory has kept to its version since that notice."""
     service, topology = seen.world.subject_name(series, "service"), seen.world.topology
     slot, rollout = topology.targets["service"][service], ledger.rollouts.get(last.version, NO_ROLLOUT)
     if min(rollout.unready_since, rollout.cut_short_since) < math.inf:
         return False
     if ledger.shown and ledger.shown[-1].time >= last.ts:
         return False
-    if topology.lists_instances(slot) and not timeline.is_mostly_ready(topology.census(slot), last.version):
-        return False
-    return not has_fired_since((last.ts, last.position), service, ledger, seen)
+    return not topology.lists_instances(slot) or timeline.is_mostly_ready(topology.census(slot), last.version)
+
+
+def _same_verdict(
+    service: str, last: Notice, new: Notice, ledger: Ledger, seen: Observations
+) -> Verdict | None:
+    """For the new notice, if the service has stayed well since the last, or has gone on failing as it was."""
+    if (verdict := last.before) is None or verdict.seeming or verdict.doubted:
+        return None
+    if not verdict.failing:
+        has_fired = has_fired_since((last.ts, last.position), service, ledger, seen)
+        return None if has_fired else Verdict(new.version, verdict.start, new.ts)
+    if ledger.departed or ledger.joined or verdict.is_final or verdict.settles_at > -math.inf:
+        return None
+    fired_at = {one.series: one.positions[1] for one in verdict.proofs}
+    for name in seen.deploys.shares:
+        for one in seen.world.series_about(seen.world.policy.conditions[name].signal, "service", service):
+            if seen.fires(one) != (one in fired_at) or seen.changed_at(one) > fired_at.get(
+                one, last.position
+            ):
+                return None
+    proofs, unwell = (
+        tuple(replace(one, dated=one.dated + new.ts - verdict.end) for one in its)
+        for its in (verdict.proofs, verdict.unwell)
+    )
+    return replace(verdict, end=new.ts, proofs=proofs, unwell=unwell)
 
 
 def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Observations) -> bool:
