@@ -5,7 +5,9 @@ Found by a model-run fixer, in one run of the story `bad_on_bad` of `experiments
 A bad release is replaced by another before it has had three scrapes. The story expects a rollback to the good version before both. The agent takes no action, and pages
 `deploy cannot tell` after 78 s.
 
-**Likely cause.** All samples of the first release were bad, and too few to fire, so its [verdict](../docs/rollbacks.md#verdicts) is unknown for good. That is the documented rule, and it
-errs on the side of paging. Whether the rollback should pass over such a version was not settled, and no fix was tried.
+**Cause.** All samples of the first release were bad, and too few to fire, so its [verdict](../docs/rollbacks.md#verdicts) is unknown for good. With three samples it is passed over.
 
-**Test.** The story, which is not part of `make test`.
+**Why it is not fixed.** A good release whose first two samples show errors, as it warms up, gives the same log. The policy's three samples exist to tell those apart. A rollback must go to
+such a release, and must pass over a bad one, so either target is wrong in one of the two histories. The page is what the evidence allows.
+
+**Tests.** `tests/known_bugs/test_brief_releases.py` is expected to fail. `tests/gate/test_version_cohorts.py` holds the page, and the rollback after three samples.

@@ -243,3 +243,17 @@ def test_a_healthy_series_does_not_speak_for_a_failing_sibling_whose_past_has_bl
     web.deploy("v3")
     scrape(True, 5)
     assert web.proposed == ("v3", "v1")
+
+
+def after_a_bad_v2(samples):
+    """The rollback of a bad v3, and the pages."""
+    web = on_v1()
+    deploy(web, "v2", V1, V2)
+    web.scrape(bad=V2, times=samples)
+    deploy(web, "v3", V2, V3)
+    return once_settled(web, V3), [page.key for page in web.pages.values()]
+
+
+def test_a_version_with_only_bad_samples_is_passed_over_if_they_make_a_run_and_is_otherwise_paged():
+    assert after_a_bad_v2(samples=3) == (("v3", "v1"), [])
+    assert after_a_bad_v2(samples=2) == (None, ["deploy cannot tell"])
