@@ -136,7 +136,7 @@ def test_standing_down_outlasts_a_restart_and_ends_only_when_a_newer_list_refute
 def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
     roster.write(scene.sites["n1"], scene.listing(*own, index=2))
     peers = Peers(scene.sites["n1"])
-    seen = machine.Sighting(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
+    seen = machine.LaterGeneration(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
 
     async def run():
         tasks = [asyncio.create_task(peers.watch())]

@@ -20,9 +20,10 @@ from galewatch.evidence import backlog, edits, facts, forerunners, renames, repe
 from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
-from galewatch.evidence.deploys import Deploys, Histories
+from galewatch.evidence.deploys import Deploys
 from galewatch.evidence.early import Awaited, Dropped, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
+from galewatch.evidence.histories import Histories
 from galewatch.evidence.ledger import BLANK, Ledger
 from galewatch.evidence.releases import Notice
 from galewatch.evidence.rollouts import Rollouts

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from galewatch.evidence.deploys import rollback_symptoms
+from galewatch.evidence.histories import rollback_symptoms
 from galewatch.evidence.ledger import Ledger, Rollout, Shown, Stay
 from galewatch.evidence.releases import Failure, Headcount, Notice, Proof, Verdict, bounded
 from galewatch.evidence.timeline import UNREADY_S

@@ -20,7 +20,7 @@ from galewatch.cluster.folder import write_json
 from galewatch.errors import Unavailable
 from galewatch.trouble import Trouble
 from galewatch.wire import machine
-from galewatch.wire.machine import Sighting
+from galewatch.wire.machine import LaterGeneration
 from galewatch.wire.rpc import Link
 
 log = logging.getLogger(__name__)
@@ -38,10 +38,10 @@ class Peers:
         self._links: dict[Machine, Link] = {}
         self._statuses: dict[Machine, machine.MachineStatus] = {}
         self._file = site.witness.with_name(f"{site.machine.name}.sighting")
-        self.sighting: Sighting | None = None
+        self.sighting: LaterGeneration | None = None
         """The weightiest that still stands."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            kept = msgspec.json.decode(self._file.read_bytes(), type=Sighting | None)
+            kept = msgspec.json.decode(self._file.read_bytes(), type=LaterGeneration | None)
             self.sighting = kept if kept and self._stands(kept, self.roster) else None
 
     @property
@@ -102,7 +102,7 @@ class Peers:
         seen = [self.sighting, *(status.sighting for status in heard)]
         if newest.index:  # The folder's list has no known age, so nothing could ever refute it.
             seen += [
-                Sighting(link.welcome.generation, peer, newest.index, link.welcome.name == peer.name)
+                LaterGeneration(link.welcome.generation, peer, newest.index, link.welcome.name == peer.name)
                 for peer, link in self._links.items()
                 if link.welcome
             ]
@@ -119,7 +119,7 @@ class Peers:
             except OSError as error:
                 log.error("a restart of this machine would forget what it knows of a recovery: %s", error)
 
-    def _stands(self, sighting: Sighting, newest: roster.Roster) -> bool:
+    def _stands(self, sighting: LaterGeneration, newest: roster.Roster) -> bool:
         """One that is listed and answers as this cluster's was retired, and has been added again since."""
         seen = sighting.machine
         is_retired = seen not in newest.machines or seen in newest.unmet or seen in self._statuses

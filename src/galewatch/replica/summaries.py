@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.deploys import rollback_symptoms
+from galewatch.evidence.histories import rollback_symptoms
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.samples import Samples
 from galewatch.evidence.variants import MARKS, Origin, origin_of

@@ -14,7 +14,7 @@ from galewatch.wire.methods import Method
 PATIENCE_S = 0.5
 
 
-class Sighting(msgspec.Struct, frozen=True):
+class LaterGeneration(msgspec.Struct, frozen=True):
     """A later generation answered at the address of a machine that the log listed."""
 
     generation: int
@@ -32,7 +32,7 @@ class MachineStatus(msgspec.Struct, frozen=True):
     unpaged: list[Trouble] = []
     """The troubles of peers that cannot page for themselves."""
     roster: Roster | None = None
-    sighting: Sighting | None = None
+    sighting: LaterGeneration | None = None
 
 
 STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)

@@ -44,7 +44,7 @@ SERVICES_NAMED_MAX = 5
 _FLEET = Culprit("fleet")
 
 
-class Sighting(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class SeenHealthy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     healthy_from: float
     heard: float
 
@@ -53,7 +53,7 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     culprit: Culprit
     position: int
     """Where it was last opened. A worker that has not read so far speaks of an earlier one."""
-    sightings: dict[str, Sighting] = {}
+    sightings: dict[str, SeenHealthy] = {}
     """By worker: that it has seen the culprit healthy."""
     idle_since: float = NEVER
     page_key: str = ""
@@ -102,7 +102,7 @@ class Outages:
             if outage is None or outage.idle_since < NEVER or prefix < outage.position:
                 continue
             sightings = {w: one for w, one in outage.sightings.items() if time - one.heard < WITNESS_LASTS_S}
-            sightings[worker] = Sighting(recovery.ts if recovery.ts < time else time, time)
+            sightings[worker] = SeenHealthy(recovery.ts if recovery.ts < time else time, time)
             if len(sightings) < WITNESSES_MIN:
                 self._rows[name] = replace(outage, sightings=sightings)
                 continue

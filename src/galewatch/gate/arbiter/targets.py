@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys import rollback_standards
+from galewatch.evidence.histories import rollback_standards
 from galewatch.evidence.premises import AGENT, Standing
 from galewatch.evidence.releases import Rollback, Standard
 from galewatch.gate.actions import Act
