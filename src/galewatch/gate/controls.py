@@ -54,6 +54,9 @@ class Controls(msgspec.Struct):
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
     """By `Hold.name`."""
+    merged: dict[str, tuple[str, ...]] = {}
+    """The holds on services that an earlier release may have merged across namespaces. With each, the ids of
+    the form NAMESPACE/NAME that it is not to be copied to: they were listed then, or have had their copy."""
     modes: dict[str, SetMode] = {}
     set_at: dict[str, int] = {}
     """The position of the stop, and of each hold and mode."""
@@ -120,6 +123,7 @@ class Controls(msgspec.Struct):
             self.holds[order.name] = order
         else:
             del self.holds[order.name]
+            self.merged.pop(order.name, None)
 
     def set_mode(self, order: SetMode, position: int) -> None:
         self._admit(mode_name(order.kind), order, True, position)

@@ -161,6 +161,7 @@ class Reopening:
         self._world.topology.former.expire(self.clock.time)
         if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time, self._undos())
+            upgrades.note_merged_holds(memory.controls, self._world)
         shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))

@@ -4,15 +4,18 @@ Each step works on plain MessagePack data, so it needs none of the earlier relea
 working state, such as votes and levels, whose layout is free to change.
 """
 
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
+from galewatch.actuators import kubernetes
 from galewatch.actuators.credentials import address_of
 from galewatch.errors import Malformed
 from galewatch.evidence.upgrade import observed_from_0_5_0
 from galewatch.evidence.upgrade_debts import debts_from_0_6_0
 from galewatch.evidence.upgrade_notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.gate import checkpoint
+from galewatch.gate.controls import Controls
 from galewatch.gate.timers import NEVER
 from galewatch.gate.upgrade import memory_from_0_5_0
 from galewatch.policy.upgrade import world_from_0_5_0
@@ -74,6 +77,19 @@ def name_actuators(state: Plain) -> None:
         for target in state["arbiter"]["targets"].values():
             for force in target.get("in_force", {}).values():
                 force["actuator"] = address_of(present)
+
+
+def note_merged_holds(controls: Controls, world: World) -> None:
+    """Up to 0.6.0, a list of scrape targets gave one service for a name that several namespaces had."""
+    source = controls.setting("inventory")
+    if not source or source.startswith(kubernetes.PREFIX):
+        return
+    qualified = defaultdict[str, list[str]](list)
+    for service in sorted(world.targets["service"]):
+        qualified[service.partition("/")[2]].append(service)
+    for name, hold in controls.holds.items():
+        if hold.of == "service" and "/" not in hold.target and hold.until != "deploy":
+            controls.merged[name] = tuple(qualified[hold.target])
 
 
 STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0}

@@ -66,11 +66,25 @@ class Vetoes:
 
     def follow(self, touched: Touched) -> None:
         """After a patch. A target that returns is a new one, so its approval may be asked for again."""
+        self._hold_parts(touched)
         for hold in self._on(touched.targets):
             if hold.target not in self._world.targets[hold.of]:
                 self._controls.vetoed_at[hold.name] = self._clock.time
                 if is_unapproved(hold):
                     self._end(hold)
+
+    def _hold_parts(self, touched: Touched) -> None:
+        """A service that is split by namespace leaves its holds to each part, once."""
+        controls, services = self._controls, self._world.targets["service"]
+        for of, part in touched.targets if controls.merged else ():
+            is_listed, whole = of == "service" and part in services, part.partition("/")[2]
+            for kind in (None, *self._world.policy.actions) if is_listed else ():
+                hold = controls.hold_on(of, whole, kind)
+                if hold and part not in (seen := controls.merged.get(hold.name, (part,))):
+                    controls.merged[hold.name] = (*seen, part)
+                    self._set(own := replace(hold, target=part, prefix=None))
+                    if own.until != "release":
+                        controls.vetoed_at[own.name] = self._clock.time
 
     def forget_departed(self) -> None:
         for hold in self._all():
