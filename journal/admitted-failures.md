@@ -5,7 +5,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 
 | Fixed | Tried, open | Impossible | No broken promise | Not tried, open |
 |---|---|---|---|---|
-| 24 | 25 | 10 | 24 | 21 |
+| 26 | 25 | 10 | 25 | 21 |
 
 | item | what was admitted | verdict | test, argument or reason |
 |---|---|---|---|
