@@ -81,13 +81,19 @@ class Deploys:
         if not self.shares or topology.lists_instances(slot := topology.targets["service"][service]):
             return []
         slots = topology.instances_of("service", slot).tolist()
-        own = ((one.fired_ts for one in self.fired_by_a_rule(slot) if one.pod <= 0) for slot in slots)
-        fired = [ts for its in own if (ts := min(its, default=math.inf)) < notice.ts]
-        is_enough = len(fired) > min(map(min, self.shares.values())) * len(slots)
-        return [Echo("", min(fired), notice.ts + RULE_WINDOW_S, has_returned=True)] if is_enough else []
+        fired: dict[str, list[tuple[float, int]]] = {}
+        for slot in slots:
+            for name, trace in self.fired_by_a_rule(slot):
+                if trace.pod <= 0 and trace.fired_ts < notice.ts:
+                    fired.setdefault(name, []).append((trace.fired_ts, slot))
+        return [
+            Echo("", min(its)[0], notice.ts + RULE_WINDOW_S, has_returned=True, condition=name)
+            for name, its in fired.items()
+            if len({slot for _, slot in its}) > min(self.shares[name]) * len(slots)
+        ]
 
-    def fired_by_a_rule(self, slot: int) -> Iterator[Trace]:
-        """Those in which a recording rule shows an instance failing."""
+    def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
+        """Those in which a recording rule shows an instance failing, each with its condition."""
         world, seen = self._world, self._seen
         for name in self.shares:
             signal = world.policy.conditions[name].signal
@@ -95,7 +101,7 @@ class Deploys:
                 table = seen.tables.by_condition[name]
                 for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)))[slot]:
                     if origin_of(trace.variant) == Origin.RULE and trace.fired_ts < math.inf:
-                        yield trace
+                        yield name, trace
 
     def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from galewatch.evidence.ledger import BLANK, Ledger, Stay
+from galewatch.evidence.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
 from galewatch.evidence.releases import (
     Failure,
     History,
@@ -16,12 +16,14 @@ from galewatch.evidence.releases import (
     Shares,
     Standard,
     bounded,
+    longest,
 )
 from galewatch.evidence.unlisted import Unlisted
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 T = TypeVar("T")
+Waiting = TypeVar("Waiting", Notice, Rollout)
 
 
 def rollback_standards(policy: Policy) -> list[tuple[str, str, float]]:
@@ -95,6 +97,8 @@ class Histories:
             self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
             return
         heirs = _heirs(before.policy, world.policy, names)
+        # A new condition may read the same rule as any old one.
+        waits = {name: [one for one in now if one == name or one not in was] for name in was}
         signals = {name: conditions[0][name].signal for name in kept}
         same_alerts = {
             name
@@ -106,9 +110,9 @@ class Histories:
                 continue
             if history := old.by_series.get(series):
                 self.by_series[moved] = tuple(
-                    _notice_renamed(one, names, heirs, same_alerts) for one in history
+                    _notice_renamed(_waits_renamed(one, waits), names, heirs, same_alerts) for one in history
                 )
-            ledger = old.ledgers.get(series, BLANK)
+            ledger = _leftovers_renamed(old.ledgers.get(series, BLANK), waits)
             departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
             early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
             self.put(moved, replace(ledger, departed=departed, early=early))
@@ -161,6 +165,25 @@ def _notice_renamed(
     is_final = verdict.is_final or (has_failed and not (verdict.doubted or is_traced))
     calm_to = _renamed(verdict.calm_to, names)
     return replace(notice, before=replace(verdict, **fields, calm_to=calm_to, is_final=is_final))
+
+
+def _waits_renamed(waiting: Waiting, names: dict[str, list[str]]) -> Waiting:
+    waits = ((new, ts) for old, ts in waiting.counts_from for new in names.get(old, [old]))
+    return replace(waiting, counts_from=longest(waits))
+
+
+def _leftovers_renamed(ledger: Ledger, names: dict[str, list[str]]) -> Ledger:
+    """A rule goes on averaging old errors, whatever the condition is now called."""
+
+    def heirs(one: Lingering | Echo) -> list[str]:
+        return names.get(one.condition, [one.condition])
+
+    return replace(
+        ledger,
+        rollouts={version: _waits_renamed(one, names) for version, one in ledger.rollouts.items()},
+        lingering=tuple(one._replace(condition=new) for one in ledger.lingering for new in heirs(one)),
+        echoes=tuple(replace(one, condition=new) for one in ledger.echoes for new in heirs(one)),
+    )
 
 
 def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:

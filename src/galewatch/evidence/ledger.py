@@ -5,9 +5,11 @@ Nothing in it depends on a deploy's notice, which may come before or after any o
 """
 
 import math
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from galewatch.evidence.releases import ANY_CONDITION, Waits
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import Trace
 
@@ -42,8 +44,7 @@ class Rollout(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """How many of its instances in a row have left with bad samples that were too few to fire."""
     cut_short_since: float = math.inf
     """When those became too many for chance."""
-    counts_from: float = -math.inf
-    """Earlier samples may still be made of another version's errors."""
+    counts_from: Waits = ()
 
 
 class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -74,6 +75,17 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By condition: of its samples from before it was listed."""
 
 
+class Lingering(NamedTuple):
+    """An instance that left while a recording rule showed it failing."""
+
+    name: str
+    """What the rule calls it: its id, or `@` and its host."""
+    version: str
+    until: float
+    """The rule may go on averaging its errors for so long."""
+    condition: str = ANY_CONDITION
+
+
 class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """An instance with no listed version that was replaced while a recording rule showed it failing."""
 
@@ -83,6 +95,18 @@ class Echo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Only the notices can tell which version's errors these are."""
     until: float
     has_returned: bool = False
+    condition: str = ANY_CONDITION
+
+
+Leftover = TypeVar("Leftover", Lingering, Echo)
+
+
+def last_few(found: list[Leftover]) -> tuple[Leftover, ...]:
+    """Of each condition, so that one's cannot push out another's."""
+    by_condition: dict[str, list[Leftover]] = {}
+    for one in found:
+        by_condition.setdefault(one.condition, []).append(one)
+    return tuple(one for its in by_condition.values() for one in its[-LINGERING_MAX:])
 
 
 class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -96,9 +120,7 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     with a deploy is kept until that deploy has been judged."""
     departed: tuple[Stay, ...] = ()
     """Those that ended lately, the oldest first."""
-    lingering: tuple[tuple[str, str, float], ...] = ()
-    """The last few instances that left while a recording rule showed them failing: what the rule calls each
-    (its id, or `@` and its host), its version, and until when the rule may go on averaging its errors."""
+    lingering: tuple[Lingering, ...] = ()
     retractions: tuple[Retraction, ...] = ()
     """The last few that took samples which a rollback rests on."""
     reported: float = math.inf
@@ -121,7 +143,7 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
         """One that has returned is kept until no run can still begin before its end."""
         kept = [one for one in echoes if one.until + KEPT_S * one.has_returned > time]
-        return msgspec.structs.replace(self, echoes=tuple(kept[-LINGERING_MAX:]))
+        return msgspec.structs.replace(self, echoes=last_few(kept))
 
     def due_by(self, time: float) -> "Ledger":
         """With a review by that log time, or as soon after as it has rested."""

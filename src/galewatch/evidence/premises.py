@@ -266,7 +266,7 @@ def plan(
         return None
     no_better = (c.because for c in action.unless if c.failing_before_deploy in release.failing_before)
     params |= {"from": release.version, "to": release.last_good}
-    dated_from = max(finished, counts_from, notices[-1].counts_from)
+    dated_from = max(finished, counts_from, notices[-1].counts_from_for(action))
     return Plan(
         params, dated_from, release.position, expires, next(no_better, None), release.skipped, release.ts
     )

@@ -6,7 +6,7 @@ by themselves: after a rollback, one of them is the same version being deployed 
 
 import hashlib
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.traces import LATE_S
-from galewatch.policy.schema import share_of
+from galewatch.policy.schema import Action, share_of
 
 VERSION_CHARACTERS_MAX = 1024
 INVENTORY_LAG_S_MAX = 900.0
@@ -95,6 +95,16 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """It was given under an earlier release or another condition, so the traces cannot give it again."""
 
 
+Waits = tuple[tuple[str, float], ...]
+"""Conditions, each with the `ts` before which its samples may still be made of another version's errors."""
+ANY_CONDITION = ""
+"""For a wait from 0.6.0, which did not keep its condition."""
+
+
+def longest(waits: Iterable[tuple[str, float]]) -> Waits:
+    return tuple(dict(sorted(one for one in waits if one[1] > -math.inf)).items())
+
+
 class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     version: str
     ts: float
@@ -119,7 +129,12 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     crashed_at: float = math.inf
     """When most of them ceased to be ready, if they had long been so when the version was replaced."""
     cut_short_since: float = math.inf
-    counts_from: float = -math.inf
+    counts_from: Waits = ()
+
+    def counts_from_for(self, action: Action) -> float:
+        """A rule's old errors hold back only the kinds that rest on the condition that it showed."""
+        names = {ANY_CONDITION, *(premise.condition for premise in action.when)}
+        return max((ts for name, ts in self.counts_from if name in names), default=-math.inf)
 
     @property
     def last_ts(self) -> float:

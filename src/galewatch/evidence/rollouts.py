@@ -18,15 +18,16 @@ from galewatch.evidence.conditions import State
 from galewatch.evidence.ledger import (
     BLANK,
     KEPT_S,
-    LINGERING_MAX,
     NO_ROLLOUT,
     RULE_WINDOW_S,
     Echo,
     Ledger,
+    Lingering,
     Shown,
     Stay,
+    last_few,
 )
-from galewatch.evidence.releases import History, Notice, bounded, resets, version_at
+from galewatch.evidence.releases import History, Notice, Waits, bounded, longest, resets, version_at
 from galewatch.evidence.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.traces import LATE_S, Trace
 from galewatch.evidence.verdicts import first_heard, stays_of
@@ -46,7 +47,7 @@ def count_on(census: Census, current: str) -> Count:
     return Count(sum(count.total for count in its), sum(count.ready for count in its))
 
 
-def _with_rollout(ledger: Ledger, version: str, **fields: float) -> Ledger:
+def _with_rollout(ledger: Ledger, version: str, **fields: float | Waits) -> Ledger:
     old = ledger.rollouts.get(version, NO_ROLLOUT)
     if (new := replace(old, **fields)) == old:
         return ledger
@@ -290,14 +291,14 @@ class Rollouts:
         """A recording rule goes on averaging a failing pod's errors, and they pass to a successor that it
         calls the same, in one patch or in two. That has the pod's name, as in a StatefulSet, or its host."""
         topology, until = self._topology, self._time + RULE_WINDOW_S
-        lingering, echoes = [one for one in ledger.lingering if one[2] > self._time], list(ledger.echoes)
+        lingering, echoes = [one for one in ledger.lingering if one.until > self._time], list(ledger.echoes)
         successors = [*move.joined, *reversioned]
         for slot in filter(topology.is_listed, (*move.left, *reversioned)):
             was = self._touched.reversioned.get(slot, topology.instance_version(slot))
-            for trace in self._deploys.fired_by_a_rule(slot):
+            for condition, trace in self._deploys.fired_by_a_rule(slot):
                 name = self._names_in_rules(slot)[trace.by_host]
-                lingering.append((name, bounded(was or ""), until))
-                echoes += [Echo(name, trace.fired_ts, until)] * (
+                lingering.append(Lingering(name, bounded(was or ""), until, condition))
+                echoes += [Echo(name, trace.fired_ts, until, condition=condition)] * (
                     was is None and slot not in self._touched.reversioned
                 )
                 successors += self._on_its_host(service, slot) if trace.by_host else []
@@ -306,13 +307,15 @@ class Rollouts:
             for slot in (successors if lingering or echoes else ())
             for name in self._names_in_rules(slot)
         }
-        for name, was, until in lingering:
+        for name, was, until, condition in lingering:
             if (version := versions.get(name, was)) != was:
-                counts_from = max(until, ledger.rollouts.get(version, NO_ROLLOUT).counts_from)
+                counts_from = longest(
+                    [(condition, until), *ledger.rollouts.get(version, NO_ROLLOUT).counts_from]
+                )
                 ledger = _with_rollout(ledger, version, counts_from=counts_from)
         # Without a listed version, a name that returns counts for any deploy since its errors began.
         echoes = [replace(one, has_returned=True) if one.name in versions else one for one in echoes]
-        return replace(ledger, lingering=tuple(lingering[-LINGERING_MAX:])).with_echoes(echoes, self._time)
+        return replace(ledger, lingering=last_few(lingering)).with_echoes(echoes, self._time)
 
     def _names_in_rules(self, slot: int) -> tuple[str, str]:
         """Of an instance: in a rule by pod, and in one by host."""

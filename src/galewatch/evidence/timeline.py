@@ -12,7 +12,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.evidence.ledger import NO_ROLLOUT, Ledger, Shown
-from galewatch.evidence.releases import INVENTORY_LAG_S_MAX, History, Notice, Verdict, bounded
+from galewatch.evidence.releases import INVENTORY_LAG_S_MAX, History, Notice, Verdict, bounded, longest
 from galewatch.evidence.traces import LATE_S
 from galewatch.policy.topology import Census
 
@@ -158,7 +158,9 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         )
         unready_until = min(end, rollout.unready_until)
         has_crashed = unready_since + UNREADY_S <= unready_until < math.inf and end <= unready_until + LATE_S
-        echoes = [one.until for one in ledger.echoes if one.has_returned and one.fired_ts < start]
+        echoes = [
+            (one.condition, one.until) for one in ledger.echoes if one.has_returned and one.fired_ts < start
+        ]
         found += [
             replace(
                 one,
@@ -167,7 +169,7 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
                 unready_since=unready_since if rollout.unready_until == math.inf else math.inf,
                 crashed_at=unready_since if has_crashed else math.inf,
                 cut_short_since=cut_short_since,
-                counts_from=max([rollout.counts_from, *echoes]),
+                counts_from=longest([*rollout.counts_from, *echoes]),
             )
             for one in stint
         ]

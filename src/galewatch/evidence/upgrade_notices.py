@@ -6,8 +6,17 @@ from typing import Any
 import msgspec
 
 from galewatch.evidence.histories import rollback_symptoms
-from galewatch.evidence.ledger import Ledger, Rollout, Shown, Stay
-from galewatch.evidence.releases import Failure, Headcount, Notice, Proof, Verdict, bounded
+from galewatch.evidence.ledger import Ledger, Lingering, Rollout, Shown, Stay
+from galewatch.evidence.releases import (
+    ANY_CONDITION,
+    Failure,
+    Headcount,
+    Notice,
+    Proof,
+    Verdict,
+    bounded,
+    longest,
+)
 from galewatch.evidence.timeline import UNREADY_S
 from galewatch.evidence.traces import Stretch, Trace
 from galewatch.native.layouts import FIRING
@@ -71,7 +80,7 @@ class _OldNotice(msgspec.Struct, frozen=True):
     cut_short_since: float = math.inf
     had_reported: bool = False
     counts_from: float = -math.inf
-    lingering: tuple[tuple[str, str, float], ...] = ()
+    lingering: tuple[Lingering, ...] = ()
 
 
 def notices_from_0_6_0(observed: Plain, world: World) -> None:
@@ -129,7 +138,7 @@ def _timeline(stints: list[list[_OldNotice]]) -> list[Notice]:
                     if old.unready_since + UNREADY_S <= end < math.inf
                     else math.inf,
                     cut_short_since=old.cut_short_since,
-                    counts_from=old.counts_from,
+                    counts_from=longest([(ANY_CONDITION, old.counts_from)]),
                 )
             )
             before = stint
@@ -147,7 +156,7 @@ def _ledger(stints: list[list[_OldNotice]], in_inventory: str, time: float) -> L
             unready_until=end if old.unready_since < math.inf else math.inf,
             cut_short=old.cut_short,
             cut_short_since=old.cut_short_since,
-            counts_from=old.counts_from,
+            counts_from=longest([(ANY_CONDITION, old.counts_from)]),
         )
     notices = [one for stint in stints for one in stint][1:]
     firsts = [stint[0] for stint in stints[1:]]

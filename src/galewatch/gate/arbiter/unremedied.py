@@ -129,7 +129,7 @@ class Unremedied:
             return "dismissed", "the replicas do not blame it"
         if level.failing_since == NEVER:
             return "no errors", "too few of its instances show errors"
-        if level.symptoms and level.symptoms.dated < level.notices[-1].counts_from:
+        if level.symptoms and level.symptoms.dated < level.notices[-1].counts_from_for(action):
             return (
                 "too soon",
                 "a recording rule may still be averaging the errors of the pods that it replaced",
