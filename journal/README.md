@@ -291,7 +291,7 @@ Redesigns and checks that came of them:
 | [224](bug-224-console-rows-out-of-reach.md) | In the console, rows past the sixth cannot be reached, and counts and dates are false |
 | [225](bug-225-console-stop-out-of-reach.md) | In the console, Stop is missing with the gates down, Resume can be off the screen, and a long token locks the tab |
 | [226](bug-226-admitted-losses.md) | a power cut could pass for a torn write, and copies could overwrite each other |
-| [227](bug-227-acknowledged-without-effect.md) | an acknowledged patch could be set aside, and three limits that remain |
+| [227](bug-227-acknowledged-without-effect.md) | an acknowledged patch could be set aside, and two limits that remain |
 | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md) | 0.5.0 can start on a member that missed the upgrade, and act |
 | [229](bug-229-untraced-actions.md) | Actions against the fleet's script, and missed rollbacks, were never traced |
 | [230](bug-230-copies-pass-for-readings.md) | One or two readings can pass for three |
@@ -467,7 +467,7 @@ Redesigns and checks that came of them:
 | [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail (partly fixed) |
 | [463](bug-463-place-for-a-drain-that-never-ran.md) | a host that left kept its place for a drain that never ran |
 | [464](bug-464-notices-push-out-a-fact.md) | notices of unknown services pushed out the fact of a host that was about to join |
-| [465](bug-465-families-collide.md) | one new series in 8,191 pays the debt of a silent one with other labels (open) |
+| [465](bug-465-families-collide.md) | one new series in 8,191 paid the debt of a silent one with other labels |
 | [467](bug-467-removed-newcomer-takes-a-vote.md) | a newcomer that was removed still takes a log member's vote |
 | [468](bug-468-split-service-escapes-its-hold.md) | the upgrade splits a held service, and it is rolled back |
 | [469](bug-469-recovered-worker-has-its-old-address.md) | recovering a lost folder gives a worker its former address |
@@ -475,15 +475,24 @@ Redesigns and checks that came of them:
 | [471](bug-471-held-back-hosts-widen-a-budget.md) | Hosts that a held-back list lacks widen the drain budget |
 | [472](bug-472-a-shadows-rule-delays-a-rollback.md) | A shadow kind's recording rule delays a real rollback |
 | [473](bug-473-reasoner-exits-in-a-task.md) | A reasoner that exits in a task of its own ends the replicas |
-| [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version is ignored in silence |
+| [474](bug-474-deploy-notice-with-no-version.md) | A deploy notice with no version was ignored in silence |
 | [475](bug-475-plugin-prints-null.md) | A credential plugin that printed null fields never logged in |
-| [476](bug-476-flapping-inventory.md) | an inventory that shows another version for a moment makes a bad deploy immune (open) |
+| [476](bug-476-flapping-inventory.md) | an inventory that showed another version for a moment made a bad deploy immune |
 | [477](bug-477-turns-after-a-stop.md) | after a stop, older needs that take nothing hold a budget's room in turn |
-| [478](bug-478-no-repeats-on-full-disks.md) | a page that is delivered while all disks are full is not repeated (open) |
-| [479](bug-479-no-abort-while-every-gate-hangs.md) | a stop aborts nothing while every gate hangs (open) |
-| [480](bug-480-returned-host-while-halted.md) | halted gates miss the healthy run of a vetoed host that left and returned (open) |
+| [478](bug-478-no-repeats-on-full-disks.md) | a page that is delivered while all disks are full was not repeated |
+| [479](bug-479-no-abort-while-every-gate-hangs.md) | a stop aborted nothing while every gate hung |
+| [480](bug-480-returned-host-while-halted.md) | halted gates missed the healthy run of a vetoed host that left and returned |
 | [481](bug-481-a-timeout-swallows-a-cancellation.md) | A request that timed out swallowed its cancellation |
+| [482](bug-482-cordon-answered-502.md) | A cordon that was answered 502, and then aborted, counts as never made |
+| [483](bug-483-answer-cut-short.md) | A webhook's status is thrown away if its body is cut short |
+| [484](bug-484-send-starves-behind-add.md) | `send` did not return while another task kept adding, and its rejection could be lost |
+| [485](bug-485-reasoners-first-key.md) | A reasoner kept its first key and its first model's name for good |
+| [486](bug-486-pair-of-alertmanagers.md) | Behind a pair of Alertmanagers, an alert's end is ignored |
 | [487](bug-487-old-generation-after-a-restore.md) | answers from a restored log name the old generation (open) |
+| [487](bug-487-old-generation-in-answers.md) | answers from a restored log named the old generation, or none |
+| [488](bug-488-worker-added-again-elsewhere.md) | a worker that was added again elsewhere is dialled at its old address |
 | [489](bug-489-calls-after-a-restore.md) | a worker calls the target after a restore's stop (open) |
-| [488](bug-488-worker-added-again-elsewhere.md) | a worker that was added again elsewhere is dialled at its old address (open) |
-| [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread (open) |
+| [489](bug-489-permits-across-a-restore.md) | a worker's executor called the target after a restore's stop |
+| [490](bug-490-calls-that-never-end.md) | A Python reasoner's calls that ignored their cancellation held every turn |
+| [490](bug-490-swallowed-cancellation.md) | Calls that swallow their cancellation hold every turn |
+| [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread |
