@@ -13,7 +13,9 @@ And a firing copy was confirmed by any other 5 s later, although peers are 15 s 
 **Fix.** Each peer's last word is true, so a resolved ends a doubted firing. Only a repeat that comes a minute after the resolved confirms one, which is later than the fifth peer's copy. An alert that is a fact
 follows its last notification, unless that is a resolved from before it last began.
 
-**Tests.** `test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_peers_take_turns` is seeded over two to five peers. `test_a_look_alike_ends_once_the_slow_peer_has_resolved_it_too` replaces a test that required the bug.
+With that alone the hosts were undrained, and still paged in the 15 s of doubt. A doubted alert now counts as silent only after `unknown_after_s`, like a series with a stale marker.
+
+**Tests.** `test_a_slow_peers_copy_of_a_firing_alert_pages_only_if_no_word_follows_it`. `test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_peers_take_turns` is seeded over two to five peers. `test_a_look_alike_ends_once_the_slow_peer_has_resolved_it_too` replaces a test that required the bug.
 `test_a_late_copy_of_a_resolved_alert_clears_nothing` now spaces its notifications by 30 s, since at 10 s they are what three peers send.
 
 **Cost.** An alert that Alertmanager gave up for resolved, and that fires on with its first start, supports a new action up to a minute later, where it was 5 s. It blocks an undo at once, as before.

@@ -154,3 +154,26 @@ def test_a_failing_grafana_rule_leaves_all_its_alerts_unknown(subject):
     ]
     states.append(notify("firing", alertname="DatasourceError", rulename="hw_errors", **subject))
     assert states == ["firing", "clear", "unknown"]
+
+
+@pytest.mark.parametrize("catches_up", [False, True])
+def test_a_slow_peers_copy_of_a_firing_alert_pages_only_if_no_word_follows_it(catches_up):
+    rig = Rig(edited(("fires: {above: 10},", "samples: 1, fires: {above: 10},")))
+    began, alert = rig.time, variant(Origin.ALERT, {"alertname": "DiskFailing"})
+
+    def notify(value, ts):
+        rows = rig.index().rows([Event(ts, "hw_errors", host="h5", value=value)], "alertmanager", [alert])
+        rig.append(Kind.EVENTS, pack_frame([rows]))
+
+    notify(50, began)
+    assert rig.vote("drain_host", "h5") == ["act"]
+    rig.finish(rig.last_act())
+    rig.wait(10)
+    for value, ts in [(0, began + 10), (50, began), (0, began + 10)][: 2 + catches_up]:
+        notify(value, ts)
+        for _ in range(15):
+            rig.wait(1)
+            assert "silent under drain_host" not in rig.pages
+    for _ in range(130):
+        rig.wait(1)
+    assert ("silent under drain_host" in rig.pages) != catches_up
