@@ -59,9 +59,8 @@ class Paging:
             with contextlib.suppress(Unavailable):
                 if delivered := [number for number, delivery in self._unlogged.items() if delivery.taken]:
                     await self._gates.append(Paged(numbers=delivered))
-            with contextlib.suppress(
-                Unavailable
-            ):  # Full disks refuse that record, and repeats need a listing.
+            # Apart from that record, which full disks refuse, since repeats need a listing.
+            with contextlib.suppress(Unavailable):
                 if self.paged_index > listed or self._unlogged or time.monotonic() >= confirm_at:
                     asked, head = time.monotonic(), await self._log.barrier()
                     pages = await self._pages_at(head.index)
