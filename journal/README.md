@@ -496,3 +496,5 @@ Redesigns and checks that came of them:
 | [490](bug-490-calls-that-never-end.md) | A Python reasoner's calls that ignored their cancellation held every turn |
 | [490](bug-490-swallowed-cancellation.md) | Calls that swallow their cancellation hold every turn |
 | [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread |
+| [492](bug-492-kept-instances-hosts-widen-a-budget.md) | Under Prometheus, the hosts of kept instances still widened the drain budget |
+| [493](bug-493-alert-that-fires-twice-never-ends.md) | Behind three Alertmanagers, an alert that fired twice in a minute never ended |

@@ -209,6 +209,16 @@ def test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_pe
     assert states[-1] == "clear" and "firing" not in states[states.index("clear") :]
 
 
+TWICE_BEHIND_THREE_PEERS = (1, 1), (0, 11), (1, 1), (0, 11), (1, 34), (0, 41), (1, 34), (0, 11)
+"""Values and dates from real Alertmanagers. The last makes the second peer drop its own "resolved"."""
+
+
+def test_an_alert_that_fired_twice_ends_clear_though_its_last_resolved_is_of_the_first_time():
+    stage = alerting()
+    states = [notify(stage, value, START + ts, after_s=8) for value, ts in TWICE_BEHIND_THREE_PEERS]
+    assert states[-4:] == ["firing", "clear", "unknown", "clear"]
+
+
 def test_a_late_copy_of_a_firing_alert_supports_nothing_and_is_reported_as_lost():
     stage = alerting()
     states = [notify(stage, value, ts) for value, ts in ((1, START - 60), (0, START), (1, START - 60))]

@@ -133,7 +133,8 @@ class _Reading:
     def _unlisted_host(self, name: str) -> Host:
         """That of an instance which is kept."""
         host, taken = self._logged.hosts[name], self._directory.host_called
-        return replace(host, aliases=tuple(alias for alias in host.aliases if alias not in taken))
+        aliases = tuple(alias for alias in host.aliases if alias not in taken)
+        return replace(host, aliases=aliases, unlisted=True)
 
     def _tenants(self, targets: list[Target], services: list[Service]) -> list[Tenant]:
         names, logged = self._names, self._logged.tenants

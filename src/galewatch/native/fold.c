@@ -225,13 +225,13 @@ static inline bool is_sent_again(struct row *row, const struct sample *s, double
 }
 
 // A notification says how an alert stands now, so it is dated at its arrival. But Alertmanager's peers may
-// each send one, late. False for a "resolved" that is older than the alert's latest start, or than a firing
-// that has been confirmed. One that follows a doubted firing is that slow peer catching up.
+// each send one, late. False for a "resolved" that is older than a firing which is not in doubt. Any
+// "resolved" ends one that is: the peers share what was last sent, so it may be their last word.
 static bool hear_alert(const struct table *t, struct row *row, const struct sample *s) {
     const double sent_ts = smaller(s->sent_ts, s->time);
     if (s->value == 0) {
-        const bool is_outlived = !(row->flags & DOUBTED) && sent_ts <= row->ended && row->born < row->ended;
-        if (row->flags & FIRES && (sent_ts < row->born || is_outlived)) return false;
+        const bool is_old = sent_ts < row->born || (sent_ts <= row->ended && row->born < row->ended);
+        if (row->flags & FIRES && !(row->flags & DOUBTED) && is_old) return false;
         row->ended = larger(row->ended, sent_ts), row->flags &= ~DOUBTED;
     } else if (!isnan(s->value)) {
         // An alert that really fires again may keep its first start too. Only that one will be repeated.
