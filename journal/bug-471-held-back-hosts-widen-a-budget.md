@@ -14,4 +14,12 @@ it is in the size only if an action has taken it out. Marking it unready was rej
 **Cost.** Availability: while a source lists too few hosts by mistake, fewer are drained, and none under the default policy if it lists none. Both the loss and the budget page.
 A host has one more field, with a default. Holding a loss back is now a patch: 5 ms of CPU for 60 hosts and 0.26 s for 15,000, with the test rig's checkpoints (load average 39).
 
-**Not covered.** Services and tenants that are held back still count in the size of the rollback and throttle budgets. Marking them would restate every missing service in one patch, in which nothing is decided.
+## Tenants and services
+
+Those that were held back still counted in the size of the throttle and rollback budgets. The guard now marks them `unlisted` too, and a share is of the listed ones, and of the target itself.
+
+**Test.** `test_tenants_and_services_that_a_source_lacks_widen_no_budget_until_it_lists_them_again`. On real processes a file went from 40 tenants to 12, and eight surged.
+Three were throttled, and the other five once the file was whole again.
+
+**Cost.** While a source lists too few by mistake, the budgets are smaller, down to their `at_least`. Every missing service is restated in one patch, and again if it returns. Nothing is decided meanwhile.
+A gate takes 3 ms of CPU for 75 services, and 0.4 to 0.65 s for 7,500 with ten instances each, where it had no patch before (one run, load average 170).

@@ -2,6 +2,7 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from galewatch.discovery.guard import MISSING_S, REMEMBERED_S, REMEMBERED_STEP_S, Guard
 from galewatch.discovery.table import Table
@@ -46,7 +47,8 @@ def test_additions_and_versions_pass_while_a_loss_is_held_and_it_ends_when_they_
     versions = {name: service.version for name, service in logged.services.items()}
     assert versions == {f"s{n}": "v1" for n in range(10)} | {"s0": "v2", "s50": "v2"}
 
-    assert admit(guard, Table(), logged, 1).services == logged.services
+    kept = {name: replace(service, unlisted=True) for name, service in logged.services.items()}
+    assert admit(guard, Table(), logged, 1).services == kept
     assert admit(guard, fleet(range(10)), logged, 2).services == fleet(range(10)).services
     assert guard.held is None
 

@@ -9,7 +9,7 @@ from galewatch.discovery.guard import Guard
 from galewatch.discovery.table import Table
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.policy.inventory import Host, Inventory
+from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.world import Need
 from tests.cluster import small_inventory
 from tests.gate.rig import Followed, Rig, policy_with
@@ -359,3 +359,37 @@ def test_a_budget_pages_at_once_when_it_is_full_and_not_while_older_needs_hold_i
     assert "few the fleet" not in rig.pages
     rig.vote("drain_host", "h0")
     assert "few the fleet" in rig.pages
+
+
+@pytest.mark.parametrize("restores", [False, True])
+@pytest.mark.parametrize("of", ["tenant", "service"])
+def test_tenants_and_services_that_a_source_lacks_widen_no_budget_until_it_lists_them_again(of, restores):
+    def fleet(count):
+        services = [Service(name, "g", name, ("h0",), "v1") for name in names[:count]]
+        return Inventory([Host("h0", "r")], list(map(Tenant, names[:count])), services)
+
+    def follow(count):
+        logged = Table(rig.gate.world.topology.inventory())
+        rig.patch(**msgspec.to_builtins(logged.patch_to(guard.admit(Table(fleet(count)), logged, (), 0))))
+        rig.gate = Gate(rig.gate.checkpoint()) if restores else rig.gate
+
+    text = f"""
+format: 1
+signals: {{load: {{of: {of}}}}}
+conditions: {{busy: {{signal: load, fires: {{above: 2}}, clears: {{below: 1}}}}}}
+actions:
+  limit: {{target: {of}, when: [{{condition: busy, is: firing}}]}}
+  free: {{target: {of}, undoes: limit, when: [{{condition: busy, is: clear}}]}}
+rules: {{few: {{type: budget, action: limit, per: fleet, share: 0.25}}}}
+"""
+    names = [f"x{number}" for number in range(40)]
+    rig, guard = Rig(text.encode(), msgspec.json.decode(msgspec.json.encode(fleet(40)))), Guard()
+    follow(8)
+    assert guard.held
+    assert [bool(rig.request("limit", name).action) for name in names[:3]] == [True, True, False]
+    rig.send("load", 5, 5, 5, **{of: "x5"})
+    rig.wait(0.1)
+    assert rig.outcomes("limit", "x5") == ["few"]
+    follow(40)
+    rig.vote("limit", "x5")
+    assert {act.target for act in rig.live.values()} == {"x0", "x1", "x5"}

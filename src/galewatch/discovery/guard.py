@@ -2,7 +2,7 @@
 
 When a list lacks much of the fleet, nothing shrinks until the source shows it again or a person accepts the
 loss. And a subject with an action in force, which would be forgotten with it, stays until it has been missing
-for a minute. Additions always pass. A host that is kept is `unlisted`, and widens no budget.
+for a minute. Additions always pass. A subject that is kept is `unlisted`, and widens no budget.
 
 A list of scrape targets says less still: a service has none while it is recreated, and a host may be given a
 name long after it was listed by its address. So whatever it lacks stays for ten minutes, and a host that is
@@ -199,9 +199,11 @@ def _with_kept(kept: list[Subject], found: Table, logged: Table) -> Table:
         host = logged.hosts[name]
         aliases = tuple(alias for alias in host.aliases if alias not in taken)
         new.hosts.append(replace(host, aliases=aliases, unlisted=True))
-    new.tenants.extend(logged.tenants[name] for name in sorted(tenants - found.tenants.keys()))
+    new.tenants.extend(
+        replace(logged.tenants[name], unlisted=True) for name in sorted(tenants - found.tenants.keys())
+    )
     taken = _instance_aliases(new)
-    new.services.extend(_without_aliases(service, taken) for service in services)
+    new.services.extend(replace(_without_aliases(service, taken), unlisted=True) for service in services)
     return Table(new)
 
 

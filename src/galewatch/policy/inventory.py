@@ -45,6 +45,7 @@ class Tenant(_Item, frozen=True):
     by_label: bool = False
     """A label gave it to Kubernetes namespaces, so its id need not be a namespace's name."""
     protected: bool = False
+    unlisted: bool = False
 
 
 class Instance(_Item, frozen=True):
@@ -99,6 +100,7 @@ class Service(_Item, frozen=True):
     """Of its targets, if its id is a bare name. A namesake in another namespace then takes a longer id."""
     unconfirmed: bool = False
     """Its source sees none of its instances serve. Any of them may, whichever are `ready`."""
+    unlisted: bool = False
 
     def __post_init__(self) -> None:
         if type(self.version) is _NoVersion:

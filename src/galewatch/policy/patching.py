@@ -11,7 +11,7 @@ from msgspec import UNSET
 
 from galewatch.errors import Refusal
 from galewatch.policy.catalog import BLANK, SUBJECTS
-from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Update
+from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.topology import (
     TARGETS,
@@ -130,7 +130,7 @@ class Patcher:
         if not topology.groups:
             self._add_group(NO_GROUP)
         for tenant in patch.tenants:
-            self._put("tenant", tenant.id, tenant.id, tenant.protected)
+            self._put("tenant", tenant, tenant.id)
             _set(topology.tenants_by_label, tenant.id, tenant.by_label)
         for host in patch.hosts:
             self._put_host(host)
@@ -152,8 +152,8 @@ class Patcher:
 
     # Targets
 
-    def _put(self, of: Target, name: str, partition_by: str, protected: bool) -> int:
-        topology = self._topology
+    def _put(self, of: Target, item: Host | Tenant | Service, partition_by: str) -> int:
+        topology, name = self._topology, item.id
         if (slot := self._targets[of].get(name)) is None:
             slot = topology.slots.take(of, name, self._touched.named)
             self._targets[of][self._catalog.names(of)[slot]] = slot
@@ -162,8 +162,11 @@ class Patcher:
             self._touch(of, slot)
             if of != "service":
                 self._choose_deciders(of, slot)
-        if _set(topology.protected[of], name, protected):
+        if _set(topology.protected[of], name, item.protected):
             self._touch(of, slot)
+        if _set(topology.unlisted[of], name, item.unlisted):
+            self._touch(of, slot)
+            self._touched.relisted.add(of)
         return slot
 
     def _remove(self, of: Target, name: str) -> None:
@@ -173,11 +176,11 @@ class Patcher:
         elif of == "host":
             self._place_host(slot, "", True)
             self._set_host_aliases(name, ())
-            topology.unlisted_hosts.pop(name, None)
         else:
             topology.tenants_by_label.pop(name, None)
         del self._targets[of][name]
         topology.protected[of].pop(name, None)
+        topology.unlisted[of].pop(name, None)
         for column in topology.deciders(of):
             column[slot] = BLANK
         topology.slots.retire(of, slot)
@@ -185,11 +188,9 @@ class Patcher:
         self._touch(of, slot)
 
     def _put_host(self, host: Host) -> None:
-        slot = self._put("host", host.id, host.rack, host.protected)
-        self._place_host(slot, host.rack, host.ready)
-        if _set(self._topology.unlisted_hosts, host.id, host.unlisted):
-            self._touch("host", slot)
+        if host.unlisted != (host.id in self._topology.unlisted["host"]):
             self._touched.racks[host.rack] = None
+        self._place_host(self._put("host", host, host.rack), host.rack, host.ready)
         self._set_host_aliases(host.id, host.aliases)
 
     def _place_host(self, slot: int, rack: str, ready: bool) -> None:
@@ -215,7 +216,7 @@ class Patcher:
 
     def _put_service(self, service: Service) -> None:
         topology, touched, is_new = self._topology, self._touched, service.id not in self._topology
-        slot = self._put("service", service.id, service.group, service.protected)
+        slot = self._put("service", service, service.group)
         group = topology.group_numbers[service.group]
         if not is_new and (old := self._columns["group"].item(slot)) != group:
             touched.regrouped.append((topology.groups[old], service.group))

@@ -91,6 +91,8 @@ class Touched(msgspec.Struct):
     """Those that joined, left, or changed in a way that can bear on an action."""
     racks: dict[str, None] = {}
     """Those that have more or fewer ready hosts, or unlisted ones."""
+    relisted: set[Target] = set()
+    """The sorts of which a target became unlisted, or was listed again."""
     regrouped: list[tuple[str, str]] = []
     """Pairs of groups. The second must now read series that have a past, which the first was reading."""
     new_groups: list[str] = []
@@ -131,7 +133,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     former: list[Freed] = []
     namespaces: dict[int, str] = {}
     unconfirmed: dict[int, bool] = {}
-    unlisted_hosts: dict[str, bool] = {}
+    unlisted: dict[Target, dict[str, bool]] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -159,7 +161,8 @@ class Topology(Mapping[str, Service]):
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
         self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
-        self.unconfirmed, self.unlisted_hosts = stored.unconfirmed, stored.unlisted_hosts
+        self.unconfirmed = stored.unconfirmed
+        self.unlisted = {of: stored.unlisted.get(of, {}) for of in TARGETS}
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
         }
@@ -208,7 +211,7 @@ class Topology(Mapping[str, Service]):
             former=self.former.epochs,
             namespaces=self.namespaces,
             unconfirmed=self.unconfirmed,
-            unlisted_hosts=self.unlisted_hosts,
+            unlisted=self.unlisted,
         )
 
     def fit_catalog(self) -> None:
@@ -425,6 +428,7 @@ class Topology(Mapping[str, Service]):
             version_by_label=slot in self.version_by_label,
             namespace=self.namespaces.get(slot),
             unconfirmed=slot in self.unconfirmed,
+            unlisted=name in self.unlisted["service"],
         )
 
     def _instance(self, slot: int) -> Instance:
@@ -454,12 +458,17 @@ class Topology(Mapping[str, Service]):
                 self.host_aliases(name) or (),
                 ready=name not in self.unready_hosts,
                 protected=name in self.protected["host"],
-                unlisted=name in self.unlisted_hosts,
+                unlisted=name in self.unlisted["host"],
             )
             for name in self._names("host")
         ]
         tenants = [
-            Tenant(name, name in self.tenants_by_label, name in self.protected["tenant"])
+            Tenant(
+                name,
+                by_label=name in self.tenants_by_label,
+                protected=name in self.protected["tenant"],
+                unlisted=name in self.unlisted["tenant"],
+            )
             for name in self._names("tenant")
         ]
         return Inventory(hosts, tenants, list(self.values()))

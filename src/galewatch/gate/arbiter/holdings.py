@@ -108,7 +108,7 @@ class Holdings:
         self._used = Counter[tuple[Pool, str]]()
         """By pool and scope."""
         self._shares: dict[str, Share] = {}
-        hosts = *silent_hosts, *world.topology.unready_hosts, *world.topology.unlisted_hosts
+        hosts = *silent_hosts, *world.topology.unready_hosts, *world.topology.unlisted["host"]
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
 
@@ -178,20 +178,21 @@ class Holdings:
             if of == "service":
                 queues.append(keep_queue(name))
         for name, rule in self._budgets.items():
+            of = self._world.policy.actions[rule.action].target
             if rule.per == "rack":
                 queues += (one for rack in touched.racks for one in _budget_queues(name, _rack_scope(rack)))
-            elif touched.racks or touched.joined[self._world.policy.actions[rule.action].target]:
+            elif touched.racks or touched.joined[of] or of in touched.relisted:
                 queues += _budget_queues(name, FLEET)
         return queues
 
     def _is_absent(self, of: Target, target: str) -> bool:
-        """Whether it is a host that widens a budget only if an action takes it out."""
+        """Whether it widens a budget only for itself, or as a host that an action has taken out."""
         topology = self._world.topology
-        return of == "host" and (target in topology.unready_hosts or target in topology.unlisted_hosts)
+        return target in topology.unlisted[of] or (of == "host" and target in topology.unready_hosts)
 
     def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
         is_unready = of == "host" and target in self._world.topology.unready_hosts
-        if (is_absent := self._is_absent(of, target)) and not is_unready:
+        if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
             yield _UNLISTED
         rack = self._world.topology.rack_of(target) if of == "host" else ""
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
@@ -243,6 +244,7 @@ class Holdings:
         """How much the other targets in this one's scope take of a budget, and its limit.
 
         A share of hosts is of those that are ready and listed, or that an action took out, as this one would.
+        One of services or tenants is of those that are listed, and this one.
         """
         return self._use(Pool("budget", name, with_shadows, self._rack(self._budgets[name], target)), target)
 
@@ -259,7 +261,10 @@ class Holdings:
             in_fleet = size - len(topology.unready_hosts)
             size = topology.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
             size -= self._used[_UNLISTED, scope]
-            size += others_in(Pool("unready", "", budget.with_shadows)) + self._is_absent(of, target)
+            size += others_in(Pool("unready", "", budget.with_shadows))
+        else:
+            size -= len(topology.unlisted[of])
+        size += self._is_absent(of, target)
         return others_in(budget), max(rule.at_least, share_of(rule.share, size))
 
     def budget_queue(self, name: str, target: str, with_shadows: bool) -> str:
