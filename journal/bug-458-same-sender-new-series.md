@@ -14,3 +14,5 @@ another variant before the fix, and 24 in 36,613 denser ones after it. Each of t
 a pod's `host.name`. Those still start afresh at the upgrade, and page.
 
 **Cost.** Reading a new OTLP series whose point names a subject took 17 µs of CPU in place of 11 over 100,000 series, and 23 in place of 12 over 1,000, at a load of 29. The meaning is then kept. Others are unchanged.
+
+**Still open.** Those label sets. `test_458_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.

@@ -15,3 +15,5 @@ condition, even one that no rule reports.
 **Cost.** Stored notices and ledgers have another layout than earlier builds of 0.7.0. The same traces are read as before, and the time was not measured.
 
 **Not covered.** Among entries of `hosts`, a shadow with a lower `on_more_than` on the *same* condition still makes the real kind wait.
+
+**Still open.** The shadow with a lower share. `test_472_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.

@@ -14,3 +14,5 @@ and OTLP exporters only log a refusal. Taking it for a deploy of an unnamed vers
 **Test.** `tests/gateway/test_notices_without_versions.py`.
 
 **Cost.** One more pass over the details of a request that has deploy notices.
+
+**Still open.** Unless the notice is sent again, the next rollback skips its version. `test_474_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.

@@ -24,3 +24,5 @@ and opens all 9,000 other slots (one run each, load average 41). A case has two 
 
 **Not covered.** Needs that had votes and then get none hold the room for a second slot. More than 64 silent ones take a slot more for each 64-fold. After a wasted slot, needs that never had votes race.
 Needs that are dismissed still take their turns one by one, each for as long as its calls take.
+
+**Still open.** The second slot, for needs that had votes. `test_477_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.

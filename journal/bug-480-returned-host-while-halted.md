@@ -12,3 +12,5 @@ and would then keep out the policy that mends it. So once an entry has been set 
 **Tests.** `test_a_healthy_run_of_a_host_that_has_returned_ends_it_while_the_gates_are_halted` and `test_a_look_at_a_veto_that_fails_costs_a_halted_gate_one_entry`.
 
 **Cost.** One reading of each veto's premises a second, only while halted, and a flag in the checkpoint.
+
+**Still open.** The veto that stands after another entry was set aside. `test_480_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.

@@ -1,0 +1,98 @@
+"""Bounds and waits that fixes left. Each varies the test of its fix."""
+
+from galewatch.evidence import early
+from galewatch.gate import records
+from galewatch.log.entries import Kind
+from tests.evidence.stage import Stage, fleet
+from tests.evidence.test_early_facts import is_held, say
+from tests.formats.test_series_identity import decoded
+from tests.gate.pods import Web
+from tests.gate.rig import Rig, policy_with
+from tests.gate.test_budgets import stopped_with
+from tests.gate.test_end_of_a_veto import SPARE, cancel_drain, halt, is_vetoed
+from tests.gate.test_samples_by_host import HOSTS, RULE
+from tests.gate.test_shadow_echoes import INTERVAL
+from tests.known_bugs.test_what_fixes_left import still_open
+
+
+@still_open("bug 477: a need whose votes have lapsed keeps its place for a second slot")
+def test_477_older_needs_that_had_votes_and_get_no_more_delay_another_by_one_slot_at_most():
+    rig = stopped_with(hosts := ["h0", "h1", "h39"])
+    for host in hosts[:2]:
+        rig.vote("drain_host", host)
+    for _ in range(7):
+        rig.fail(*hosts)
+        rig.wait(10)
+    rig.record(records.Stop(False))
+    for _ in range(15):
+        rig.wait(1)
+        rig.vote("drain_host", "h39")
+    assert [act.target for act in rig.live.values()] == ["h39"]
+
+
+@still_open("bug 472: the wait for a rule's old errors is by condition, and the lowest share sets it off")
+def test_472_a_shadow_with_a_lower_share_delays_no_real_rollback_of_entries_of_hosts():
+    shadow = (
+        "rollback_early: {target: service, reverts_deploy_within_s: 900,"
+        " when: [{condition: service_errors, is: firing, on_more_than: 0.1}]}"
+    )
+    web = Web(policy=policy_with(actions=[shadow]) + INTERVAL)
+    web.scrape(good=HOSTS[1:], bad=HOSTS[:1], times=10, variant=RULE)
+    web.deploy("v2")
+    web.scrape(bad=HOSTS, times=10, variant=RULE)
+    assert web.proposed == ("v2", "v1")
+
+
+@still_open("bug 480: once a halted gate has set an entry aside, it looks at a veto only when a series moves")
+def test_480_a_healthy_run_of_a_returned_host_ends_its_veto_in_a_halt_that_sets_another_entry_aside():
+    rig = Rig()
+    rig.patch(hosts=[SPARE])
+    cancel_drain(rig, "spare")
+    halt(rig)
+    rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
+    rig.patch(remove={"hosts": ["spare"]})
+    rig.patch(hosts=[SPARE])
+    rig.wait(1)
+    rig.heal("spare")
+    rig.wait(2)
+    rig.fail("spare")
+    rig.record(records.Stop(False))
+    assert not is_vetoed(rig)
+
+
+@still_open("bug 474: a notice with no version pages, and counts for nothing")
+def test_474_no_rollback_skips_a_deploy_whose_notice_named_no_version():
+    web = Web()
+    web.scrape(HOSTS, times=10)
+    web.deploy(None)
+    web.scrape(HOSTS, times=10)
+    web.deploy("v3")
+    web.scrape(bad=HOSTS, times=10)
+    assert web.proposed != ("v3", "v1")
+
+
+@still_open("bug 464: a host that has yet to join keeps only so many statements")
+def test_464_a_host_that_joins_with_too_many_tests_running_is_held_until_the_last_has_ended():
+    stage, tests = Stage(), [f"disk {number}" for number in range(early.EVENTS_MAX + 1)]
+    for test in tests:
+        say(stage, 1, test)
+    stage.edit(inventory=fleet(hosts=5))
+    for test in tests[1:]:
+        say(stage, 0, test)
+    assert is_held(stage)
+
+
+@still_open("bug 464: notices of services that have yet to join are dropped past a bound")
+def test_464_notices_of_other_unlisted_services_push_out_none_of_one_that_is_about_to_join(monkeypatch):
+    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    web = Web()
+    for name in "new", *(f"elsewhere-{number}" for number in range(5)):
+        web.send("deploy", None, service=name, text="v2")
+    web.patch(services=[{"id": "new", "group": "g", "tenant": "t", "hosts": ["h0"], "version": "v1"}])
+    assert web.gate.shard.seen.histories.of("new")[-1].version == "v2"
+
+
+@still_open("bug 458: some label sets are hashed otherwise than 0.6.0 did, and start afresh at the upgrade")
+def test_458_a_series_with_host_beside_its_pods_host_name_is_the_same_as_under_0_6_0():
+    resource, under_0_6_0 = {"service": "web", "host": "h0", "pod": "web-x7k2p"}, 1798711385797820417
+    assert decoded("error_rate", resource, {"host.name": "web-x7k2p"}).variants == [under_0_6_0]
