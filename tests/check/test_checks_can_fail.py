@@ -1641,6 +1641,15 @@ def drain_on_evidence_that_was_set_aside(scene):
     scene.act("drain_host", "h0")
 
 
+@breaks(Check.LOOK_ALIKE)
+def drain_though_a_burn_in_began_in_an_entry_that_was_set_aside(scene):
+    burn_in(scene, 1)
+    scene.seen.append(SetAside(scene.head, 1, stops=True))
+    scene.order(Stop(False))
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
 @breaks(Check.HELD)
 def drain_after_an_entry_was_set_aside(scene):
     scene.seen.append(SetAside(scene.head, 1, stops=True))

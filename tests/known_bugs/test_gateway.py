@@ -19,14 +19,11 @@ def test_227_a_forgotten_producers_first_batch_is_not_stored_twice():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 227: nothing folds a frame that is set aside"
+    strict=True, raises=AssertionError, reason="bug 227: only the facts of a frame that is set aside count"
 )
-def test_227_an_acknowledged_fact_counts_though_its_frame_was_set_aside():
+def test_227_an_acknowledged_deploy_counts_though_its_frame_was_set_aside():
     rig = Rig()
-    rig.fail("h5")
-    frame = pack_frame([rig.index().rows([Event(rig.time, "burn_in", host="h5", value=1)])])
+    service = min(rig.gate.world.targets["service"])
+    frame = pack_frame([rig.index().rows([Event(rig.time, "deploy", service=service, text="new")])])
     rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, frame)))
-    twin = Rig()
-    twin.fail("h5")
-    twin.append(Kind.EVENTS, frame)
-    assert rig.gate.seen.facts == twin.gate.seen.facts
+    assert rig.gate.seen.notices(service)[-1].version == "new"

@@ -218,7 +218,7 @@ def heard(
         if new.value not in holding:
             return facts, False
         if _OVERFLOW in known or (spare := _spare(facts, holding)) is None:
-            return _overflowed(facts, known, new), not (
+            return unkept(facts, new.position), not (
                 _OVERFLOW in known and facts[known.index(_OVERFLOW)].forgotten
             )
         facts = facts[:spare] + facts[spare + 1 :]
@@ -325,11 +325,12 @@ def _spare(facts: Facts, holding: Container[float]) -> int | None:
     return next((at for at, one in enumerate(facts) if not _holds(one, holding)), None)
 
 
-def _overflowed(facts: Facts, known: list[int], new: Statement) -> Facts:
-    """A statement that holds an action back, and finds no room, leaves the fact in doubt."""
+def unkept(facts: Facts, position: int) -> Facts:
+    """A statement that holds an action back, and cannot be kept, leaves the fact in doubt."""
+    known = list(map(_labels_of, facts))
     at = known.index(_OVERFLOW) if _OVERFLOW in known else len(facts)
-    first, _ = (facts[at].forgotten if at < len(facts) else None) or (new.position, 0)
-    return *facts[:at], Fact((), (first, new.position), _OVERFLOW), *facts[at + 1 :]
+    first, _ = (facts[at].forgotten if at < len(facts) else None) or (position, 0)
+    return *facts[:at], Fact((), (first, position), _OVERFLOW), *facts[at + 1 :]
 
 
 def _spanning(some: Positions | None, more: Sequence[Statement]) -> Positions:

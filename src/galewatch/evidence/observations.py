@@ -6,6 +6,7 @@ Invariants:
 - What a checkpoint may still be encoding is replaced, and never changed in place.
 """
 
+import contextlib
 import copy
 import math
 import weakref
@@ -31,6 +32,7 @@ from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
 from galewatch.evidence.unlisted import Gap, Newcomer, Rations, Unlisted
 from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, origin_of
+from galewatch.log.entries import Entry
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
@@ -300,6 +302,30 @@ class Observations:
                 cursor.next = at + 1
 
         return fold_before
+
+    def salvage_facts(self, entry: Entry) -> bool:
+        """Of an entry that is set aside, since a fact may never be stated again. Returns whether it had any.
+
+        What the gates failed on may fail again here, and must not keep them from passing the entry.
+        """
+        try:
+            resolver = Resolver(Samples.read([entry]))
+            resolver.resolve_before(_BEYOND_ALL, self.world)
+            samples = resolver.samples
+            rows = samples.facts_among(self.world)
+        except Exception:
+            return False
+        for at in rows:
+            try:
+                self._hear(samples, at, entry.time)
+            except Exception:
+                with contextlib.suppress(Exception):
+                    self._doubt(samples.series.item(at), samples.value.item(at), samples.positions.item(at))
+        return bool(rows)
+
+    def _doubt(self, series: int, value: float, position: int) -> None:
+        if self.world.present[series] and value in self._holding.get(self.world.signal_of(series), ()):
+            self.set_facts(series, facts.unkept(self.facts.get(series, ()), position), position)
 
     def _awaits_its_turn(self, series: int) -> bool:
         """Whether the verdict that its samples bear on is put off, and so will take them in anyway."""

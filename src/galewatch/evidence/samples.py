@@ -161,6 +161,16 @@ class Samples:
         resolver.samples.annotate(world.deploys_among(resolver.samples.series).tolist(), world.policy.signals)
         return resolver.samples
 
+    def facts_among(self, world: World) -> list[int]:
+        """The rows that state a fact, also of a subject that has no series. The run must be resolved."""
+        signals = {name for name, signal in world.policy.signals.items() if signal.role == "fact"}
+        self.annotate(np.flatnonzero(self.series == STRAY).tolist(), signals)
+        numbers = [one for one in np.unique(self.series).tolist() if world.signal_of(one) in signals]
+        strays = [position for position, key in self.strays.items() if key[0] in signals]
+        is_fact = np.isin(self.series, numbers) | ((self.series == STRAY) & np.isin(self.positions, strays))
+        rows: list[int] = np.flatnonzero(is_fact).tolist()
+        return rows
+
     def select(self, rows: Integers | NDArray[np.bool_] | slice) -> "Samples":
         columns = self.positions[rows], self.series[rows], self.ts[rows], self.value[rows]
         return self.with_rows(columns, *(None if its is None else its[rows] for its in self.optional_columns))

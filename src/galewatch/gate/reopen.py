@@ -109,6 +109,8 @@ class Reopening:
             if is_skipped:
                 for entry in run:
                     self.clock.advance(entry)
+                    if not self.ignored_labels:  # Those releases took nothing from it.
+                        self._shard.salvage_facts(entry)
             else:
                 self._refold(list(run))
 

@@ -1,7 +1,7 @@
 """Runs inside each gate process of a test's cluster, as `sitecustomize`, and plants what the test asks for.
 
-A record whose text has `plant:HOW:NAMES:` makes the named machines' gates go wrong on it. Files beside this
-one turn on the rest.
+A record whose text has `plant:HOW:NAMES:` makes the named machines' gates go wrong on it. Every gate fails on
+the events of the producer `poison`. Files beside this one turn on the rest.
 """
 
 import errno
@@ -36,6 +36,8 @@ def plant_in_gate(name):
 
     def read_as_planted(entry):
         planted = re.search(rb"plant:(\w+):([\w,]+):", entry.payload) if entry.holds_record else None
+        if entry.batches and entry.count and any(one.producer == "poison" for one in entry.batches):
+            raise OverflowError("planted")
         if planted is None or name not in planted[2].decode().split(","):
             return entry
         if planted[1] == b"crash":

@@ -1,6 +1,7 @@
 """Real gates that raise, crash or compute something else, on a record that the test plants."""
 
 import shutil
+import time
 
 import pytest
 
@@ -104,3 +105,14 @@ def test_gates_that_replay_from_an_older_seal_pass_over_the_same_records(cluster
             shutil.rmtree(cluster.folder / "data" / name / "seals")
     assert cluster.decisions()[: len(before)] == before
     assert not is_stopped(cluster)
+
+
+def test_a_look_alike_in_a_batch_that_is_set_aside_holds_its_action_back_after_the_resume(cluster):
+    event = {"ts": time.time(), "signal": "burn_in", "host": "h38", "value": 1}
+    cluster.json("POST", "/v1/events?producer=poison&seq=1", event)
+    eventually(lambda: is_stopped(cluster), "the stop")
+    cluster.wait_ready()
+    cluster.json("POST", "/v1/resume", {})
+    cluster.send(samples("hw_errors", 50, host="h38"))
+    assert cluster.decided("drain_host", "h38", "no_action")["rule"] == "unless"
+    assert "h38" not in called(cluster)

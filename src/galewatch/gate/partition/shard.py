@@ -25,6 +25,7 @@ from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.roster import Roster, Worker, replica_name
 from galewatch.gate.support import Vote
 from galewatch.gate.timers import NEVER
+from galewatch.log.entries import Entry
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
@@ -185,6 +186,13 @@ class Shard:
                 self.dismissals.pop(need, None)
                 if since is not None and is_recovery(found, since):
                     partition.recovered(need, position)
+
+    def salvage_facts(self, entry: Entry) -> bool:
+        """As after a patch, the needs that they bear on are only looked at in the next step."""
+        self._is_patching = True
+        had_any = self.seen.salvage_facts(entry)
+        self._is_patching = False
+        return had_any
 
     def examine(self, needs: Iterable[Need]) -> None:
         """Reads their evidence again at the next step."""
