@@ -140,5 +140,4 @@ These fixes are left to try, by harm and smallness together. Sizes are estimates
 | Bug 235 | A stop waits | Raise `reserve_bytes` from 16 to about 200 MiB | 2 | That much of each disk: 1 GB for five members on one host, and for each cluster of the tests |
 | Item 3 | Segments lie beneath a later mount | Keep segments while the archive is on the root's or the data's file system | 15 | Such an archive frees no room |
 | Bug 227, producers | A first batch is stored twice | Keep a hash of each forgotten name, and answer `too_old` | 80 | 16 bytes a name for ever, as the index of decisions grows |
-| Bug 227, set aside | After `resume`, a lost look-alike holds nothing back | Put the facts that the frame names in doubt, if it can be read | 60 | Those subjects wait for a statement |
 | Bug 235, clocks | The agent is blind | Slow log time further while four clocks agree, and time slots and freshness by steady time | 150 | A change of rules |

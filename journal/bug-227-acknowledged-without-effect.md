@@ -22,12 +22,34 @@ The cost is that a series which is new since then needs `columns.v2`. A cluster 
 If not, it has forgotten nobody, and the client goes on as before. If so, and a copy may have arrived, the client raises `BatchInDoubt` with the batch. A patch raises `Unavailable`, and a batch with expired
 numbers gets that `gap` in place of `stale`. The generation would not have told: a producer that resumes has seen none. `test_a_batch_in_doubt_is_not_stored_again_once_its_producer_is_forgotten` holds it.
 
+**Facts in a frame that is set aside.** A model-run review found by reading that a look-alike in such a frame held nothing back after the `resume`.
+It proposed to put those facts in doubt. But the log says what they are, so `Gate.set_aside` now takes them one by one, in their own place, with the fold's own code.
+That covers labels, aliases and subjects that have yet to join. No need is examined until the next step. Workers are fed nothing of the frame, so their sessions end and they fetch the evidence.
+A frame that raises as it is decoded gives nothing. A look-alike that raises again leaves its fact in doubt, if its subject is listed. Frames that 0.6.0 or earlier set aside stay as they were.
+The checker now keeps such a frame's facts too. `tests/gate/test_facts_set_aside.py` holds it, and on real processes `test_a_look_alike_in_a_batch_that_is_set_aside_holds_its_action_back_after_the_resume`.
+
+Passing such an entry took 0.6 ms of CPU. It now takes 2 ms with one fact, 6 ms with 65,536 samples, and 0.7 s with 50,000 facts, where folding those takes 0.4 to 0.7 s. Those are single runs at a load of 135.
+There is a new risk: the frame is now read. Exceptions are caught, but a fault that kills or hangs the process in the decoder or in the facts' code would do so again at that entry. None is known.
+
 | Still open | Why |
 |---|---|
 | A forgotten producer's first batch is stored twice | To tell a repeat from a new producer's batch is to test membership in a set that grows without limit. Bounded memory must err, by storing twice or by refusing new producers. Fingerprints would only move the limit |
-| A batch of events that is set aside counts for nothing | The log acknowledges it with no gate, as it must, and the gates cannot fold it. Actions stop, and a person is paged |
+| The samples and deploy notices of a batch that is set aside count for nothing | The log acknowledges it with no gate, as it must, and the gates cannot fold it. Actions stop, and a person is paged |
 
-For producers nothing was built. A request that said when it was first sent could be refused if the log has since forgotten
+For producers, a client was tried that asks before it resends a batch 1. It sends a number that cannot be next, and raises `BatchInDoubt` if the `gap` says that the producer may be forgotten.
+It ran against the client tests' stand-in, which judges with the log's code:
+
+| Batch 1 | Today | Asking first |
+|---|---|---|
+| Answer lost, producer forgotten, resent in a later call | Stored twice | Stored once |
+| The same, resent within one call | Stored twice | Stored twice |
+| Never arrived because of an outage, and the table is full | Stored | Dropped, with `BatchInDoubt` |
+| Of a new producer with a given name, and the table is full | Stored | Dropped, with `BatchInDoubt` |
+
+A table that is full stays full, so the last two rows would be ordinary use, while the first takes 65,536 producers within one doubt. It was not kept.
+A filter of forgotten names was only calculated: with 16 MiB and seven hashes it refuses 0.2% of new producers after 10 million names, and 19% after 30 million.
+
+A request that said when it was first sent could be refused if the log has since forgotten
 anyone that recent. That is a new protocol, it helps no present sender, and it leaves the sender as unsure as before.
 
 Folding a frame again later was tried on a gate in process: a fact of 1 set aside, then 0, then the frame again. The statements ended
@@ -35,14 +57,14 @@ in the order 0, 1 where the log has 1, 0, also when the sender's times differed.
 Folding it in its own place would change decisions that were seen. Leaving out only the failing events was not built: a gate's state is
 undefined after a failure, so each halving is a restart from a seal, on which two gates must agree in the log.
 
-**Why each stays.** These are arguments. Nothing more was built for them.
+**Why each stays.** These are arguments.
 
 - *Producers.* After k names, a ledger of b bits is in the same state for two different sets of them once k is large enough. Batch 1 under a name in only one set must be stored in one history and not in the other.
   The whole log does hold the answer. But each new producer's first batch would then wait for a search of it, or of an index that grows for ever, and fail while the archive is down.
   A page would come for every new name once any had been forgotten. A repeat of any later batch is refused with `gap`.
 - *A batch that is set aside.* Its effect is defined as what the gate's code makes of it, and that code has failed on it on two machines. No rule in the same code can supply the result.
   Acknowledging only after a fold would break the promise that events are taken with every gate down. The batch stays in the log, actions stop and a person is paged, which is the rule where the evidence cannot tell.
-  The part of a frame that the gates could have folded is lost to them too, and that is not proved to be necessary.
+  The samples and notices that the gates could have folded are lost to them too, and that is not proved to be necessary.
 
 **Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`. The two that remain are
 in `tests/known_bugs/test_gateway.py`.
