@@ -13,6 +13,7 @@ It also paged falsely. After an outage during a stop, `resume` paged `rollback_b
 **Fix.** Opening a slot and committing are now separate questions, in a budget's own queue as after a stop. When a need that held room is escalated, the next 64 open their slots side by side, and still commit in turn.
 Of those, one whose votes have never been enough holds no room, since the replicas have had a slot's time for it. One whose votes have only lapsed keeps its place.
 Waiting behind older needs pages after the usual 60 s. The first in a queue looks again when the room has gone, so a full budget with `page` still pages at once.
+Only in a budget's queue: at first an `exclusive` rule's looked too, for nothing, which `test_a_rollbacks_own_rollout_wakes_only_the_drains_whose_hosts_it_touches` caught.
 
 Opening every waiting need's slot whenever there is room would be simpler. It was rejected, since each freed place in a storm would cost thousands of calls.
 

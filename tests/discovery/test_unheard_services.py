@@ -180,4 +180,4 @@ def test_a_host_under_test_is_not_drained_when_a_target_gives_it_a_name(monkeypa
 def test_the_host_of_an_instance_that_is_only_kept_widens_no_budget(monkeypatch):
     rig = Followed(monkeypatch, MACHINES + web("here", range(3)) + web("there", range(20, 80)))
     rig.read(MACHINES + web("here", range(3)))
-    assert set(rig.gate.world.topology.unlisted_hosts) == {f"box{n}" for n in range(20, 80)}
+    assert set(rig.gate.world.topology.unlisted["host"]) == {f"box{n}" for n in range(20, 80)}

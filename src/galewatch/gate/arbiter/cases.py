@@ -18,6 +18,7 @@ from typing import Literal
 
 import msgspec
 
+from galewatch.gate.arbiter.holdings import is_budget_queue
 from galewatch.gate.arbiter.sequence import Slot
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.timers import NEVER, Timers
@@ -154,10 +155,9 @@ class Cases:
             if queue := self._queues.get(name):
                 _, first = queue[0]
                 places = int(min(len(queue), max(0, room(self[first].places[name], first, name))))
-                # With no room the first still looks, to page for a budget that older needs have now filled.
-                self.due.update(
-                    need for _, need in queue[: places or 1] if not places or need not in self.open
-                )
+                self.due.update(need for _, need in queue[:places] if need not in self.open)
+                if not places and is_budget_queue(name):
+                    self.due.add(first)  # It pages for a budget that older needs have now filled.
         self._woken.clear()
         due = sorted(
             (not case.has_waited, case.ticket, need) for need in self.due if (case := self.by_need.get(need))

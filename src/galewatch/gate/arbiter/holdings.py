@@ -65,6 +65,10 @@ def _budget_queues(rule: str, scope: str) -> list[str]:
     return [f"budget {rule} {scope}{sort}" for sort in _QUEUE_SORTS]
 
 
+def is_budget_queue(queue: str) -> bool:
+    return queue.startswith("budget ")
+
+
 def _scope(rule: Budget, rack: str) -> str:
     return _rack_scope(rack) if rule.per == "rack" else FLEET
 
