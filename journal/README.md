@@ -488,13 +488,11 @@ Redesigns and checks that came of them:
 | [484](bug-484-send-starves-behind-add.md) | `send` did not return while another task kept adding, and its rejection could be lost |
 | [485](bug-485-reasoners-first-key.md) | A reasoner kept its first key and its first model's name for good |
 | [486](bug-486-pair-of-alertmanagers.md) | Behind a pair of Alertmanagers, an alert's end is ignored |
-| [487](bug-487-old-generation-after-a-restore.md) | answers from a restored log name the old generation (open) |
 | [487](bug-487-old-generation-in-answers.md) | answers from a restored log named the old generation, or none |
 | [488](bug-488-worker-added-again-elsewhere.md) | a worker that was added again elsewhere is dialled at its old address |
-| [489](bug-489-calls-after-a-restore.md) | a worker calls the target after a restore's stop (open) |
 | [489](bug-489-permits-across-a-restore.md) | a worker's executor called the target after a restore's stop |
 | [490](bug-490-calls-that-never-end.md) | A Python reasoner's calls that ignored their cancellation held every turn |
-| [490](bug-490-swallowed-cancellation.md) | Calls that swallow their cancellation hold every turn |
 | [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread |
 | [492](bug-492-kept-instances-hosts-widen-a-budget.md) | Under Prometheus, the hosts of kept instances still widened the drain budget |
 | [493](bug-493-alert-that-fires-twice-never-ends.md) | Behind three Alertmanagers, an alert that fired twice in a minute never ended |
+| [495](bug-495-body-that-hangs.md) | a webhook's status is not used while its body hangs |

@@ -6,7 +6,7 @@ A target answered 202, and died inside the body. It came back and said `void`, a
 
 **Cause.** `Caller.call` reports an error in reading the body as no answer.
 
-**Fix.** For `execute` and for pages the status is the answer, and a body that breaks off, is too large or never ends counts as empty. `settle` and an inventory's URL still need theirs.
+**Fix.** For `execute` and for pages the status is the answer, and a body that breaks off, is too large or outlasts the call counts as empty. `settle` and an inventory's URL still need theirs.
 
 **Test.** `test_a_status_stands_though_its_body_is_cut_short_unless_the_body_is_the_answer`.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `Caller.call` hands over the status only once the body has ended or failed, which can take 300 s. The executor settles beside the call after 10 s, and does not know that the attempt began.
 
-**Fix.** Not yet fixed.
+**Not fixed.** A short limit on the body would hang up on a webhook that streams its progress, and some servers then stop the work. Reading it in the background would do, and was not tried.
 
 **Test.** `tests/known_bugs/test_hanging_bodies.py` is expected to fail.

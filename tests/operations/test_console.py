@@ -11,7 +11,7 @@ from selenium.webdriver.common.by import By
 
 from tests.cluster import samples
 from tests.operations.stage import faulty, healthy, ok
-from tests.programs import eventually
+from tests.programs import eventually, free_port
 
 MARKUP = '<img src=x onerror="document.title=1"></script>&amp;'
 
@@ -66,7 +66,7 @@ def browser():
         options.add_argument(f"--{option}")
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    with webdriver.Chrome(options, webdriver.ChromeService(driver)) as running:
+    with webdriver.Chrome(options, webdriver.ChromeService(driver, port=free_port())) as running:
         yield running
 
 
