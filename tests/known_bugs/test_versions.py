@@ -4,6 +4,7 @@ import pytest
 
 from tests.discovery.test_partial_targets import Following, apps
 from tests.discovery.test_successors_and_namesakes import ids, pods
+from tests.evidence.histories import outcome
 
 
 def known(reason):
@@ -28,3 +29,9 @@ def test_375_successors_that_never_answer_a_scrape_are_not_ready(monkeypatch):
     for _ in range(24):
         following.read([*apps(), *pods(2, "down")])
     assert following.ready("shop/web") == set()
+
+
+@known("157: a version that never had a healthy run is taken for well")
+@pytest.mark.parametrize("seed", [818322, 846750])
+def test_157_a_rollback_passes_over_a_version_that_failed(seed):
+    assert outcome(seed) != "wrong"
