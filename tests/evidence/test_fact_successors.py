@@ -169,3 +169,23 @@ def test_a_running_test_passes_only_to_an_exporter_that_takes_it_up_as_the_old_o
     assert state(stage, 0, new) != has_moved
     assert stage.seen.outlived_facts(stage.time) == ([] if has_moved else [stage.series("burn_in")])
     assert not state(stage, 0, old)
+
+
+@pytest.mark.parametrize("ends", [False, True])
+@pytest.mark.parametrize("moves", [2, 3, 5])
+@pytest.mark.parametrize("is_seen_to_end", [False, True])
+@pytest.mark.parametrize("last_gap_s", [100, 1000])
+def test_a_running_test_follows_an_exporter_through_any_number_of_restarts(
+    last_gap_s, is_seen_to_end, moves, ends
+):
+    stage, (*earlier, last) = Stage(), (under("any", address=str(one)) for one in range(moves + 1))
+    for one in earlier:
+        assert all(state(stage, 1, one, after_s=after_s) for after_s in (50, 15, 15))
+        if is_seen_to_end and one == earlier[-1]:
+            state(stage, 0, one)
+        if ends:
+            state(stage, None, one | ENDED)
+    stage.restart()
+    for after_s in [last_gap_s] + [15] * 10:
+        assert state(stage, int(not is_seen_to_end), last, after_s=after_s) or is_seen_to_end
+    assert state(stage, 0, last) == (last_gap_s > 120 and not is_seen_to_end)

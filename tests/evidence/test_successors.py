@@ -174,3 +174,39 @@ def test_an_exporter_whose_samples_lag_still_follows_by_their_dates():
     scrape(stage, {BAD: 50}, times=5)
     stage.expire(after_s=150)
     assert scrape(stage, {GOOD: 0}, times=4, ago_s=100) == "clear"
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_debt_follows_an_exporter_through_any_number_of_restarts(seed):
+    draw, stage = random.Random(seed), Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    for start in range(draw.randint(1, 5)):
+        stage.expire(after_s=draw.choice([1, 60, 100]))
+        values = {disk(address=str(start)): draw.choice([50, 5, 0])}
+        scrape(stage, values, times=draw.choice([1, 2, 5]), gap_s=10)
+        if draw.random() < 0.3:
+            stage.restart()
+    stage.expire(after_s=100)
+    assert scrape(stage, {GOOD: 0}, times=15, gap_s=10) == "clear"
+    assert not stage.seen.lost_firing(stage.time)
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+@pytest.mark.parametrize(("value", "times"), [(0, 1), (0, 5), (5, 5), (50, 1), (50, 5)])
+def test_a_long_gap_after_a_restart_is_crossed_only_if_the_debt_was_paid_before_it(value, times, resumes):
+    stage = Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    scrape(stage, {disk(address="moved"): value}, times=times)
+    scrape(stage, {BAD: 50}, times=resumes)
+    stage.expire(after_s=125)
+    stage.restart()
+    was_paid = (value, times, resumes) == (0, 5, False)
+    assert ("clear" in [scrape(stage, {GOOD: 0}, gap_s=10) for _ in range(30)]) == was_paid
+
+
+def test_a_second_exporter_does_not_keep_a_silent_ones_debt_open_to_a_third():
+    stage = Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    scrape(stage, {BAD: 50, GOOD: 0}, times=5)
+    scrape(stage, {GOOD: 0}, times=15, gap_s=10)
+    assert "clear" not in [scrape(stage, {disk(address="third"): 0}, gap_s=10) for _ in range(30)]

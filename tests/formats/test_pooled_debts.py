@@ -91,3 +91,13 @@ def test_a_scope_that_has_not_recovered_takes_the_debt_and_can_pay_it(last, firs
     stage = drained_on_a_scope(last)
     scrape(stage, {MEMORY: first})
     assert scrape(stage, {MEMORY: 0}, times=4) == "clear"
+
+
+def test_a_debt_from_before_the_upgrade_does_not_pass_to_an_exporter_that_begins_long_after():
+    """The row has a hash of labels where others have a time, so several are tried."""
+    for disk in "sda", "sdb", "sdc", "sdd", "sde", "sdf":
+        stage = upgraded(disk)
+        labelled(stage, **{disk: 50})
+        stage.expire(after_s=1000)
+        late = variant(Origin.PLAIN, {"disk": disk}, None, {"instance": "another"})
+        assert "clear" not in [scrape(stage, {late: 0}) for _ in range(10)]

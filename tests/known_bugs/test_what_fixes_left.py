@@ -49,3 +49,13 @@ def test_372_a_scope_that_recovers_does_not_pay_for_a_silent_one_that_shared_its
     await_labels(stage.seen, stage.time, [Need("undrain_host", "h0")])
     scrape(stage, {other: 50})
     assert "clear" not in [scrape(stage, {other: 0}) for _ in range(5)]
+
+
+@still_open("bug 494: samples older than the silence limit are dropped, so a successor seems to begin late")
+def test_494_an_exporter_that_restarts_during_a_backlog_is_followed():
+    stage = Stage()
+    scrape(stage, {BAD: 50}, times=5)
+    stage.expire(after_s=300)
+    for ago_s in range(290, 0, -10):
+        scrape(stage, {GOOD: 0}, gap_s=0, ago_s=ago_s)
+    assert scrape(stage, {GOOD: 0}, times=5, gap_s=10) == "clear"

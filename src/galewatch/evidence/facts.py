@@ -6,7 +6,8 @@ variant, and a look-alike holds while any of them says so.
 
 import math
 from collections.abc import Callable, Container, Iterable, Sequence
-from itertools import pairwise
+from functools import partial
+from itertools import pairwise, product
 from operator import attrgetter
 
 import msgspec
@@ -192,13 +193,13 @@ def heard(
     is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
     at = known.index(labels) if labels in known else None
 
+    def is_gone(old: Fact) -> bool:
+        is_silent = of_host and old.heard < new.ts - silence_s
+        return bool(old.statements) and not is_alert and (old.has_ended or is_silent)
+
     def is_over(old: Fact) -> bool:
         """Its exporter may only be out of sight, so a hold passes only to one that carried it on."""
-        if (
-            not old.statements
-            or is_alert
-            or not (old.has_ended or (of_host and old.heard < new.ts - silence_s))
-        ):
+        if not is_gone(old):
             return False
         said = (new, *(one for fact in facts if fact.labels == labels for one in fact.statements))
         return old.value not in holding or old.is_carried_on(said, silence_s)
@@ -210,6 +211,11 @@ def heard(
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
         return heard(parted, new, variant, holding, silence_s, of_host, kinship)[0], True
+    if len(facts) > 1 and family:
+        kin = [one for one in facts if one.labels != labels and one.is_of(family, kinship) and one.statements]
+        left = [one for one in kin if one.value in holding and is_gone(one)]
+        if left and (passed := _passed_on(facts, left, kin, silence_s)):
+            return heard(passed, new, variant, holding, silence_s, of_host, kinship)[0], True
     if at is None and any(one.is_of(family, kinship) and new.ts <= one.replaced for one in facts):
         return facts, False
     if at is None:
@@ -304,6 +310,16 @@ def _out_of_pool(facts: Facts, labels: int) -> Facts:
     others = [one for one in facts if one is not pool and one.labels != labels]
     own = [replace(pool, labels=labels, senders=()), *(one for one in facts if one.labels == labels)]
     return *others, *([replace(pool, senders=rest)] if rest else []), max(own, key=attrgetter("heard"))
+
+
+def _passed_on(facts: Facts, left: list[Fact], kin: list[Fact], silence_s: float) -> Facts:
+    """The facts once the first of `left` that one of `kin` carried on has given way to it, or none if none
+    was carried on. That successor may have restarted too, and so never speak again."""
+    for old, heir in product(left, kin):
+        if heir.replaces(old, partial(Fact.is_carried_on, said=heir.statements, silence_s=silence_s)):
+            in_its_place = replace(heir, replaced=max(heir.replaced, old.heard))
+            return tuple(in_its_place if one is heir else one for one in facts if one is not old)
+    return ()
 
 
 def _heir_to(

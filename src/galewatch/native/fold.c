@@ -152,7 +152,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         if (!row && takes_its_place(t, other, s) && (!left || stood_beside_a_debtor(t, other))) left = other;
     }
     if (left) row = left;
-    if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR;
+    if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR, row->ended = 0;
     else if (left && LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
     const bool is_second = row && stood_beside_a_debtor(t, row);
     const double born = is_second ? row->born : s->ts;
@@ -350,6 +350,16 @@ static bool is_contradicted(const struct table *t, const struct row *row) {
     return false;
 }
 
+// Notes in the rows that owe how far this one has carried on from them, since it may be gone before they go.
+static void carry_on(struct table *t, const struct row *row) {
+    FOR_ROWS(old, t, row->slot) {
+        const bool has_moved = LABELS(old->variant) != LABELS(row->variant) && !is_alert(old->variant);
+        if ((old->flags & (OWES | ENDED)) != OWES || !has_moved || !succeeds(t, row, old)) continue;
+        old->ended = larger(old->ended, row->heard);
+        if (has_run_since(t, row, old)) old->flags |= OUTRUN;
+    }
+}
+
 // Drops the rows that owe and have ended or fallen silent, and whose place this one has taken. It must first
 // have a whole run of its own since then, which either pays the debt or makes it this row's. True if any went.
 static bool drop_predecessors(struct table *t, const struct row *row, const struct sample *s) {
@@ -411,7 +421,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
         const bool starts_afresh = row->flags & MOVED && leads_to(&t->rule, s->value) == CLEAR;
         const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || starts_afresh || has_missed_scrapes(t, row, s));
-        row->flags &= ~MOVED;
+        row->flags &= ~(MOVED | OUTRUN);
         if (breaks_run) file(t, row, s, NAN);
         is_newest = file(t, row, s, s->value) == DEPTH - 1 && !breaks_run;
     }
@@ -423,6 +433,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         if (row->until < t->time) news |= CHANGED;
         is_sooner |= extend_pod(t, row, s);
     }
+    if (another_owes(t, row) && !alert) carry_on(t, row);
     if (another_owes(t, row) && drop_predecessors(t, row, s)) news |= CHANGED;
     // An alert's machine takes its end at its arrival, but its trace goes by its date.
     if (is_late && ((alert && s->value == 0) || fired != fired_before_deploys(t, row))) news |= REVISED;

@@ -33,6 +33,7 @@ enum {
     POOLED = 256,  // An earlier release may have filed several series in it. See evidence/upgrade_debts.py.
     HEIR = 512,  // One of those has taken it over with a debt, which may be another's. With POOLED, see `may_inherit`.
     BY_HOST = 1024,  // Its instance is listed, and its samples do not name it.
+    OUTRUN = 2048,  // It owes, and a successor has had a whole run since it was last heard.
 };
 
 struct row {
@@ -47,6 +48,7 @@ struct row {
     double heard;  // The newest `ts` that came with a value.
     double born, ended;  // The `ts` of its first sample and of its stale marker. For an alert: its own times.
                          // A POOLED row of plain events has in `ended` the LABELS that alone may take it, or 0.
+                         // Any other that owes and has not ENDED has there when a successor was last heard.
     double until;  // The log time until which a pod counts, an alert is doubted, or a row `awaits_labels`.
     double ahead_from;  // The earliest `ts`, as sent, that was ahead of log time, or 0.
     double resumed;  // The `ts` of its first sample, or of the first since it last paused.
@@ -257,9 +259,11 @@ static inline bool stood_beside_a_debtor(const struct table *t, const struct row
 }
 
 // Whether a row may leave its debt to one of its family that began at `ts`. One that merely fell silent may be
-// out of sight, and what begins after the silence limit may as well be another exporter.
+// out of sight, and what begins after the silence limit may as well be another exporter. A successor
+// may restart too, so the limit counts from its last sample.
 static inline bool hands_over(const struct table *t, const struct row *row, double ts) {
-    return !(row->flags & OWES) || row->flags & ENDED || ts <= silent_after(t, row);
+    if (!(row->flags & OWES) || row->flags & (ENDED | OUTRUN) || ts <= silent_after(t, row)) return true;
+    return ORIGIN(row->variant) != ALERT && ts <= row->ended + t->rule.unknown_after_s;
 }
 
 // Whether `other` sees what `row` saw, and has been heard since: it is the other server of an HA pair, or the
