@@ -400,10 +400,11 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
     const int fired = is_late ? fired_before_deploys(t, row) : 0;
     const double born = row->born;
+    const int doubted = row->flags & DOUBTED;
     if (alert && !hear_alert(t, row, s)) return END;
     if (alert) trace_alert(t, row, s);
 
-    int news = row->pod != s->pod || row->born != born ? CHANGED : END;
+    int news = row->pod != s->pod || row->born != born || (row->flags & DOUBTED) != doubted ? CHANGED : END;
     if (ORIGIN(row->variant) != RULE || !FAMILY(row->variant)) row->variant = s->variant;
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
