@@ -59,7 +59,12 @@ class Archive:
 
     def sighting(self, generation: int) -> bytes:
         """Empty if there is none. Each generation has its own, since a copy of the cluster may write here."""
-        return _whole(self._current(), _sighting(generation)) or b""
+        # Refused keys look like a missing object. So it must be missing twice, around a sign that is seen.
+        for _ in range(2):
+            if (found := _whole(self._current(), _sighting(generation))) is not None:
+                return found
+            self.look_for_sign()
+        return b""
 
     def keep_sighting(self, generation: int, sighting: bytes) -> None:
         self._current().put(_sighting(generation), sighting)

@@ -1,0 +1,86 @@
+"""An archive that refuses the keys does not pass for one without a sighting."""
+
+import asyncio
+import io
+from types import SimpleNamespace
+
+import pytest
+from botocore.exceptions import ClientError
+
+from galewatch.log import archiver, object_store, records, sightings
+from galewatch.log.archive_setting import Archives
+from galewatch.log.entries import Head, Latest
+from galewatch.log.settings import Settings
+
+
+class Bucket:
+    """Answers 403 to everything until it has refused so many calls, as with keys that are then mended."""
+
+    exceptions = SimpleNamespace(ClientError=ClientError)
+
+    def __init__(self, objects, refusals):
+        self.objects, self._refusals, self.was_written = objects, refusals, False
+
+    def head_object(self, **request):
+        if self._refusals or request["Key"] not in self.objects:
+            self._refuse()
+        return {"ContentLength": len(self.objects[request["Key"]])}
+
+    def get_object(self, **request):
+        self.head_object(**request)
+        return {"Body": io.BytesIO(self.objects[request["Key"]])}
+
+    def put_object(self, **request):
+        if self._refusals:
+            self._refuse()
+        self.objects[request["Key"]], self.was_written = request["Body"], True
+
+    def _refuse(self):
+        self._refusals = max(0, self._refusals - 1)
+        raise ClientError({"ResponseMetadata": {"HTTPStatusCode": 403}}, "call")
+
+
+class ShortLog:
+    def __init__(self):
+        self.causes = []
+
+    async def barrier(self):
+        return Head(1, 1, 0, Latest())
+
+    async def entries(self, start, wait_s, max_bytes):
+        return [SimpleNamespace(time=1.0)]
+
+    async def begin_generation(self, generation, cause, above):
+        self.causes.append(cause)
+
+    def close(self):
+        pass
+
+
+@pytest.mark.parametrize("refusals", [0, 1, 2, 5])
+def test_an_archive_that_refused_the_keys_at_first_shows_that_the_log_went_back(monkeypatch, refusals):
+    seen = records.encode(sightings.Sighting("c", 0, 100, 2.0))
+    bucket, log = Bucket({"c/sighting-0": seen, "c/seen-by-n1": b"c"}, refusals), ShortLog()
+    monkeypatch.setattr(object_store, "_new_client", lambda _: bucket)
+    monkeypatch.setattr(archiver, "LogClient", lambda _: log)
+    for module in archiver, sightings:
+        monkeypatch.setattr(module, "LOOK_EVERY_S", 0.01)
+    site = SimpleNamespace(
+        cluster=SimpleNamespace(id="c", archive=None), machine=SimpleNamespace(name="n1", zone=0)
+    )
+    ledger = SimpleNamespace(archives=Archives("s3://refusing", 1, created=True))
+    member = SimpleNamespace(
+        leads=True, members=SimpleNamespace(generation=0), store=SimpleNamespace(ledger=ledger)
+    )
+
+    async def look():
+        looking = asyncio.create_task(
+            archiver.Archiver(site, member, None, Settings(), lambda _: None).keep_looking_out()
+        )
+        async with asyncio.timeout(60):
+            while not (log.causes or bucket.was_written or looking.done()):
+                await asyncio.sleep(0.01)
+        looking.cancel()
+
+    asyncio.run(look())
+    assert log.causes
