@@ -496,3 +496,4 @@ Redesigns and checks that came of them:
 | [492](bug-492-kept-instances-hosts-widen-a-budget.md) | Under Prometheus, the hosts of kept instances still widened the drain budget |
 | [493](bug-493-alert-that-fires-twice-never-ends.md) | Behind three Alertmanagers, an alert that fired twice in a minute never ended |
 | [495](bug-495-body-that-hangs.md) | a webhook's status is not used while its body hangs |
+| [496](bug-496-old-resolved-in-the-next-test.md) | A slow Alertmanager's old resolved ended a look-alike in the middle of the next test |

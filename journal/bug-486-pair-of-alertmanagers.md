@@ -15,8 +15,8 @@ follows its last notification, unless that is a resolved from before it last beg
 
 With that alone the hosts were undrained, and still paged in the 15 s of doubt. A doubted alert now counts as silent only after `unknown_after_s`, like a series with a stale marker.
 
-**Tests.** `test_a_slow_peers_copy_of_a_firing_alert_pages_only_if_no_word_follows_it`. `test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_peers_take_turns` is seeded over two to five peers. `test_a_look_alike_ends_once_the_slow_peer_has_resolved_it_too` replaces a test that required the bug.
+**Tests.** `test_a_slow_peers_copy_of_a_firing_alert_pages_only_if_no_word_follows_it`. `test_an_alert_that_has_ended_ends_clear_and_never_fires_again_however_its_peers_take_turns` is seeded over two to five peers. `test_a_look_alike_ends_a_minute_after_a_slow_peer_has_resolved_it_too` replaces a test that required the bug.
 `test_a_late_copy_of_a_resolved_alert_clears_nothing` now spaces its notifications by 30 s, since at 10 s they are what three peers send.
 
 **Cost.** An alert that Alertmanager gave up for resolved, and that fires on with its first start, supports a new action up to a minute later, where it was 5 s. It blocks an undo at once, as before.
-If such an alert is a look-alike, a slow peer's resolved ends it again until the next firing notification. The two histories have the same notifications.
+This fix left [493](bug-493-alert-that-fires-twice-never-ends.md) and caused [496](bug-496-old-resolved-in-the-next-test.md).

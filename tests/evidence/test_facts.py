@@ -10,6 +10,7 @@ from galewatch.evidence.premises import explaining_fact
 from galewatch.evidence.variants import ENDED, Origin, variant
 from galewatch.policy.world import Need
 from tests.evidence.stage import START, Stage, fleet
+from tests.evidence.test_variants import TWICE_BEHIND_THREE_PEERS
 
 
 def under(test, origin=Origin.SCRAPE, address="10.0.0.1", replica=None):
@@ -32,11 +33,29 @@ def test_a_look_alike_holds_while_any_of_its_series_says_so(origin):
     assert not state(stage, 0, memory)
 
 
-@pytest.mark.parametrize("ended", [START - 30, START - 31])
-def test_a_look_alike_ends_once_the_slow_peer_has_resolved_it_too(ended):
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    "notifications",
+    [[(1, 1), (0, 11), (1, 1), (0, 11)], [(1, 1), (0, 11), (1, 1), (0, 10)], TWICE_BEHIND_THREE_PEERS],
+)
+def test_a_look_alike_ends_a_minute_after_a_slow_peer_has_resolved_it_too(notifications, restarts):
+    """The peer's copy of the firing makes the others hold back a new one, until they hear of its resolved."""
     stage, alert = Stage(), under("memory", Origin.ALERT)
-    notifications = (1, START - 600), (0, START - 30), (1, START - 600), (0, ended)
-    assert [state(stage, value, alert, ts) for value, ts in notifications] == [True, False, True, False]
+    assert [state(stage, value, alert, START + ts, after_s=15) for value, ts in notifications][-1]
+    if restarts:
+        stage.restart()
+    stage.expire(after_s=59)
+    because, changed_at = explaining_fact(Need("drain_host", "h0"), stage.seen)
+    assert because and changed_at < stage.head
+    stage.expire(after_s=2)
+    assert explaining_fact(Need("drain_host", "h0"), stage.seen) == (None, stage.head)
+
+
+def test_a_slow_peers_resolved_opens_no_gap_in_the_next_test():
+    stage, alert = Stage(), under("memory", Origin.ALERT)
+    notifications = (1, 1), (0, 10), (1, 1), (0, 10), (1, 18), (0, 40)
+    holds = [state(stage, value, alert, START + ts, after_s=10) for value, ts in notifications]
+    assert holds == [True, False, True, True, True, False]
 
 
 def test_a_resolved_from_before_an_alert_began_again_ends_nothing():

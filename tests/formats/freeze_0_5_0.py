@@ -287,8 +287,8 @@ def window(cluster, told):
     raise AssertionError("no window ended between a record and a seal")
 
 
-FIXTURES = stopped, early, killed, backup, archive, window
-FIRST_PORT = 2000
+FIXTURES = early, killed, backup, archive, window, stopped
+FIRST_PORT = 2100
 """Each fixture has a hundred, and the last is its target's. At others, a cluster takes itself for a copy."""
 
 

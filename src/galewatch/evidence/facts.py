@@ -20,6 +20,8 @@ STATEMENTS_MAX = 8
 """The earlier ones are kept to tell repeats, and so that a retraction can bring one back."""
 COPIES_LAG_S = 120.0
 """For so long a fast clock that has been put back can be mistaken for a lagging copy."""
+PEERS_LAG_S = 60.0
+"""The fifth of Alertmanager's peers sends what it saw this long before."""
 
 _ANY_LABELS, _OVERFLOW = -1, -2
 _OF_FAMILY = -3
@@ -62,6 +64,14 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unscoped_until: float = 0.0
     """If it was last heard by then, a release that ignored OTLP's scopes may have stored it."""
     kinship: int = 0
+    unsure_until: float = 0.0
+    """Of an alert whose "resolved" is a slow peer's. A new firing may be held up behind it, so until then it
+    is in doubt."""
+
+    @property
+    def last_end(self) -> float:
+        """Of an alert."""
+        return max((one.sent_ts for one in self.statements if not one.value), default=-math.inf)
 
     @property
     def is_pooled(self) -> bool:
@@ -137,12 +147,13 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def is_repeat(self, new: Statement, is_alert: bool) -> bool:
         """An alert that fires again may keep its first start, and a slow peer says all again. So its last
-        word holds, unless that is a "resolved" from before it last began."""
+        word holds, unless that is a "resolved" and it began after every end that is known."""
         compared = self.statements[-1:] if is_alert else self.statements
         if (new.sent_ts, new.value) in map(_as_sent, compared):
             return True
         if is_alert:
-            return not new.value and any(old.value and old.sent_ts > new.sent_ts for old in self.statements)
+            ended = max(new.sent_ts, self.last_end)
+            return not new.value and any(old.value and old.sent_ts > ended for old in self.statements)
         return self._is_old_as_sent(new)
 
     def _is_old_as_sent(self, new: Statement) -> bool:
@@ -236,6 +247,9 @@ def heard(
         fact = replace(fact, replaced=old.heard)
     if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled or fact.senders:
         fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False, senders=())
+    if is_alert and fact.value != old.value:
+        is_copy = not new.value and new.sent_ts <= old.last_end
+        fact = replace(fact, unsure_until=new.ts + PEERS_LAG_S if is_copy else 0.0)
     if fact.kinship != kinship:
         fact = replace(fact, kinship=kinship)
     if fact.unscoped_until and old.labels != labels:

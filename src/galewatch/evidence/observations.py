@@ -81,6 +81,8 @@ class Observations:
     def __init__(self, world: World, watcher: Watcher, gives_hints: bool = False) -> None:
         self._watcher = watcher
         self.facts: dict[int, Facts] = {}
+        self._unsure: set[int] = set()
+        """The series that may have a fact whose `unsure_until` is still to come."""
         self._waiting = WaitingRoom()
         self.time = 0.0
         """The log time of the last `expire`, at which series are read unless another is given."""
@@ -170,7 +172,13 @@ class Observations:
 
     def expire(self, time: float, position: int) -> None:
         """Moves `time` on, and tells the watcher of the series which that changes."""
-        self.time, changed = max(time, self.time), set[int]()
+        before, self.time, changed = self.time, max(time, self.time), set[int]()
+        for series in list(self._unsure):
+            untils = [one.unsure_until for one in self.facts.get(series, ()) if one.unsure_until > before]
+            if min(untils, default=math.inf) <= self.time:
+                changed.add(series)
+            if not untils:
+                self._unsure.remove(series)
         for signal, _, table in self.tables:
             if len(slots := table.expire(self.time)):
                 changed.update(self.world.series[signal][slots].tolist())
@@ -206,8 +214,8 @@ class Observations:
         return any(one.value == value for one in self.facts.get(series, ()))
 
     def fact_in_doubt(self, series: int) -> bool:
-        """Whether a value may hold that is no longer kept, as after a retraction."""
-        return any(one.in_doubt for one in self.facts.get(series, ()))
+        """Whether a value may hold that is no longer kept, as after a retraction, or has yet to come."""
+        return any(one.in_doubt or one.unsure_until > self.time for one in self.facts.get(series, ()))
 
     def outlived_facts(self, time: float) -> list[int]:
         """The series that hold an action back only by variants that seem to be over."""
@@ -221,6 +229,8 @@ class Observations:
 
     def set_facts(self, series: int, new: Facts, position: int) -> None:
         old, self.facts[series] = self.facts.get(series, ()), new
+        if any(one.unsure_until for one in new):
+            self._unsure.add(series)
         if facts.gist(new) != facts.gist(old):
             self.note(series, position)
 
@@ -492,6 +502,7 @@ class Observations:
         """Nothing may have been folded yet."""
         self.tables.restore(saved.tables, saved.records, saved.time)
         self.facts.update(saved.facts)
+        self._unsure = {series for series, its in self.facts.items() if any(one.unsure_until for one in its)}
         self.time, self.verdict_turns = saved.time, copy.copy(saved.verdict_turns)
         self.histories.by_series.update(saved.notices)
         for series, ledger in saved.ledgers.items():

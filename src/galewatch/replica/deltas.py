@@ -179,5 +179,5 @@ def _install(beliefs: Beliefs, delta: Delta) -> None:
         seen.histories.by_series[series] = delta.notices
         seen.histories.put(series, delta.ledger)
     elif delta.statements:
-        seen.facts[series] = delta.facts
+        seen.set_facts(series, delta.facts, delta.changed_at)
     seen.note(series, delta.changed_at)
