@@ -85,7 +85,7 @@ The lead does not go to a second narrow member, and where all links are full it 
 | Starved | Race | 9104 | 10 | -5.3 | 1.6, 6.4 | 0 | 0 |
 | Starved | Both | 9103 | 8 | -5.0 | 1.7, 3.8 | 0 | 0 |
 
-That is fewer than three seeds of each fault on the final code. With neither fix, two other seeds at 50 Mbit/s were 0.7% and 0.2% late. A dead leader
+With neither fix, two other seeds at 50 Mbit/s were 0.7% and 0.2% late. A dead leader
 at a load of 68 had 22% late and 266 missed, so a busy host outweighs any of these faults.
 
 **Cost.** Four more messages between members. Where all links are full, a follower sends ballast every 5 s, and more often at first. A leader
@@ -93,3 +93,7 @@ stays if no follower's link is about 2.5 times as wide as its own.
 
 **What is left.** An heir that turns slow in its first 20 s stays until they end. A slow leader stays if its followers' writes take over 0.1 s.
 Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to fail.
+
+## Three seeds of each fault, on a quiet host
+
+`benchmarks/slow_leader.py` stages these runs, and [Performance](../docs/performance.md#a-slow-leader) has their figures. No slow run missed an action or committed one late.

@@ -19,4 +19,5 @@ With that alone the hosts were undrained, and still paged in the 15 s of doubt. 
 `test_a_late_copy_of_a_resolved_alert_clears_nothing` now spaces its notifications by 30 s, since at 10 s they are what three peers send.
 
 **Cost.** An alert that Alertmanager gave up for resolved, and that fires on with its first start, supports a new action up to a minute later, where it was 5 s. It blocks an undo at once, as before.
+Within that minute a slow peer's resolved clears it again, until the first peer's next firing, which `resolved_for_s` outlasts. If it is a look-alike, such a resolved ends it a minute later, unless a firing follows.
 This fix left [493](bug-493-alert-that-fires-twice-never-ends.md) and caused [496](bug-496-old-resolved-in-the-next-test.md).

@@ -174,3 +174,14 @@ planted, and the test failed. Other rows were only read. Nobody else has reviewe
 | No action gets ahead of a worker's memory | Its stand-in might not listen yet, and is now waited for. It still has the product's 5 s to answer |
 
 Not traced: in those four scripts, run in one process, the checker finds seven or more throttles late or missed in each. The one that was also run at 604e761 has seven there too.
+
+## The last changes
+
+A model that wrote none of them read each, and ran none.
+
+| change | verdict |
+|---|---|
+| Four tests of successors, and the expected failures of 359 and 363 | As strict, or stricter |
+| A stop past paused gates (479), `away` (109), kinship (465), a busy API server (482) | As strict, or stricter |
+| Series numbers across restores (227) | It demands no refusal, but asserts the harm itself with forced equal tags |
+| Two tests of a late resolved (486) | **Weaker.** Their old histories are what real Alertmanager peers send for an alert that has ended. [486](bug-486-pair-of-alertmanagers.md) states the cost, and [496](bug-496-old-resolved-in-the-next-test.md) narrows it |
