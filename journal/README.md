@@ -495,5 +495,8 @@ Redesigns and checks that came of them:
 | [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread |
 | [492](bug-492-kept-instances-hosts-widen-a-budget.md) | Under Prometheus, the hosts of kept instances still widened the drain budget |
 | [493](bug-493-alert-that-fires-twice-never-ends.md) | Behind three Alertmanagers, an alert that fired twice in a minute never ended |
+| [494](bug-494-successor-restarts-too.md) | a successor that began in time was not followed if it restarted too |
 | [495](bug-495-body-that-hangs.md) | a webhook's status is not used while its body hangs |
 | [496](bug-496-old-resolved-in-the-next-test.md) | A slow Alertmanager's old resolved ended a look-alike in the middle of the next test |
+| [501](bug-501-scraped-redeploy-in-doubt.md) | a version that came back after its rollback stays in doubt, once its repeats are merged |
+| [503](bug-503-doubt-unannounced.md) | a change in an alert's doubt was not always announced |
