@@ -192,3 +192,30 @@ These held once each: a real Collector over TLS in 14 encodings, the client over
 | Log | The check at a start declines results and renewals too, for 5 s of the 6 that a claimant has |
 
 Nobody has tried: upgrades with Kubernetes or discovery on this code, S3 archives under faults, limits on memory, Alertmanager as a sender under faults, or a Prometheus restart in a blue and green deploy.
+
+## A fourth group of testers
+
+Three began on 52d89c8, and four more tried the fixes that followed. Their finds are the bugs from 482 on. Three of those came from fixes: 494, 496 and 497.
+
+The demo ran from a fresh clone, from a wheel and from a git URL. These held once each: upgrades with Kubernetes from 0.6.0 and 0.5.0 that were killed in mid-rollback, 470 subjects through rolling upgrades,
+a move of an S3 archive with 12% faulty calls, whole rotations, 94 actions under budgets with a flapping source and five leader kills, and about 1,000 cancelled sends through two outages.
+
+### Leads that were not followed
+
+| part | seen |
+|---|---|
+| Machines | `machine rotate` waits for a machine that has been removed, until it is run again. Two machines that were killed in a storm took 44 s to be ready, at a load of 77 |
+| Kubernetes | A starting API server answered 403 for 0.14 s. An action that met it would fail for good |
+| Gateways | With no free descriptor, the console's page fails |
+
+| part | from reading |
+|---|---|
+| Archive | During a move, a 403 from the former archive passes for a missing segment, and its sighting is never read |
+| Pages | A step of the clocks within one term may not page `away`. Elections may put off `gate_silent`. A drill that is stopped may resolve the original's alerts |
+| Orders | A setting that the gateway refuses leaves no receipt, so a late copy can apply after an edit |
+| Alerts | A look-alike whose last notification is a late firing holds with no page |
+| Telemetry | An OTLP log record with no time is dated at each arrival, so retries may make a run |
+| Client | A 200 whose body does not parse may have its batch stored twice |
+| Upgrades | A service that is split by namespace loses its deploys and known bad versions. A scope that goes from bad to between the thresholds does not inherit its debt |
+
+Nobody has tried: `recover` with Kubernetes or S3, a rolling upgrade with Kubernetes, a cgroup's limit on memory, or Alertmanagers under kills.
