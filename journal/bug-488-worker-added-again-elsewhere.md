@@ -6,6 +6,14 @@
 
 **Cause.** `Site.locate` prefers the folder's address for a name to the log's. So the members never meet the worker, and do not ask it about a recovery. `machine replace` refuses a name that has had another address, and `machine add` does not.
 
-**Fix.** Not yet fixed.
+**Fix.** `roster.json` remembers which of the folder's entries the log has listed and then dropped. `roster.locate` passes over such an entry for a worker, as if the machine had been given a new bundle. Links that were made to the old address are made again, and an answer there does not count as meeting the moved worker.
 
-**Test.** `test_488_a_worker_that_was_added_again_elsewhere_is_asked_there`, in `tests/known_bugs/test_moved_workers_and_archive_keys.py`.
+**Why other clusters are safe.** An entry that the log never listed always wins, so a copy's or a proxy's addresses do. A copy's list counts only once it has that machine at its own address. `recover` sets the old list aside.
+
+**Rejected.** Letting the log win for every worker: a copy would dial the original's workers until its new generation is listed. Refusing the name in `machine add`: that takes away a supported step, and leaves the HTTP route open.
+
+**Left.** A machine whose `roster.json` never had the old entry, or has been lost since, believes its old bundle until it gets a new one. That takes an empty data folder, or a move under an earlier release. The other members still notice a recovery, and tell it. If a worker is removed and added within about a second, a peer's replicas may keep the old address until their next assignment.
+
+**Test.** `tests/system/test_moved_workers.py`. The tester's script passes.
+
+**Cost.** `roster.json` is read before each write, and at each dial of a worker whose address differs between the folder and the log. Such a worker is met one second later. Finding its address took 21 µs of CPU in place of 1 with 6 machines, and 208 in place of 13 with 500, at a load average of 58.

@@ -12,6 +12,8 @@ class Roster(msgspec.Struct, frozen=True):
     machines: list[Machine]
     unmet: list[Machine] = []
     """Those that were added and have never answered as this cluster's. A copy may still be at the address."""
+    retired: list[Machine] = []
+    """Entries of this machine's folder that the log has listed, and no longer does. `write` fills it in."""
 
 
 def read(site: Site) -> Roster:
@@ -22,4 +24,20 @@ def read(site: Site) -> Roster:
 
 
 def write(site: Site, roster: Roster) -> None:
-    write_json(site.roster, roster)
+    last = read(site)
+    known = {*last.machines, *last.retired} if last.index else set()
+    gone = known.difference(roster.machines)
+    retired = [one for one in site.cluster.machines if one in gone]
+    write_json(site.roster, msgspec.structs.replace(roster, retired=retired))
+
+
+def locate(site: Site, machine: Machine) -> Machine:
+    """As `Site.locate`, unless the log has retired the folder's entry, and has a worker of that name again.
+
+    A copy of the cluster starts with the original's list, which has this machine at another address.
+    """
+    in_folder = site.locate(machine)
+    if in_folder == machine or machine.holds_log:
+        return in_folder
+    listed = read(site)
+    return machine if in_folder in listed.retired and site.machine in listed.machines else in_folder

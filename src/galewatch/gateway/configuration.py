@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import Port
 from galewatch.discovery import api as discovery
 from galewatch.errors import InvalidInput, Refusal, Unavailable
@@ -201,7 +202,8 @@ async def accept_loss(request: web.Request) -> web.Response:
     follower = settings.controls.follower
     for machine in settings.machines:
         if follower and machine.name == follower.machine:
-            with contextlib.closing(Link(backend.site, backend.site.locate(machine), Port.DISCOVERY)) as link:
+            place = roster.locate(backend.site, machine)
+            with contextlib.closing(Link(backend.site, place, Port.DISCOVERY)) as link:
                 wanted = discovery.Acceptance(author, key_of(request))
                 return json_response(Accepted(await link.call(discovery.ACCEPT, wanted, SLOW_S)))
     raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")

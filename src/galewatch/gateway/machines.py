@@ -155,7 +155,9 @@ async def keep_roster(backend: Backend) -> NoReturn:
             # A member is listed only once it has copied the log.
             new = [one for one in machines if one in written.unmet or one not in written.machines]
             workers = [one for one in new if not one.holds_log]
-            met = await supervisors.ask(workers, supervisor_api.STATUS, None)
+            # Until this list is written, the folder's address may be one that the worker has left.
+            placed = [one for one in workers if one in written.unmet or roster.locate(site, one) == one]
+            met = await supervisors.ask(placed, supervisor_api.STATUS, None)
             unmet = [one for one in workers if one.name not in met]
             if not written.index or (machines, unmet) != (written.machines, written.unmet):
                 await asyncio.to_thread(roster.write, site, listed := roster.Roster(index, machines, unmet))

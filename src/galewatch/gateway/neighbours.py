@@ -7,6 +7,7 @@ import aiohttp
 from aiohttp import web
 from yarl import URL
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.gateway.http import BACKEND
 from galewatch.wire import tls
@@ -31,5 +32,5 @@ async def answering(app: web.Application, machines: list[Machine]) -> set[str]:
             async with asyncio.timeout(PATIENCE_S), app[SESSION].head(url):
                 names.add(machine.name)
 
-    await asyncio.gather(*(ask(site.locate(one)) for one in machines if one.name not in names))
+    await asyncio.gather(*(ask(roster.locate(site, one)) for one in machines if one.name not in names))
     return names

@@ -88,14 +88,18 @@ class Peers:
                 newest = max(lists, key=lambda one: (one.index, -len(one.unmet)))
                 wanted = self._wanted(newest)
                 for peer in [peer for peer in wanted if peer not in askers]:
-                    self._links[peer] = Link(self._site, self._site.locate(peer), Port.SUPERVISOR)
+                    self._links[peer] = Link(self._site, roster.locate(self._site, peer), Port.SUPERVISOR)
                     askers[peer] = group.create_task(self._keep_asking(peer, self._links[peer]))
-                for peer in [peer for peer in askers if peer not in wanted]:
+                for peer in [peer for peer in askers if peer not in wanted or self._has_moved(peer)]:
                     askers.pop(peer).cancel()
                     del self._links[peer]
                     self._statuses.pop(peer, None)
                 self._review(newest)
                 await asyncio.sleep(REVIEW_EVERY_S)
+
+    def _has_moved(self, peer: Machine) -> bool:
+        dialled = self._links[peer].machine
+        return dialled != peer and dialled != roster.locate(self._site, peer)
 
     def _review(self, newest: roster.Roster) -> None:
         heard = self._members_heard.values()

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
@@ -55,9 +56,7 @@ class Peers:
         return self._lasting_distance + self._summaries_distance
 
     def meet(self, machines: list[Machine]) -> None:
-        others = [
-            self._site.locate(machine) for machine in machines if machine.name != self._site.machine.name
-        ]
+        others = [roster.locate(self._site, one) for one in machines if one.name != self._site.machine.name]
         for machine in self._links.keys() - others:
             self._links[machine].close()
         self._links = {m: self._links.get(m) or Link(self._site, m, Port.REPLICAS) for m in others}

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterable
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.wire.link import Link
@@ -24,10 +25,11 @@ class Fanout:
         answers: dict[str, Rep] = {}
 
         async def ask_one(machine: Machine) -> None:
-            if machine not in self._links:
-                self._links[machine] = Link(self._site, self._site.locate(machine), self._port)
+            place = machine if machine in self._links else roster.locate(self._site, machine)
+            if place not in self._links:
+                self._links[place] = Link(self._site, place, self._port)
             with contextlib.suppress(Unavailable, InvalidInput):
-                answers[machine.name] = await self._links[machine].call(method, request, PATIENCE_S)
+                answers[machine.name] = await self._links[place].call(method, request, PATIENCE_S)
 
         await asyncio.gather(*map(ask_one, machines))
         return answers

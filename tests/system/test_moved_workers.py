@@ -1,0 +1,112 @@
+"""Where a worker is dialled when the folder and the log give it different addresses."""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from galewatch.cluster import roster
+from galewatch.cluster.config import Port
+from galewatch.cluster.roster import Roster
+from galewatch.gateway import machines
+from galewatch.node.peers import Peers
+from galewatch.wire import machine
+from galewatch.wire.fanout import Fanout
+from tests.system.test_peers import FOUNDERS, RECOVERED, Scene, until
+
+
+def move_n6(scene):
+    moved = msgspec.structs.replace(scene.machines["n6"], port=scene.machines["n7"].port)
+    scene.machines["n6"], scene.sites["n6"] = moved, replace(scene.sites["n6"], machine=moved)
+    return moved
+
+
+def test_a_worker_that_was_added_again_elsewhere_is_asked_there(tmp_path):
+    scene, tasks = Scene(tmp_path), []
+    moved = move_n6(scene)
+    roster.write(scene.sites["n1"], scene.listing(*FOUNDERS, "n6", index=5))
+
+    async def is_heard():
+        scene.answer(tasks, "n6")
+        with contextlib.closing(Fanout(scene.sites["n1"], Port.SUPERVISOR)) as supervisors:
+            for _ in range(200):
+                if await supervisors.ask([moved], machine.STATUS, None):
+                    return True
+                await asyncio.sleep(0.1)
+        return False
+
+    assert asyncio.run(is_heard())
+
+
+def test_a_recovery_onto_it_is_noticed_by_a_member_whose_own_list_was_late(tmp_path):
+    scene, tasks = Scene(tmp_path), []
+    moved = move_n6(scene)
+    newest = scene.listing(*FOUNDERS, "n6", index=5)
+
+    async def run():
+        scene.answer(tasks, "n3", listed=newest)
+        scene.answer(tasks, "n6", RECOVERED)
+        peers = Peers(scene.sites["n1"])
+        tasks.append(asyncio.create_task(peers.watch()))
+        await until(lambda: moved in peers._links)
+        roster.write(scene.sites["n1"], newest)
+        await until(lambda: peers.superseded_by == RECOVERED)
+
+    asyncio.run(run())
+
+
+def test_an_answer_at_its_old_address_does_not_vouch_for_the_new_one(tmp_path, monkeypatch):
+    scene, tasks = Scene(tmp_path), []
+    site = scene.sites["n1"]
+
+    async def run():
+        scene.answer(tasks, "n6")
+        moved = move_n6(scene)
+        backend = SimpleNamespace(site=site, settings=scene.listing(*FOUNDERS, "n6", index=5))
+        monkeypatch.setattr(machines, "ROSTER_EVERY_S", 0.05)
+        monkeypatch.setattr(machines, "settings_at_head", lambda _: asyncio.sleep(0, backend.settings))
+        tasks.append(asyncio.create_task(machines.keep_roster(backend)))
+        await until(lambda: roster.read(site).index == 5)
+        assert roster.read(site).unmet == [moved]
+        scene.answer(tasks, "n6")
+        await until(lambda: not roster.read(site).unmet)
+
+    asyncio.run(run())
+
+
+def test_the_old_address_stays_retired_through_later_lists(tmp_path):
+    scene = Scene(tmp_path)
+    site, moved = scene.sites["n1"], move_n6(scene)
+    for index, names in enumerate([FOUNDERS, FOUNDERS[:4], (*FOUNDERS, "n6")], 2):
+        roster.write(site, scene.listing(*names, index=index))
+    assert roster.locate(site, moved) == moved
+
+
+@pytest.mark.parametrize("has_list", [True, False], ids=["copy", "recovery"])
+@pytest.mark.parametrize("readdressed", [FOUNDERS, (*FOUNDERS, "n6")])
+def test_another_cluster_from_these_disks_never_dials_the_originals_worker(tmp_path, has_list, readdressed):
+    scene = Scene(tmp_path)
+    site, addresses = scene.sites["n1"], [scene.machines["n6"], move_n6(scene)]
+    roster.write(site, scene.listing(*FOUNDERS, "n6", index=5))
+    if not has_list:
+        site.roster.unlink()
+    own = [
+        msgspec.structs.replace(one, host="127.0.0.2") if one.name in readdressed else one
+        for one in site.cluster.machines
+    ]
+    other = replace(site, cluster=msgspec.structs.replace(site.cluster, machines=own), machine=own[0])
+    assert {roster.locate(other, one) for one in addresses} == {own[-1]}
+    roster.write(other, Roster(9, own))
+    assert {roster.locate(other, one) for one in addresses} == {own[-1]}
+
+
+def test_a_folders_own_way_to_a_worker_is_kept(tmp_path):
+    scene = Scene(tmp_path)
+    site, in_folder, in_log = scene.sites["n1"], scene.machines["n6"], move_n6(scene)
+    site.roster.unlink()
+    for index in 1, 2:
+        roster.write(site, scene.listing(*FOUNDERS, "n6", index=index))
+        assert roster.locate(site, in_log) == in_folder
