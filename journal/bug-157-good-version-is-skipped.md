@@ -50,3 +50,30 @@ took that failure for retracted too. A run that follows a retraction now has its
 - In 550584 a verdict was retaken once the version's pods were listed, and found it failing. But it also had a doubt of the version before, so it
   was thrown away as blurred. A new failure is now always kept.
 - In 551690 an edit made a verdict final because the pods of the version *before* were failing. Only its own failure does that now.
+
+## Two more, where merged samples passed for a recovery
+
+The generator found both, in a long run from seed 800000.
+
+| seed | cause | fix |
+|---|---|---|
+| 818322 | The instance fired before it was listed. Its own row began clear, and never had a healthy run. Once its first stretches were merged, `_joined` stopped putting their states right, so *clear* read as a recovery | From there its state is forgotten, until a whole run |
+| 846750 | Repeats of a notice came out of order and cleared the rows, so bad samples were merged with the healthy ones of the version before. The verdicts at the repeats knew better, but the next version's notice came later and asked only its own | `_known_bad` also reads the verdicts at the stint's repeats |
+
+Both are now paged, and are in `tests/evidence/test_any_order.py`. `test_one_that_fired_before_it_was_listed_is_well_only_after_a_healthy_run`
+holds the first on 20 seeded series, all of which fail without the fix. Neither was run on real processes.
+
+**Cost.** An instance that fired before it was listed and did heal is in doubt, if its healthy run has been merged and no later one shows.
+No stored state changes.
+
+| histories, at lags up to 120 s | before | after |
+|---|---|---|
+| Seeds 900000 to 902999 | 2,986 right, 10 late, 4 paged. 455 s of CPU | The same seeds in each. 467 s, at a load of 20 to 30 |
+| The 904 of seeds 910000 to 919999 with a listed version that heals, or with repeats and a version that fails for a time | 900 right, 1 late, 3 paged | The same seeds in each |
+
+**Still open,** with strict xfails in `tests/known_bugs/test_versions.py`:
+
+- The log holds the answer in both seeds, and the trace does not, so they page where a rollback would be right.
+- If the listing cuts an instance's only bad run into two that are each too short, and it then flaps with no healthy run, it is taken for
+  well once those samples are merged. A rollback can go to that version. A doubt would also fall on healthy instances with a spike as they
+  were listed, so none was tried. The exact fix is to start the row from the early samples' machine.

@@ -9,7 +9,7 @@ from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.ledger import KEPT_S
 from galewatch.evidence.releases import current_release
 from galewatch.evidence.retraction import Retraction
-from galewatch.evidence.traces import continued, traces_of, word_of
+from galewatch.evidence.traces import Standing, continued, traces_of, word_of
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from tests.gate.pods import pods
@@ -101,22 +101,33 @@ def test_only_so_many_are_kept_and_only_so_long(monkeypatch):
     assert [len(one.samples) for one in kept.values()] == [32 * unlisted.SAMPLES_MAX]
 
 
+def standing(values, listed_at):
+    web = on_v1()
+    for at, is_bad in enumerate(values):
+        if at == listed_at:
+            swap(web, [], V2[:1])
+        web.scrape(V2[:1] * (not is_bad), V2[:1] * is_bad, times=1)
+    seen, world = web.gate.seen, web.gate.world
+    table, slot = seen.tables.by_condition["service_errors"], world.topology.instance("web", None, V2[0])
+    early = seen.histories.ledgers[seen.histories.series_of("web")].early.get(slot, {})
+    own = traces_of(table, world.topology.instances_of("service", world.targets["service"]["web"]))[slot]
+    (trace,) = continued(early.get("service_errors", []), own, table.rule)
+    word = word_of(trace, table.rule, (0, 0), (web.time, 0), False, [])
+    return word.standing, word.run, word.fired_ts
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_a_trace_says_the_same_wherever_its_instance_was_listed(seed):
-    def standing(listed_at):
-        web = on_v1()
-        for at, is_bad in enumerate(values):
-            if at == listed_at:
-                swap(web, [], V2[:1])
-            web.scrape(V2[:1] * (not is_bad), V2[:1] * is_bad, times=1)
-        seen, world = web.gate.seen, web.gate.world
-        table, slot = seen.tables.by_condition["service_errors"], world.topology.instance("web", None, V2[0])
-        early = seen.histories.ledgers[seen.histories.series_of("web")].early.get(slot, {})
-        own = traces_of(table, world.topology.instances_of("service", world.targets["service"]["web"]))[slot]
-        (trace,) = continued(early.get("service_errors", []), own, table.rule)
-        word = word_of(trace, table.rule, (0, 0), (web.time, 0), False, [])
-        return word.standing, word.run, word.fired_ts
-
     rng = random.Random(seed)
     values = [is_bad for is_bad in rng.sample([True, False] * 2, 3) for _ in range(rng.randint(1, 4))]
-    assert standing(rng.randrange(1, len(values))) == pytest.approx(standing(0), abs=0.1, rel=0)
+    late = standing(values, rng.randrange(1, len(values)))
+    assert late == pytest.approx(standing(values, 0), abs=0.1, rel=0)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_one_that_fired_before_it_was_listed_is_well_only_after_a_healthy_run(seed):
+    rng = random.Random(seed)
+    values = [True] * 4 + [one == "x" for _ in range(6) for one in rng.choice([".x", "..x", ".xx"])] + [False]
+    listed_at = rng.randint(3, 6)
+    assert standing(values, listed_at)[0] is not Standing.WELL
+    assert standing([*values, False, False], listed_at)[0] is Standing.WELL

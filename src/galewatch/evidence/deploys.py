@@ -251,7 +251,8 @@ class Deploys:
             ):
                 slot = self._world.targets["service"][service]
                 judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
-                notice = replace(notice, before=_better(notice.before, judge.verdict(first, notice), time))
+                verdict = judge.verdict(first, notice, judged)
+                notice = replace(notice, before=_better(notice.before, verdict, time))
             judged.append(notice)
         if judge:
             rests_until = time + judge.width * REST_S_PER_INSTANCE

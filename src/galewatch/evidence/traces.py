@@ -142,6 +142,9 @@ def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
         stretches.append(replace(one, state=state))
         if state == one.state == one.leads:
             break
+    else:
+        if state == FIRING:
+            rest = _unknown_until_a_run(rest, rule)
     stretches += [replace(one, first=max(one.first, math.nextafter(first.heard, math.inf))) for one in rest]
     return replace(
         then,
@@ -151,6 +154,17 @@ def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
         interval_s=interval_s,
         variant=first.variant,
     )
+
+
+def _unknown_until_a_run(stretches: list[Stretch], rule: Rule) -> list[Stretch]:
+    """A machine that began blank is clear with no healthy run, so its merged stretches show no recovery."""
+    run, known = 0, len(stretches)
+    for at, one in enumerate(stretches):
+        run = run + one.count if one.leads == CLEAR else 0
+        if one.state == FIRING or run >= rule.samples:
+            known = at
+            break
+    return [*(replace(one, state=FORGOTTEN) for one in stretches[:known]), *stretches[known:]]
 
 
 def _away_from(state: int) -> int:

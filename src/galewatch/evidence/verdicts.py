@@ -10,6 +10,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from itertools import takewhile
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
@@ -42,6 +43,8 @@ WHOLE_SERVICE = -1
 """In place of a slot, for the series that are about the service and not its instances."""
 _BAD = Standing.UNCLEAR, Standing.FAILING
 _LONG_AGO: Moment = -math.inf, 0
+_BadTo = dict[tuple[str, int], float]
+"""By condition and series: the `ts` of the last sample at which a verdict found it not well."""
 
 
 def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
@@ -144,12 +147,13 @@ class Judge:
     def reported(self) -> float:
         return min(self._ledger.reported, first_heard([*self._stays, *self._whole]))
 
-    def verdict(self, first: Notice, notice: Notice) -> Verdict:
-        """On the time from the notice that began a stint until a later one."""
-        found = self._verdict_by(self._speakers(first, notice), first, notice)
+    def verdict(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> Verdict:
+        """On the time from the notice that began a stint until a later one, which follows `earlier`."""
+        bad_to = self._known_bad(first, notice, earlier)
+        found = self._verdict_by(self._speakers(first, notice), first, notice, bad_to)
         if len(newcomers := self._newcomers(first, notice)) < self._ledger.fewest_in_a_rollout(first.version):
             return found
-        return _where_they_agree(found, self._verdict_by(newcomers, first, notice))
+        return _where_they_agree(found, self._verdict_by(newcomers, first, notice, bad_to))
 
     def _newcomers(self, first: Notice, notice: Notice) -> list[Stay]:
         """The entries of `hosts` that came with a deploy, and not with the next. See `newcomers.py`."""
@@ -164,10 +168,9 @@ class Judge:
             and stay.since + MOMENT_S < end <= stay.left
         ]
 
-    def _verdict_by(self, speakers: list[Stay], first: Notice, notice: Notice) -> Verdict:
+    def _verdict_by(self, speakers: list[Stay], first: Notice, notice: Notice, bad_to: _BadTo) -> Verdict:
         start, end = (first.ts, first.position), (notice.ts, notice.position)
         proofs, unsure, doubts, lasting, unheard, dropped, unwell = (list[Proof]() for _ in range(7))
-        bad_to = self._known_bad(notice.before)
         bad, calm_to = set[str](), dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
         counts = Counter[tuple[str, str | None]]()
         is_heard, may_be_heard, settles_at = False, False, -math.inf
@@ -239,9 +242,12 @@ class Judge:
             unwell=tuple(unwell) if failing or doubted else (),
         )
 
-    def _known_bad(self, earlier: Verdict | None) -> dict[tuple[str, int], float]:
+    def _known_bad(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> _BadTo:
+        """By the verdict that the notice has had, and by those at the stint's repeats."""
+        repeats = takewhile(lambda one: one.version == first.version and one.ts > first.ts, reversed(earlier))
+        unwell = [proof for one in (notice, *repeats) if one.before for proof in one.before.unwell]
+        unwell.sort(key=lambda one: one.dated)
         retracted = {series for one in self._ledger.retractions for series in one.series}
-        unwell = earlier.unwell if earlier else ()
         return {(one.condition, one.series): one.dated for one in unwell if one.series not in retracted}
 
     def _sampled_conditions(self, end: float) -> Iterator[str]:
