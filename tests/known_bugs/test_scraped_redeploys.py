@@ -1,25 +1,16 @@
 """A scraper goes on naming a version that was rolled back, because it was put straight back."""
 
-import pytest
-
-from tests.gate.pods import Web
-
-MERGED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 501: merged repeats hide its return"
-)
+from tests.gate.test_scraped_redeploys import HOSTS, after_bad_v3, rolled_back
+from tests.known_bugs.test_what_fixes_left import still_open
 
 
-@pytest.mark.parametrize("repeats", [3, pytest.param(25, marks=MERGED)])
-def test_501_a_version_that_has_been_well_since_it_came_again_is_gone_back_to(repeats):
-    web = Web(3)
-    web.scrape(range(3))
-    web.deploy("v2")
-    web.scrape(bad=range(3))
-    web.deploy("v2")
-    web.roll_back(("v2", "v1"))
-    for _ in range(repeats):
+@still_open("bug 501: a span of merged repeats has lost the moment of the return")
+def test_501_a_version_is_gone_back_to_if_all_its_healthy_samples_lie_among_merged_repeats():
+    web = rolled_back()
+    for _ in range(3):
         web.deploy("v2")
-        web.scrape(range(3), times=8)
-    web.deploy("v3")
-    web.scrape(bad=range(3))
-    assert web.proposed == ("v3", "v2")
+        web.scrape(HOSTS, times=1)
+    for _ in range(25):
+        web.deploy("v2")
+        web.wait(2.1)
+    assert after_bad_v3(web) == ("v3", "v2")

@@ -245,6 +245,8 @@ class _Walk:
         """By version: the conditions that it was failing on when it was replaced, and not well on since."""
         self._undone: tuple[str, Rollback] | None = None
         """The version that the last rollback undid, until the next deploy is over."""
+        self._back_by = -math.inf
+        """If that version came again: by when. Merged repeats may have lost the moment."""
         self._dated = self.release
         """The last that had a date."""
 
@@ -272,6 +274,8 @@ class _Walk:
             new = self._replaced(notice)
             if rollback and notice.version == undone:
                 new = replace(new, position=rollback.ended_at or new.position)
+                is_merged = notice.ts <= rollback.time < rollback.earliest
+                self._back_by = notice.last_ts if is_merged else notice.ts
             else:
                 self._undone = None
             self._came = notice.ts
@@ -286,15 +290,17 @@ class _Walk:
         if not notice.never_ready:
             self._ready.add(notice.version)
 
-    def _conditions(self, verdict: Verdict, among: Sequence[Failure]) -> tuple[str, ...]:
-        """Of those failures that are the present release's."""
+    def _conditions(
+        self, verdict: Verdict, among: Sequence[Failure], since: float = math.inf
+    ) -> tuple[str, ...]:
+        """Of those failures that are the present release's, or began at `since` or later."""
         version = self.release.version
         listed = {one.condition for one in verdict.headcounts if one.version == version}
         return tuple(
             dict.fromkeys(
                 one.condition
                 for one in among
-                if self._came <= one.came_by
+                if min(self._came, since) <= one.came_by
                 and (one.condition, one.share) not in self._unheeded
                 and (one.version == version or (one.version is None and one.condition not in listed))
             )
@@ -309,12 +315,10 @@ class _Walk:
         is_fresh = old.last_good is not None and notice.ts <= fresh_until
         has_crashed = self._previous.version == old.version and self._previous.crashed_at <= fresh_until
         was_ready, may_have_failed = old.version in self._ready, self._conditions(verdict, verdict.doubted)
-        unproven = {
-            name
-            for name, calm_to in verdict.calm_to.items()
-            if calm_to < self._came and (name, None) not in self._unheeded
+        calm_to = {name: ts for name, ts in verdict.calm_to.items() if (name, None) not in self._unheeded}
+        owed = {
+            name for name in self._failed.get(old.version, ()) if calm_to.get(name, math.inf) < self._came
         }
-        owed = unproven.intersection(self._failed.get(old.version, ()))
         self._failed[old.version] = owed.union(failing)
         if failing or has_crashed or may_have_failed:
             self._heard.discard(old.version)
@@ -335,7 +339,10 @@ class _Walk:
             failing = failing or self._conditions(verdict, verdict.seeming)
         is_doubted = not (notice.before and heard) or bool(may_have_failed or owed)
         if self._undone and self._undone[0] == old.version:  # It must have been well since it came again.
-            is_doubted = is_doubted or bool(unproven) or self._came <= self._undone[1].time
+            is_unproven = any(ts < self._back_by for ts in calm_to.values())
+            # Pods that have been failing since before the rollback may never have left this version.
+            lingering = self._conditions(verdict, (*verdict.failing, *verdict.doubted), verdict.start)
+            is_doubted = is_doubted or is_unproven or bool(lingering) or self._back_by <= self._undone[1].time
         # What a rollback undid came after the version that it restored was first deployed.
         return replace(
             new,

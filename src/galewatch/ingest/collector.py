@@ -32,7 +32,8 @@ def no_version(service: str) -> tuple[str, str]:
     """The key and the text of the notice."""
     return "no version", (
         f"A deploy notice for the service {service[:100]!r} names no version, so that deploy is never rolled"
-        " back or gone back to. Send it again, with the version as an event's `text` or a log record's body"
+        " back or gone back to. Send it again, with the version as an event's `text` or a log record's body."
+        " This pages once an hour at most, so other services may have sent such notices too"
     )
 
 
