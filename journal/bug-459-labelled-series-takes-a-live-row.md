@@ -10,7 +10,7 @@
 
 **Test.** `test_a_series_that_fires_after_the_upgrade_pays_its_own_debt`, in `tests/formats/test_pooled_debts.py`. The tester's script passes with the real 0.6.0.
 
-**Cost.** The fold cannot tell today's unlabelled samples from labelled ones that 0.6.0 stored after its last confirmed entry. A labelled or scoped series that first fires in those is left to a person, with a page.
-They are under a second's worth, unless 0.6.0's gates were down. It is one more comparison where a state changes, and was not timed.
+**Cost.** It is one more comparison where a state changes, and was not timed. It also stranded series that first fired in what 0.6.0 stored after its last confirmed entry,
+which may be 30 s of events: see bug 497.
 
 **Not chosen.** Letting a bad labelled sample take such a row would spare those pages, but that series could then pay for the unlabelled one.

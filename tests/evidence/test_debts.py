@@ -90,6 +90,17 @@ def test_a_recovery_that_is_retracted_is_owed_again():
     assert scrape(stage, {SDB: 0}, times=4) == "unknown"
 
 
+@pytest.mark.parametrize(("spared", "owes"), [(0, False), (4, False), (7, True), (11, True)])
+def test_a_recovery_is_not_owed_again_if_its_firing_is_retracted_too(spared, owes):
+    stage, heads = Stage(), [0]
+    for value in [0] * 4 + [50] * 7 + [0] * 16 + [50] * 3:
+        scrape(stage, {SDA: value})
+        heads.append(stage.head)
+    stage.retract([stage.series()], heads[spared] + 1, stage.head)
+    stage.expire(after_s=200)
+    assert bool(stage.seen.lost_firing(stage.time)) == owes
+
+
 def test_a_new_server_must_show_a_healthy_run():
     stage = Stage()
     scrape(stage, {disk(replica="a"): 50}, times=3)

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 import msgspec
 import numpy as np
 
-from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, UNKNOWN
+from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, STRETCH, UNKNOWN
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
@@ -71,13 +71,20 @@ def _retract_from(row: np.void, retraction: Retraction) -> bool:
             row["value"][place] = math.nan
             owes &= bool(row["base_proof_first"])
     if retraction.undermines((row["base_proof_first"], row["base_proof_last"]), row["base_dated"]):
-        owes = bool(row["base_state"] == CLEAR and row["base_fired_ts"] < math.inf)
+        has_recovered = bool(row["base_state"] == CLEAR and row["base_fired_ts"] < math.inf)
+        owes = has_recovered and retraction.first > _fired_from(row)
         for name in set(MACHINE.names or ()) - {"resets_owed"}:
             row[f"base_{name}"] = BLANK_MACHINE.get(name, 0)
         row["base_state"] = UNKNOWN
     else:
         _keep_state(row, retraction)
     return owes
+
+
+def _fired_from(row: np.void) -> int:
+    """A position no later than that of the sample at which its base last fired."""
+    stretches, fired_ts = STRETCH.iter_unpack(row["trace"].tobytes()), row["base_fired_ts"]
+    return max([1, *(position for ts, _, position, _, count, *_ in stretches if count and ts <= fired_ts)])
 
 
 def _keep_state(row: np.void, retraction: Retraction) -> None:

@@ -8,6 +8,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cache
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -19,7 +20,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
 from galewatch.evidence.frame import Detail, Frame
 from galewatch.evidence.releases import bounded
-from galewatch.evidence.variants import PLAIN, as_labelled, mark_early
+from galewatch.evidence.variants import BARE, PLAIN, as_labelled, mark_early
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
@@ -143,6 +144,18 @@ class Samples:
             return variant
         detail = self._detail_at(self.positions.item(row))
         return as_labelled(detail.labels) if detail else PLAIN
+
+    def labelled_through(self, index: int) -> "Samples":
+        """With variants for the labelled events that a release up to 0.6.0 stored, as far as that entry."""
+        variants = np.zeros(len(self.series), np.int64) if self.variants is None else self.variants.copy()
+        variant_of = cache(lambda labels: as_labelled(dict(labels)))
+        for frame in (frame for frame in self.frames if frame.entry.index <= index):
+            first, stop = self.positions.searchsorted([frame.entry.first, frame.entry.last + 1]).tolist()
+            for row in np.flatnonzero(variants[first:stop] == PLAIN).tolist() if frame.has_details else ():
+                labels = (detail := frame.details.get(row)) and detail.labels
+                if labels and (which := variant_of(tuple(labels.items()))) != BARE:
+                    variants[first + row] = which
+        return replace(self, variants=variants) if variants.any() else self
 
     def time_at(self, position: int) -> float:
         return self.spans[bisect_right(self.spans, (position, math.inf)) - 1][1]

@@ -64,3 +64,26 @@ def await_labels(seen: Observations, time: float, undos: Iterable[Need] = ()) ->
         rows["flags"][owes & np.isin(rows["slot"], guarded.get(condition, []))] |= HEIR
     for series, its in seen.facts.items():
         seen.facts[series] = tuple(msgspec.structs.replace(one, unscoped_until=until) for one in its)
+
+
+def await_scopes(seen: Observations, time: float) -> None:
+    """As `await_labels`, for the debts and facts that arose in what the earlier release stored after its last
+    confirmed entry. It stored no kinships, which tells them from those of an upgraded gateway.
+
+    Nothing has been decided on these debts yet. So each is guarded if paying it could ever allow an undo.
+    """
+    until, actions = time + HANDOVER_S, seen.world.policy.actions.values()
+    guarded = {one.condition for its in actions if its.undoes for one in its.when if one.state == "clear"}
+    for _, condition, table in seen.tables:
+        rows = table.rows[: table.native.used]
+        is_old = (origin_of(rows["variant"]) == Origin.SCRAPE) & (rows["kinship"] == 0)
+        is_new_debt = is_old & (rows["flags"] & (OWES | POOLED | HEIR) == OWES)
+        rows["flags"][is_new_debt] |= POOLED
+        rows["until"][is_new_debt & (rows["pod"] == 0)] = until
+        if condition in guarded:
+            rows["flags"][is_new_debt & (rows["pod"] == 0)] |= HEIR
+    for series, its in seen.facts.items():
+        if not all(one.kinship or one.unscoped_until for one in its):
+            seen.facts[series] = tuple(
+                one if one.kinship else msgspec.structs.replace(one, unscoped_until=until) for one in its
+            )

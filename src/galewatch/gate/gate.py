@@ -21,6 +21,7 @@ from galewatch.errors import Refusal
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
+from galewatch.evidence.upgrade_debts import await_scopes
 from galewatch.gate import checkpoint as checkpoints
 from galewatch.gate import lasting, records, retractions
 from galewatch.gate.actions import Act
@@ -99,6 +100,8 @@ class Gate:
         """The caller may have read their `samples` already."""
         entries = list(entries)
         samples = samples or Samples.read(entries)
+        if self.clock.index < self.decides_after:
+            samples = samples.labelled_through(self.decides_after)
         fold_before = self.seen.folding(samples)
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
@@ -110,6 +113,9 @@ class Gate:
                 self._step(entry)
             elif entry.kind is Kind.MARK and self.memory.controls.unseen_stop:
                 self._read_mark(entry)
+            if entry.index == self.decides_after:
+                fold_before(self.clock.position + 1)
+                await_scopes(self.seen, self.clock.time)
         fold_before(self.clock.position + 1)
         self._output.samples.append(samples)
         output, self._output = self._output, Output()
