@@ -14,7 +14,7 @@ Neither step has state of its own, so a gate that restarts in between agrees.
 
 **Test.** `tests/gate/test_last_entries_before_an_upgrade.py`.
 
-**Cost.** The labels of those entries are decoded and hashed once, which lengthens the hand-over by about 2 µs for each labelled plain event.
+**Cost.** The labels of those entries are decoded and hashed once, which lengthens the hand-over by 2.7 µs of CPU for each labelled plain event (in frames of 1,000 and of 50,000, at a load average near 30).
 A scoped series that fires there on a condition that an undo reads, and is healthy from its first sample after the upgrade, still pages `lost`: the log cannot tell it from a healthy neighbour.
 
 **Not chosen.** Marking plain rows again at `decides_after` would let any healthy labelled series pay for them, which is bug 459.
