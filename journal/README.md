@@ -492,11 +492,16 @@ Redesigns and checks that came of them:
 | [488](bug-488-worker-added-again-elsewhere.md) | a worker that was added again elsewhere is dialled at its old address |
 | [489](bug-489-permits-across-a-restore.md) | a worker's executor called the target after a restore's stop |
 | [490](bug-490-calls-that-never-end.md) | A Python reasoner's calls that ignored their cancellation held every turn |
-| [491](bug-491-sighting-overwritten-unread.md) | an archive that refused the keys has its sighting overwritten unread |
+| [491](bug-491-sighting-overwritten-unread.md) | a 403 from the archive passed for "no sighting" |
 | [492](bug-492-kept-instances-hosts-widen-a-budget.md) | Under Prometheus, the hosts of kept instances still widened the drain budget |
 | [493](bug-493-alert-that-fires-twice-never-ends.md) | Behind three Alertmanagers, an alert that fired twice in a minute never ended |
 | [494](bug-494-successor-restarts-too.md) | a successor that began in time was not followed if it restarted too |
 | [495](bug-495-body-that-hangs.md) | a webhook's status is not used while its body hangs |
 | [496](bug-496-old-resolved-in-the-next-test.md) | A slow Alertmanager's old resolved ended a look-alike in the middle of the next test |
+| [497](bug-497-fired-just-before-the-upgrade.md) | a labelled series that fired just before the upgrade never recovers |
+| [498](bug-498-stated-just-before-the-upgrade.md) | a scoped fact from just before the upgrade cannot be ended by its sender |
+| [499](bug-499-debt-outlives-a-retraction.md) | a debt outlives the retraction of all its samples |
 | [501](bug-501-scraped-redeploy-in-doubt.md) | a version that came back after its rollback stays in doubt, once its repeats are merged |
+| [502](bug-502-second-blank-notice.md) | only the first service's blank deploy notice in an hour pages |
 | [503](bug-503-doubt-unannounced.md) | a change in an alert's doubt was not always announced |
+| [504](bug-504-failure-through-a-rollback.md) | pods that failed right through a rollback did not count against its version |

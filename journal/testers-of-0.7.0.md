@@ -195,7 +195,7 @@ Nobody has tried: upgrades with Kubernetes or discovery on this code, S3 archive
 
 ## A fourth group of testers
 
-Three began on 52d89c8, and four more tried the fixes that followed. Their finds are the bugs from 482 on. Three of those came from fixes: 494, 496 and 497.
+Three began on 52d89c8, and four more tried the fixes that followed. Their finds are the bugs from 482 on. Five of those came from fixes: 494, 496, 497, 501 and 503. The number 500 was a part of 493.
 
 The demo ran from a fresh clone, from a wheel and from a git URL. These held once each: upgrades with Kubernetes from 0.6.0 and 0.5.0 that were killed in mid-rollback, 470 subjects through rolling upgrades,
 a move of an S3 archive with 12% faulty calls, whole rotations, 94 actions under budgets with a flapping source and five leader kills, and about 1,000 cancelled sends through two outages.
