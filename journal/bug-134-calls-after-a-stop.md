@@ -15,8 +15,8 @@ also covered only stops.
 ## Fix
 
 Each effect awaits a [permit](permits.md) with the connection open. A pause between the permit and the write itself is
-still possible, and only the target's check of the fence covers that. The case freezes an executor in the middle of 60 calls, and so can hit that window: on the final code one call of
-the fifth turn did. No check can close it, since the pause may come after any check.
+still possible, and only the target's check of the fence covers that. The case freezes an executor in the middle of 60 calls, and so can hit that window: one call did in
+four of five runs on the final code, and in two of four at 52d89c8. No check can close it, since the pause may come after any check.
 
 ## Test
 

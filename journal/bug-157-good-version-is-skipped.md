@@ -71,6 +71,8 @@ No stored state changes.
 | Seeds 900000 to 902999 | 2,986 right, 10 late, 4 paged. 455 s of CPU | The same seeds in each. 467 s, at a load of 20 to 30 |
 | The 904 of seeds 910000 to 919999 with a listed version that heals, or with repeats and a version that fails for a time | 900 right, 1 late, 3 paged | The same seeds in each |
 
+On the final code, seeds 1000000 to 1099999 gave 99,569 right, 223 late, 208 paged, and none wrong or silent.
+
 **Still open,** with strict xfails in `tests/known_bugs/test_versions.py`:
 
 - The log holds the answer in both seeds, and the trace does not, so they page where a rollback would be right.
