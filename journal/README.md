@@ -156,6 +156,7 @@ Redesigns and checks that came of them:
 - [A permit before each effect](permits.md)
 - [Review of the checks that changed for 0.7.0](review-of-changed-checks.md)
 - [Model-run testers of 0.7.0, and their leads](testers-of-0.7.0.md)
+- [What 0.7.0's fixes cost](cost-of-0.7.0.md)
 - [The testers' leads on causes and votes](leads-of-causes.md)
 - [Rations of work](rations.md)
 - [A verdict on each failure that 0.6.0 admitted](admitted-failures.md)
