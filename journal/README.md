@@ -506,3 +506,4 @@ Redesigns and checks that came of them:
 | [502](bug-502-second-blank-notice.md) | only the first service's blank deploy notice in an hour pages |
 | [503](bug-503-doubt-unannounced.md) | a change in an alert's doubt was not always announced |
 | [504](bug-504-failure-through-a-rollback.md) | pods that failed right through a rollback did not count against its version |
+| [505](bug-505-finished-before-a-pause.md) | An action that ended during a pause of all members is dated from before it |

@@ -200,6 +200,27 @@ Three began on 52d89c8, and four more tried the fixes that followed. Their finds
 The demo ran from a fresh clone, from a wheel and from a git URL. These held once each: upgrades with Kubernetes from 0.6.0 and 0.5.0 that were killed in mid-rollback, 470 subjects through rolling upgrades,
 a move of an S3 archive with 12% faulty calls, whole rotations, 94 actions under budgets with a flapping source and five leader kills, and about 1,000 cancelled sends through two outages.
 
+### The record after the last fix
+
+One of these testers wrote the recorder and its checker, and ran them eight times with 119 faults, which found 487 and 489. The tester who was to repeat that on the final code ran nothing,
+so the developer ran them, unchanged, at 5ab553c and at loads of 16 to 35. The checker still excuses a missing generation header on a 503 and on `/metrics`.
+
+| run | faults | result |
+|---|---|---|
+| The brief's size, with a storm: 10.5 million positions, 1,171 actions | 6: pauses, two kills, lag, and limits on descriptors and memory | The slowest need took 3.0 s. One alarm |
+| Seven machines, every route, a target that cannot settle | 12 of processes and links | No alarm |
+| Five machines on their own file systems | 25 of disks | No alarm |
+| A restore while a worker runs on, twice | | No call to the target, and the right generation |
+
+The alarm, under C4, K3 and S6, was a drain whose `finished` lay 0.5 s before its target had done. All five machines were paused from 0.5 s before that end until 8 s after it, and the target answers only once it has done.
+The result is the last entry before log time caught up. So the state was true, and its date was 8.5 s early. The checker was not changed, and that run fails it.
+
+| verdict | promises |
+|---|---|
+| Kept, some only in part | B1 to B7, B9 to B11; L1 to L5, L7, L11, L14; D1 to D6, D8 to D10, D13, D14, D16 to D18; R1, R3 to R5; T1 to T20; A1 to A20; K1 to K3, K5 to K7, K23; S1 to S7, S9, S10, S13, S14; C2 to C4, C7; O3, O4, O11 |
+| Broken | None in these runs, but for that date. The README's known issues break several, and were not staged here |
+| Not exercised | B8, B12, B13; L6, L8 to L10, L12, L13, L15, L16; D7, D11, D12, D15, D19 to D23; R2, R6 to R15; K4, K8 to K22, K24; F1 to F11; S8, S11, S12, S15; C1, C5, C6, C8; O1, O2, O5 to O10, O12 to O18; U1 to U9; M1 to M8 |
+
 ### Leads that were not followed
 
 | part | seen |
