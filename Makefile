@@ -1,10 +1,10 @@
 PYTHON ?= python3
 BIN := .venv/bin
-BUILT_FROM := pyproject.toml setup.py $(wildcard src/*/native/*.[ch])
+BUILT_FROM := pyproject.toml setup.py constraints.txt $(wildcard src/*/native/*.[ch])
 # An editable install has no bytecode. Where Python may not write any, each process would compile its own.
 COMPILE := $(BIN)/python -m compileall -q src
 
-.PHONY: demo test lint
+.PHONY: demo test lint lock
 
 demo: .venv/installed
 	$(BIN)/galewatch demo
@@ -19,13 +19,18 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# Locks what pyproject.toml has gained. To move a package on, add UPGRADE='--upgrade-package NAME'.
+lock: .venv/installed-dev
+	$(BIN)/uv pip compile --quiet --universal --extra dev --no-annotate --custom-compile-command 'make lock' \
+		$(UPGRADE) --output-file constraints.txt pyproject.toml
+
 .venv/installed: $(BUILT_FROM) | .venv
-	$(BIN)/pip install --quiet --editable .
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable .
 	$(COMPILE)
 	touch $@
 
 .venv/installed-dev: $(BUILT_FROM) | .venv
-	$(BIN)/pip install --quiet --editable '.[dev]'
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	$(COMPILE)
 	touch $@
 
