@@ -15,7 +15,7 @@ from tests.formats.freeze_source import COMMIT, PACKAGE
 from tests.programs import eventually, released
 from tests.system.repairs import drain, galewatch, is_stopped, kill_all
 
-COMMITS = {"0.5.0": COMMIT, "0.6.0": "dab8d6b"}
+COMMITS = {"0.5.0": COMMIT, "0.6.0": "dab8d6b", "0.7.0": "e8d01a3"}
 
 
 @pytest.fixture(params=COMMITS)
@@ -74,13 +74,16 @@ def test_a_running_cluster_is_upgraded_one_machine_at_a_time_and_the_old_release
         checks.check_the_past(cluster, told)
         checks.check_tokens(cluster, told)
         assert not is_stopped(cluster) and all(one in cluster.decisions() for one in drains)
-    (check_that_0_5_0_exits if release == "0.5.0" else check_that_0_6_0_decides_nothing)(cluster, drains)
+    if release == "0.5.0":
+        check_that_0_5_0_exits(cluster)
+    else:
+        check_that_it_decides_nothing(release, cluster, drains)
     check_that_no_action_ran_twice(folder, target)
 
 
-def check_that_0_6_0_decides_nothing(cluster, drains):
+def check_that_it_decides_nothing(release, cluster, drains):
     try:
-        with released(COMMITS["0.6.0"]):
+        with released(COMMITS[release]):
             for name in cluster.names:
                 cluster.start(name)
         said(cluster, cluster.names, "the cluster has moved on to rules")
@@ -91,7 +94,7 @@ def check_that_0_6_0_decides_nothing(cluster, drains):
         assert all(one in again.decisions() for one in drains)
 
 
-def check_that_0_5_0_exits(cluster, _drains):
+def check_that_0_5_0_exits(cluster):
     folder = cluster.folder
     files = {path: path.stat().st_mtime_ns for path in folder.glob("data/**/*")}
     with released(COMMIT):
@@ -147,6 +150,7 @@ def three_disks_that_take_no_snapshot(cluster, _monkeypatch):
         ("0.5.0", a_converter_that_fails),
         ("0.5.0", three_disks_that_take_no_snapshot),
         ("0.6.0", three_disks_that_take_no_snapshot),
+        ("0.7.0", three_disks_that_take_no_snapshot),
     ],
 )
 def test_after_an_upgrade_that_cannot_finish_the_old_release_serves_again(

@@ -105,6 +105,14 @@ def test_no_other_scope_ends_a_fact_that_an_upgraded_gateway_stored_there(tail):
     assert is_under_test(tail)
 
 
+def test_what_0_7_0_stored_is_not_taken_for_unscoped(rig):
+    send(rig, 1, UNSCOPED, "burn_in", is_old=True, times=1)
+    reopened(rig)
+    take_over(rig)
+    send(rig, 0, DISK, "burn_in")
+    assert is_under_test(rig)
+
+
 def test_gates_agree_wherever_they_restart(tail):
     start, first = tail.gate.checkpoint(), len(tail.entries)
     for which, signal in ({"disk": "a"}, "hw_errors"), (UNSCOPED, "hw_errors"), (UNSCOPED, "burn_in"):

@@ -18,12 +18,12 @@ from galewatch.gate.partition.shard import ShardState
 from galewatch.gate.timers import NEVER
 from galewatch.policy.slots import Numbering
 
-FORMAT: Final = 4
+FORMAT: Final = 5
 """A release that changes this layout raises it, and adds a step to `upgrades.py`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    format: Literal[4]
+    format: Literal[5]
     world: bytes
     memory: Memory
     partition: ShardState

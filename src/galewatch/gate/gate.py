@@ -100,8 +100,9 @@ class Gate:
         """The caller may have read their `samples` already."""
         entries = list(entries)
         samples = samples or Samples.read(entries)
-        if self.clock.index < self.decides_after:
-            samples = samples.labelled_through(self.decides_after)
+        unlabelled_through = self.decides_after * self.memory.follows_unlabelled
+        if self.clock.index < unlabelled_through:
+            samples = samples.labelled_through(unlabelled_through)
         fold_before = self.seen.folding(samples)
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
@@ -113,7 +114,7 @@ class Gate:
                 self._step(entry)
             elif entry.kind is Kind.MARK and self.memory.controls.unseen_stop:
                 self._read_mark(entry)
-            if entry.index == self.decides_after:
+            if entry.index == unlabelled_through:
                 fold_before(self.clock.position + 1)
                 await_scopes(self.seen, self.clock.time)
         fold_before(self.clock.position + 1)

@@ -68,6 +68,8 @@ class Memory(msgspec.Struct, dict=True):
     chores_steady: float = 0
     stop_seen_at: int = 0
     """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
+    follows_unlabelled: bool = False
+    """The last upgrade was from 0.6.0 or earlier, whose frames tell no series apart by labels or scopes."""
 
     @cached_property
     def answers(self) -> dict[int, Answer]:

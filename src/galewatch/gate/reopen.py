@@ -20,7 +20,7 @@ from galewatch.errors import Malformed
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
-from galewatch.evidence.upgrade_debts import await_labels
+from galewatch.evidence.upgrade_debts import await_labels, await_scopes
 from galewatch.gate import checkpoint, lasting, records, upgrades
 from galewatch.gate.arbiter.targets import TargetState
 from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
@@ -35,7 +35,7 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import Need, World, split_key
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
-_FORMAT_OF_0_6_0 = 3
+_FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0 = 3, 4
 
 
 class MarkedRows:
@@ -70,14 +70,19 @@ class MarkedRows:
 class Reopening:
     """Give it the entries after the seal as far as the last confirmed one, and then `finish`."""
 
-    def __init__(self, history: History, sealed: bytes | None, steps: list[Rows], digest: str) -> None:
-        """`sealed` is None before a log's first seal. `digest` is the one after the last of the `steps`."""
+    def __init__(
+        self, history: History, sealed: bytes | None, steps: list[Rows], digest: str, taken_over_at: int = 0
+    ) -> None:
+        """`sealed` is None before a log's first seal. `digest` is the one after the last of the `steps`.
+        `taken_over_at` is the index at which the earlier release had itself taken the log over."""
         state: dict[str, Any] = msgspec.msgpack.decode(sealed or steps[0].origin)
         self.history = history
         for rows in steps:
             rows.apply_to(state)
             self._record(rows)
         self.ignored_labels = state["format"] <= _FORMAT_OF_0_6_0
+        # Whatever 0.7.0 took over was written by 0.6.0 or earlier.
+        self._unlabelled_through = taken_over_at * (state["format"] == _FORMAT_OF_0_7_0)
         upgrades.upgrade(state)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
@@ -116,6 +121,8 @@ class Reopening:
 
     def _refold(self, entries: list[Entry]) -> None:
         samples = replace(Samples.read(entries), ignores_labels=self.ignored_labels)
+        if self.clock.index < self._unlabelled_through:
+            samples = samples.labelled_through(self._unlabelled_through)
         fold_before = self._shard.seen.folding(samples)
         for entry in entries:
             if is_step := entry.count and entry.kind is not Kind.EVENTS:
@@ -125,6 +132,9 @@ class Reopening:
                 self._repeat(records.unpack_record(entry.payload), effect)
             if is_step:
                 self._shard.seen.expire(self.clock.time, self.clock.position)
+            if entry.index == self._unlabelled_through:
+                fold_before(self.clock.position + 1)
+                await_scopes(self._shard.seen, self.clock.time)
         fold_before(self.clock.position + 1)
 
     def _repeat(self, record: records.Record, effect: Effect) -> None:
@@ -161,6 +171,7 @@ class Reopening:
         cases = sorted(saved.arbiter.cases.items())
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
+        memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
         if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)

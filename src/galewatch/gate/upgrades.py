@@ -69,6 +69,10 @@ def _from_0_6_0(state: Plain) -> None:
     name_actuators(state)
 
 
+def _from_0_7_0(state: Plain) -> None:
+    drop_working_state(state)
+
+
 def name_actuators(state: Plain) -> None:
     """An action in force did not record its actuator. It is the present one, unless there was another."""
     controls = state["memory"]["controls"]
@@ -92,5 +96,5 @@ def note_merged_holds(controls: Controls, world: World) -> None:
             controls.merged[name] = tuple(qualified[hold.target])
 
 
-STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0}
+STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0, 4: _from_0_7_0}
 """By the format that each starts from."""

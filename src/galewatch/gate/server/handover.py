@@ -175,7 +175,9 @@ class HandOver:
         async for entries in self._entries(start, attested.index):
             marked.read(entries)
         steps = marked.between(seal.digest if seal else "", attested.digest)
-        reopening = await asyncio.to_thread(Reopening, history, sealed, steps, attested.digest)
+        reopening = await asyncio.to_thread(
+            Reopening, history, sealed, steps, attested.digest, attested.taken_over_at
+        )
         async for entries in self._entries(start, attested.confirmed):
             await asyncio.to_thread(reopening.refold, entries, attested.set_aside)
         if reopening.ignored_labels:
