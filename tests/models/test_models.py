@@ -348,3 +348,16 @@ def test_a_servers_only_model_is_looked_up_again_after_a_refusal(provider, serve
         assert (await outcome_of(reasoner)).summary.startswith(f"{asked}: Yes")
 
     asyncio.run(scene())
+
+
+def test_the_limit_on_tokens_has_both_names_until_a_provider_refuses_the_older(provider):
+    refusal = {"error": {"message": "Unsupported parameter: 'max_tokens' is not supported with this model."}}
+    provider.answer = lambda body: (400, refusal) if "max_tokens" in body else vote()
+
+    async def ask_twice():
+        reasoner = machine().open(setting_for(provider.url, output_tokens_max=77))
+        return [(await outcome_of(reasoner)).act for _ in range(2)]
+
+    assert asyncio.run(ask_twice()) == [True, True]
+    limits = [(sent.get("max_tokens"), sent["max_completion_tokens"]) for sent in provider.requests]
+    assert limits == [(77, 77), (None, 77), (None, 77)]

@@ -21,9 +21,9 @@ def urls(tmp_path_factory):
 def test_real_servers(urls, tmp_path):
     """One test, so that the servers start once however tests are dealt out."""
 
-    def ask(number, url, name):
+    def ask(number, url, name, **bounds):
         reasoners = machine(folder := tmp_path / str(number))
-        text = logged(folder, setting_for(with_key(*url), name, timeout_s=45))
+        text = logged(folder, setting_for(with_key(*url), name, timeout_s=45, **bounds))
 
         async def call():
             return await outcome_of(reasoners.open(text), question())
@@ -36,6 +36,9 @@ def test_real_servers(urls, tmp_path):
         assert 200 < tokens["input"] < 600 and 0 < tokens["output"] < 500
     assert "401: check its key" in str(ask(2, [urls["llama.cpp"], "wrong"], servers.NAME)[0])
     assert "404" in str(ask(3, [urls["ollama"]], "no-such-model")[0])
+    for number, url in enumerate(urls.values(), 4):
+        said, tokens = ask(number, [url], servers.NAME, output_tokens_max=16)
+        assert "cut short" in str(said) and tokens["output"] <= 16, url
 
     zones = [word for url in (with_key(urls["llama.cpp"]), urls["ollama"]) for word in ("--reasoner", url)]
     with running_cluster(tmp_path, extra=[*zones, "--reasoner-model", servers.NAME]) as cluster:

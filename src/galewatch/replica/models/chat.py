@@ -12,7 +12,7 @@ from yarl import URL
 from galewatch.actuators.http import retry_after_s
 from galewatch.cluster.config import ModelSettings
 from galewatch.replica.models.bounds import Abstention, Charge
-from galewatch.replica.models.prompt import Unusable, prompt_for, read_answer
+from galewatch.replica.models.prompt import Prompt, Unusable, prompt_for, read_answer
 from galewatch.replica.reasoner import Conclusion, Question
 
 ANSWER_BYTES_MAX = 1 << 20
@@ -49,6 +49,8 @@ class ChatModel:
         self._settings, self._name, self._read_url = settings, settings.name, read_url
         self._was_refused = False
         """Its key may have been rotated, or the server's only model replaced."""
+        self._sends_max_tokens = True
+        """Ollama reads only this older name of the limit, and ignores the newer. OpenAI refuses the older."""
         url = read_url()
         self._client = openai.AsyncOpenAI(
             base_url=str(url.with_user(None).with_query(None)),
@@ -104,6 +106,18 @@ class ChatModel:
             with contextlib.suppress(openai.APIError, Abstention):  # The old name may still do.
                 self._name = await self._only_model()
         charge.reserve(len(prompt.instructions + prompt.data) // BYTES_PER_TOKEN, settings.output_tokens_max)
+        if self._sends_max_tokens:
+            try:
+                return await self._call(prompt, with_max_tokens=True)
+            except (openai.BadRequestError, openai.UnprocessableEntityError) as error:
+                if "max_tokens" not in error.message:
+                    raise
+        completion = await self._call(prompt, with_max_tokens=False)
+        self._sends_max_tokens = False
+        return completion
+
+    async def _call(self, prompt: Prompt, with_max_tokens: bool) -> _Completion:
+        tokens_max = self._settings.output_tokens_max
         async with self._client.chat.completions.with_streaming_response.create(
             model=self._name,
             messages=[
@@ -114,7 +128,8 @@ class ChatModel:
                 "type": "json_schema",
                 "json_schema": {"name": "vote", "strict": True, "schema": prompt.schema},
             },
-            max_completion_tokens=settings.output_tokens_max,
+            max_completion_tokens=tokens_max,
+            max_tokens=tokens_max if with_max_tokens else openai.omit,
         ) as response:
             body = bytearray()
             async for chunk in response.iter_bytes():
