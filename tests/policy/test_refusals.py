@@ -6,7 +6,7 @@ import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import parse_inventory, parse_patch
-from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.parse import default_policy_text, parse_accepted_policy, parse_policy
 from tests.cluster import small_inventory
 
 
@@ -124,3 +124,41 @@ def test_files_saved_on_windows_read_like_clean_ones():
 def test_an_empty_file_is_called_empty(parse):
     with pytest.raises(InvalidInput, match="the file is empty"):
         parse(b"\n")
+
+
+def naming(name, section):
+    text = default_policy_text().decode()
+    if section == "signals":
+        return text.replace("\nsignals:\n", f"\nsignals:\n  {json.dumps(name)}: {{of: host}}\n").encode()
+    return f"{text}labels: {{signals: {{{json.dumps(name)}: hw_errors}}}}\n".encode()
+
+
+@pytest.mark.parametrize("section", ["signals", "labels.signals"])
+@pytest.mark.parametrize(
+    ("name", "cause"),
+    [
+        ('node_md_disks{state="failed"}', "like a query"),
+        ("rate(nic_errors[5m])", "like a query"),
+        ("sum by (host) (errors)", "like a query"),
+        ("errors[5m]", "like a query"),
+        ("node_network_receive_errs_total", "counter"),
+    ],
+)
+def test_a_signal_that_can_never_be_read_is_refused_unless_a_cluster_already_has_it(section, name, cause):
+    with pytest.raises(InvalidInput, match=f"policy: {section}.*{cause}"):
+        parse_policy(naming(name, section))
+    assert "drain_host" in parse_accepted_policy(naming(name, section)).actions
+
+
+@pytest.mark.parametrize("name", ["up == 0", "used / size", "CPU > 90%", "a unless b"])
+def test_an_operator_is_refused_in_a_signal_but_not_in_an_alerts_name(name):
+    with pytest.raises(InvalidInput, match="like a query"):
+        parse_policy(naming(name, "signals"))
+    parse_policy(naming(name, "labels.signals"))
+
+
+@pytest.mark.parametrize(
+    "name", ["host:errs_total:rate5m", "k8s.node/cpu-time", "Disk full (root)", "node_memory_MemTotal_bytes"]
+)
+def test_real_names_are_taken(name):
+    assert name in parse_policy(naming(name, "signals")).signals

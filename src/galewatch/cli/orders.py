@@ -16,7 +16,7 @@ from galewatch.cli.output import fate, say, say_json, say_table
 from galewatch.cli.watch import say_decision
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.policy.parse import parse_policy
+from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
 
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
@@ -199,7 +199,8 @@ def act(
 
 async def _as_declared(client: Client, kind: str, given: dict[str, str]) -> Params:
     """Only the policy can tell the number 1.10 from the version 1.10."""
-    action = parse_policy((await client.call("GET", "/v1/policy"))["text"].encode()).actions.get(kind)
+    text = (await client.call("GET", "/v1/policy"))["text"]
+    action = parse_accepted_policy(text.encode()).actions.get(kind)
     params: Params = dict(given)
     for name, declared in action.params.items() if action else ():
         if name in given and not isinstance(declared.value, str):

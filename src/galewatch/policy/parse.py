@@ -1,5 +1,6 @@
 """Reads a policy, and refuses a wrong one with the place and the cause."""
 
+import re
 from collections.abc import Iterator
 from importlib import resources
 
@@ -13,6 +14,11 @@ from galewatch.policy.schema import Action, Budget, Condition, Exclusive, Keep, 
 POLICY_BYTES_MAX = 1 << 20
 
 Problems = Iterator[tuple[str, str]]
+
+_QUERY = re.compile(r"[{}]|\w\(|\b(by|without|on|ignoring|sum|avg|min|max|count) \(|\[\d+(ms|[smhdwy])")
+"""A label selector, a call, an aggregation or a range, as PromQL writes them."""
+_OPERATOR = re.compile(r"[<>*+%^]|[=!][=~]|\s(/|-|and|or|unless|offset)\s")
+"""An alert's name may have one, such as `CPU > 90%`, so `labels.signals` takes such names."""
 
 
 def default_policy_text() -> bytes:
@@ -31,6 +37,15 @@ def load_yaml(text: bytes) -> object:
 
 
 def parse_policy(text: bytes) -> Policy:
+    """For a policy that somebody wants to put in force."""
+    policy = parse_accepted_policy(text)
+    for place, cause in _unreadable_signals(policy):
+        raise InvalidInput(f"policy: {place}: {cause}")
+    return policy
+
+
+def parse_accepted_policy(text: bytes) -> Policy:
+    """For one that a cluster already has. An earlier release may have let it name an unreadable signal."""
     if len(text) > POLICY_BYTES_MAX:
         raise InvalidInput(f"policy: larger than the limit of {POLICY_BYTES_MAX} bytes")
     try:
@@ -63,6 +78,26 @@ def _convert(part: object, shape: object, place: str) -> object:
         return converted
     except (msgspec.ValidationError, OverflowError, UnicodeError) as error:
         raise InvalidInput(f"{place}: {error}") from None
+
+
+def _unreadable_signals(policy: Policy) -> Problems:
+    """Names under which no reading would ever come, so that the policy would silently never act."""
+    for section, names in ("signals", policy.signals), ("labels.signals", policy.labels.signals):
+        for name in names:
+            if _QUERY.search(name) or (section == "signals" and _OPERATOR.search(name)):
+                cause = (
+                    "this reads like a query, but a name is only ever compared as it is written. Put the"
+                    " query in a recording rule or an alert, and give that one's name"
+                )
+            elif name.endswith("_total"):
+                cause = (
+                    "a name that ends in _total is a Prometheus counter's, which only rises and is never"
+                    " read. Put its rate in a recording rule, and give that one's name. If it is no counter,"
+                    " rename it"
+                )
+            else:
+                continue
+            yield f"{section}.{name}", cause
 
 
 def _problems(policy: Policy) -> Problems:
