@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from galewatch.gate import api
 from galewatch.gate.retractions import series_about
 from galewatch.gateway import why
+from galewatch.policy.caps import rules_in_force
 from tests.cluster import samples
 from tests.gate.rig import Rig, policy_with
 from tests.operations.stage import faulty, healthy, ok
@@ -158,3 +159,18 @@ def test_a_decision_is_explained_by_the_policy_of_its_time(cluster):
         assert checks(cluster, decision)["hold_down"] == (True, "30 s between actions on one target")
     finally:
         apply(before)
+
+
+def test_a_cap_that_the_policy_did_not_declare_is_described_and_only_for_its_own_kind():
+    declared = Rig().gate.world.policy
+    policy = replace(declared, rules={"hold_down": declared.rules["hold_down"]})
+
+    def described(kind):
+        passed = list(rules_in_force(policy))
+        decision = mock.Mock(kind=kind, by="agent", supporters=[], premises=[], action=None, rule=None)
+        decision.rules_passed = passed
+        return {check.name: check.detail for check in why._checks(decision, policy)}
+
+    assert list(described("drain_host")) == ["hold_down"]
+    assert list(described("throttle_tenant")) == ["hold_down", "throttle_budget"]
+    assert "at most 25% of the fleet" in described("throttle_tenant")["throttle_budget"]

@@ -17,6 +17,7 @@ from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.decisions import read_action, read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, query_number
 from galewatch.gateway.scan import PARTS, Found, Sought, entry_at, scan
+from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import Key
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
 
@@ -107,11 +108,12 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
         excuses = " or ".join(f'"{caution.because}"' for caution in declared.unless)
         checks.append(Check("unless", True, f"nothing showed the look-alike {excuses}"))
     is_overridden = not by_agent and decision.reason.endswith("(hold-down overridden)")
+    rules = rules_in_force(policy)  # With the caps that a policy gets without declaring them.
     for name in decision.rules_passed:
-        rule = policy.rules.get(name)
+        rule = rules.get(name)
         if isinstance(rule, HoldDown) and is_overridden:
             checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
-        elif rule is None or bears_on(rule, decision.kind, policy.rules.values()):
+        elif rule is None or bears_on(rule, decision.kind, rules.values()):
             checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
     if decision.rule == "unless":
         detail = f"{decision.reason}. The policy declares this look-alike, and no vote can override it"
