@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import json
+import re
 import socket
 import time
 from contextlib import ExitStack
@@ -15,6 +16,7 @@ import zstandard
 from galewatch.client import Client, Producer, Rejected
 from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
+from galewatch.gateway.openapi import OPERATIONS
 from tests.cluster import running_cluster, samples
 
 
@@ -101,6 +103,26 @@ def test_bodies_are_limited_before_and_after_decompression(cluster):
 )
 def test_bad_requests_get_json_errors(cluster, path, status):
     assert refusal(cluster, "GET", path)[0] == status
+
+
+def test_a_parameter_that_a_route_does_not_know_is_refused(cluster):
+    for route in OPERATIONS:
+        method, path = re.sub(r"{\w+}", "1", route).split()
+        if path.startswith("/v1/") and path not in ("/v1/metrics", "/v1/logs", "/v1/alerts"):
+            status, _, message = refusal(cluster, method, f"{path}?host=h7")
+            assert status == 400 and "no parameter 'host'" in message, route
+    assert "It takes after, before, target" in refusal(cluster, "GET", "/v1/decisions?host=h7")[2]
+    assert "only once" in refusal(cluster, "GET", "/v1/decisions?target=h7&target=h8")[2]
+
+
+def test_other_peoples_programs_may_add_parameters(cluster):
+    for path, body in ("/v1/metrics", {}), ("/v1/logs", {}), ("/v1/alerts", {"version": "4", "alerts": []}):
+        as_json = {"Content-Type": "application/json"}
+        assert cluster.ask("POST", f"{path}?cluster=eu", json.dumps(body).encode(), headers=as_json)[0] == 200
+    written = {"Content-Type": "application/x-protobuf", "Content-Encoding": "snappy"}
+    assert cluster.ask("POST", "/api/v1/write?db=prometheus", b"\0", headers=written)[0] == 204
+    for path in "/metrics", "/", "/console/console.js":
+        assert cluster.ask("GET", f"{path}?utm_source=chat")[0] == 200
 
 
 def test_all_but_status_needs_the_token(cluster):

@@ -11,6 +11,7 @@ from galewatch.errors import InvalidInput
 from galewatch.gate import api, records
 from galewatch.gate.actions import number_of
 from galewatch.gate.decisions import Outcome
+from galewatch.gate.history.rows import CHUNK_ROWS
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.http import (
     BACKEND,
@@ -47,17 +48,23 @@ async def get_decisions(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, after = request.app[BACKEND], query_number(request, "after", 0, 0)
     limit = query_limit(request, 1000, DECISIONS_LIMIT_MAX)
-    if not limit:
-        return lines_response(b"")
     loop, wanted = asyncio.get_running_loop(), _filter(request)
     deadline = loop.time() + query_number(request, "wait", 0.0, 0, WAIT_S_MAX)
+    before = query_number(request, "before", 0, 1)
+    if before and "wait" in request.query:
+        raise InvalidInput("give before or wait, and not both")
+    if not limit:
+        return lines_response(b"")
     index = head_of(request).index
     while True:
         wait_s = max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
-        found = await backend.decisions.read(
-            api.Read(index, after, min(limit, FIRST_READ_MAX), wait_s, wanted)
-        )
-        lines = await _fill_page(backend, found, limit, wanted)
+        first_limit = 1 if before else min(limit, FIRST_READ_MAX)
+        found = await backend.decisions.read(api.Read(index, after, first_limit, wait_s, wanted))
+        if before:
+            numbers = range(after + 1, min(before, found.total + 1))
+            lines = await _last_page(backend, found.index, numbers, limit, wanted)
+        else:
+            lines = await _fill_page(backend, found, limit, wanted)
         if lines or loop.time() >= deadline or request.transport is None:
             if backend.settings.controls.generation != head_of(request).latest.generation:
                 await current_names(request)
@@ -97,6 +104,30 @@ async def _fill_page(
                 lines += found.lines
                 after, size = found.looked_to, size + sum(map(len, found.lines))
     return lines
+
+
+class _Numbered(msgspec.Struct):
+    number: int
+
+
+async def _last_page(
+    backend: Backend, index: int, numbers: range, limit: int, wanted: api.Filter | None
+) -> list[bytes]:
+    """The last of these decisions that match. A gate reads only forwards, so this goes back in spans."""
+    lines, size = list[bytes](), 0
+    async with backend.decision_readers:
+        while numbers and len(lines) < limit and size < PAGE_BYTES_MAX:
+            span = numbers[-(CHUNK_ROWS if wanted else min(CHUNK_ROWS, limit - len(lines))) :]
+            after, matches = span.start - 1, list[bytes]()
+            while after < span[-1]:
+                read = api.Read(index, after, span[-1] - after, filter=wanted)
+                found = await backend.gates.ask_any(api.DECISIONS, read)
+                matches += [
+                    one for one in found.lines if msgspec.json.decode(one, type=_Numbered).number in span
+                ]
+                after = found.looked_to
+            lines, numbers, size = matches + lines, numbers[: -len(span)], size + sum(map(len, matches))
+    return lines[-limit:]
 
 
 async def read_decision(backend: Backend, number: int) -> bytes:

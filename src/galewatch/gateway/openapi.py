@@ -1,6 +1,7 @@
 """The OpenAPI description. Its schemas come from the types that the routes decode and encode.
 
 A test checks that `OPERATIONS` has every route, and that each refuses what its role and its limit say.
+A query parameter that is not declared there is refused.
 """
 
 import functools
@@ -14,11 +15,12 @@ from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.cluster.config import Machine
+from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Role
 from galewatch.gateway import configuration, controls, decisions, events, machines, retractions
-from galewatch.gateway.http import JSON_BYTES_MAX, authorize, json_response
+from galewatch.gateway.http import JSON_BYTES_MAX, Handler, authorize, json_response
 from galewatch.gateway.intake import BODY_BYTES_MAX
 from galewatch.gateway.overview import LIST_LIMIT_MAX, OverviewView
 from galewatch.gateway.status import Status
@@ -116,6 +118,7 @@ OPERATIONS = {
         Decision,
         LINES,
         after=("integer", "Start after this number."),
+        before=("integer", "End before this number, and give the last that match instead of the first."),
         target=("string", "Only those about this host, service or tenant."),
         kind=("string", "Only those about this kind of action."),
         outcome=("string", "Only those with this outcome."),
@@ -197,6 +200,30 @@ OPERATIONS = {
     "GET /": Operation(None, "The console", gives=Body(str, "text/html")),
     "GET /console/{file}": Operation(None, "The console's styles and scripts", gives=Body(str, "text/*")),
 }
+
+
+_TAKE_ANY_QUERY = frozenset(
+    {"/api/v1/write", "/v1/metrics", "/v1/logs", "/v1/alerts", "/metrics", "/", "/console/{file}"}
+)
+"""Other people's programs call these, and add parameters of their own. Prometheus would drop its samples at a
+400. None of these routes has a parameter, so ignoring one never changes what a request means."""
+
+
+@web.middleware
+async def with_known_parameters(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A misspelt filter must not look as if it had been applied, nor a misspelt `seq` as if it protected."""
+    resource = request.match_info.route.resource
+    if request.query_string and resource and resource.canonical not in _TAKE_ANY_QUERY:
+        route = f"{'GET' if request.method == 'HEAD' else request.method} {resource.canonical}"
+        known = OPERATIONS[route].query
+        for name in request.query:
+            if name not in known:
+                raise InvalidInput(
+                    f"{route} has no parameter {name!r}. It takes {', '.join(known) or 'none'}"
+                )
+            if len(request.query.getall(name)) > 1:
+                raise InvalidInput(f"{name}: give it only once")
+    return await handler(request)
 
 
 @functools.cache

@@ -55,6 +55,7 @@ async def serve(site: Site) -> None:
             connections.counted,
             metrics.measured,
             as_json_errors,
+            openapi.with_known_parameters,
             with_current_tokens,
             bodies.bounded_answers,
         ]

@@ -65,6 +65,9 @@ def test_pages_and_filters_read_across_chunks(cluster, made):
     assert read("kind=undrain_host&outcome=blocked&limit=4") == blocked[:4] != []
     assert read(f"since={made[9]['time']}&until={made[12]['time']}") == made[9:13]
     assert read("target=nobody&wait=0.5") == []
+    assert read("before=13&limit=9") == made[3:12] and read("after=9&before=13") == made[9:12]
+    assert read(f"kind=undrain_host&outcome=blocked&before={len(made) + 1}&limit=4") == blocked[-4:]
+    assert read("target=h3&before=1000000") == read("target=h3") and read("before=1") == []
     for query in "outcome=acted", "since=yesterday":
         status, text = cluster.ask("GET", f"/v1/decisions?{query}")
         assert (status, query.split("=")[0].encode() in text) == (400, True)
