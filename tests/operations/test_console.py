@@ -49,7 +49,11 @@ class Console:
         return states[-1]
 
     def confirm(self, reason=""):
+        self.await_confirm_button()
         self.all("#reason")[0].send_keys(reason + "\n")
+
+    def await_confirm_button(self):
+        eventually(lambda: self.all("#confirm-send")[0].is_enabled(), "Confirm to be offered")
 
 
 @pytest.fixture(scope="module")
@@ -170,7 +174,7 @@ def test_a_slow_answer_to_an_earlier_order_leaves_the_next_dialog_alone(console,
     eventually(lambda: run("return held.length"), "the answer")
     console.click("#confirm-back", "Go back")
     console.click("#switch button", "Stop all actions")
-    assert console.all("#confirm-send")[0].is_enabled()
+    console.await_confirm_button()
     console.browser.execute_async_script("held.pop()(); setTimeout(arguments[0], 500)")
     if is_refused:
         console.shows("#late-failures", "Nothing was lifted")

@@ -137,3 +137,55 @@ def test_an_overlong_token_leaves_the_form(console, cluster):
     console.browser.refresh()
     console.sign_in(cluster.access["token"])
     console.shows("#figures", "Decisions")
+
+
+def test_the_second_half_of_a_double_tap_confirms_nothing(console, cluster, waiting):
+    console.sign_in(cluster.access["token"])
+    action = waiting("h260")
+    console.shows("#waiting", "h260")
+    tap_twice = """
+        const sent = [], send = fetch;
+        window.fetch = (path) => sent.push(path) && new Promise(() => {});
+        const buttons = [...document.querySelectorAll("#waiting button")];
+        buttons.findLast((one) => one.textContent === "Cancel").click();
+        document.getElementById("confirm-send").click();
+        window.fetch = send;
+        return sent;
+    """
+    assert console.browser.execute_script(tap_twice) == []
+    console.await_confirm_button()
+    console.click("#confirm-send", "Confirm")
+    assert cluster.ended({"action": {"id": action}}) == "cancelled"
+
+
+def test_a_filter_covers_every_decision_and_the_list_says_whether_it_is_whole(console, cluster):
+    def decide(kind, host, key):
+        head = cluster.json("GET", "/v1/head")["position"]
+        return cluster.json("POST", "/v1/actions", {"key": key, "kind": kind, "target": host, "prefix": head})
+
+    def listed():
+        return console.browser.execute_script(
+            "return [...document.querySelectorAll('#decisions a')].map((row) => Number(row.hash.slice(1)))"
+        )
+
+    def numbers(outcome):
+        return [one["number"] for one in cluster.lines(f"/v1/decisions?outcome={outcome}&limit=100000")][::-1]
+
+    decide("drain_host", "h270", "first")
+    ok(cluster, "hold", "h280")
+    for number in range(530):
+        assert decide("drain_host", "h280", f"held {number}")["outcome"] == "blocked"
+    decide("drain_host", "h290", "last")
+    console.sign_in(cluster.access["token"])
+    console.shows("#extent", "The newest 60. There are more")
+    console.click("#outcome option", "act")
+    eventually(lambda: listed() == numbers("act"), "every action")
+    console.shows("#extent", f"All {len(numbers('act'))}.")
+    console.click("#outcome option", "blocked")
+    console.click("#decisions button", "Show older")
+    eventually(lambda: listed() == numbers("blocked")[:120], "two pages")
+    decide("drain_host", "h280", "one more")
+    eventually(lambda: listed() == numbers("blocked")[:120], "the newest on top")
+    console.click("#outcome option", "escalated")
+    console.shows("#extent", "No decision has this outcome")
+    ok(cluster, "release", "h280")

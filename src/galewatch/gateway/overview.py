@@ -87,6 +87,7 @@ class OverviewView(msgspec.Struct):
     departed: list[api.Departed]
     """Resolving one frees its budget, and ends its page."""
     budgets: list[api.BudgetUse]
+    budgets_in_use: int
     """Those in use, the fullest first."""
     pages: list[PageView]
     """Those that stand, and then those resolved in the last hour. The newest come first."""
@@ -121,6 +122,7 @@ async def get_overview(request: web.Request) -> web.Response:
             in_force=in_force[:limit],
             departed=seen.departed[:limit],
             budgets=sorted(seen.budgets, key=lambda use: -use.used / max(use.limit, 1))[:limit],
+            budgets_in_use=len(seen.budgets),
             pages=msgspec.convert(pages[:limit], list[PageView], from_attributes=True),
         )
     )

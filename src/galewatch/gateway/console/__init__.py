@@ -8,7 +8,7 @@ FILES = {
     "index.html": "text/html",
     "console.css": "text/css",
     **dict.fromkeys(
-        ("console.js", "dom.js", "api.js", "actions.js", "overview.js", "decision.js", "plot.js"),
+        ("console.js", "dom.js", "api.js", "actions.js", "overview.js", "feed.js", "decision.js", "plot.js"),
         "text/javascript",
     ),
 }

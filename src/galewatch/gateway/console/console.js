@@ -1,54 +1,20 @@
-// Signing in, polling, the list of decisions, and sending orders.
+// Signing in, polling, and sending orders.
 
-import { actionOf, followActions, outcomeBadge } from "./actions.js";
-import { get, getLines, post, token } from "./api.js";
+import { get, post, token } from "./api.js";
 import { showDecision } from "./decision.js";
-import { byId, clock, html, quiet, show } from "./dom.js";
+import { byId, html } from "./dom.js";
+import { chosen, filterFeed, readFeed, showFeed } from "./feed.js";
 import { forgetStop, rowsWanted, showHealth, showOverview, showSwitch } from "./overview.js";
 
 const POLL_MS = 1000;
-const DECISIONS_KEPT = 500;
-const DECISIONS_SHOWN = 60;
+// Longer than the half second within which systems count two taps as a double one.
+const CONFIRM_AFTER_MS = 700;
 const TOKEN_CHARACTERS_MAX = 1000;
 const OVERTAKEN = "Nothing was lifted: someone has set this again since you opened the dialog. Go back and look.";
 
-let decisions = [];
-let decisionsTotal = null;
 let generation = null;
 let wake = () => {};
 let dialogsOpened = 0;
-
-const chosen = () => Number(/^#([1-9]\d*)$/.exec(location.hash)?.[1]) || null;
-
-function inFeed() {
-  const outcome = byId("outcome").value;
-  return decisions.filter((d) => !outcome || d.outcome === outcome).slice(-DECISIONS_SHOWN).reverse();
-}
-
-function showFeed() {
-  const listed = inFeed();
-  const ifEmpty = decisions.length ? "None of the latest has this outcome." : decisionsTotal === 0 ? "None yet." : "Reading…";
-  const row = (d) =>
-    html("a", { href: `#${d.number}`, "aria-current": d.number === chosen() && "true" },
-      html("strong", {}, d.kind), outcomeBadge(d, actionOf(d)),
-      html("span", { class: "name" }, d.subject), html("time", {}, clock(d.time)));
-  show("decisions", [listed.map((d) => [d.number, actionOf(d)]), chosen(), ifEmpty], () =>
-    listed.length ? listed.map(row) : quiet(ifEmpty));
-}
-
-async function readDecisions(total) {
-  decisionsTotal = total;
-  const known = decisions.at(-1)?.number ?? 0;
-  if (total > known) {
-    const fresh = await getLines(`/v1/decisions?after=${Math.max(known, total - DECISIONS_KEPT)}&limit=${DECISIONS_KEPT}`);
-    decisions = [...decisions, ...fresh].slice(-DECISIONS_KEPT);
-  }
-  if (!chosen() && decisions.length) {
-    location.replace(`#${(decisions.findLast((d) => d.outcome === "act") ?? decisions.at(-1)).number}`);
-  }
-  await followActions(inFeed());
-  showFeed();
-}
 
 // Asks for a reason, and sends one order. If that fails, the dialog stays open with the cause.
 // `body` is fixed when the dialog opens, so its `prefix` is that of the stop or hold that the person saw.
@@ -57,7 +23,17 @@ function order(title, path, body = {}, shortfall = () => "") {
   const opening = ++dialogsOpened;
   // Every order uses the one dialog, so an answer may touch it only while it still shows this order.
   const isShown = () => opening === dialogsOpened && byId("confirm").open;
-  byId("confirm-send").disabled = false;
+  // Confirm may appear under the finger that opened the dialog, and Enter both opens and confirms. So the second
+  // half of a double tap or key press must do nothing. Someone who types a reason has seen the dialog.
+  const arm = () => {
+    clearTimeout(arming);
+    if (!isShown()) return;
+    byId("reason").oninput = null;
+    byId("confirm-send").disabled = false;
+  };
+  const arming = setTimeout(arm, CONFIRM_AFTER_MS);
+  byId("reason").oninput = arm;
+  byId("confirm-send").disabled = true;
   byId("confirm-title").textContent = title;
   byId("reason").value = byId("confirm-error").textContent = "";
   byId("confirm-form").onsubmit = async (event) => {
@@ -98,7 +74,7 @@ async function refresh() {
     showHealth(status, overview, null);
     showOverview(status, overview, order, () => wake());
     showSignedIn(true);
-    await readDecisions(overview.decisions);
+    await readFeed(overview.decisions, () => wake());
     showDecision(chosen());
   } catch (error) {
     if (error.status === 401 || error.status === 403) signOut(error.message);
@@ -132,7 +108,13 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 byId("sign-out").addEventListener("click", () => signOut(""));
 byId("confirm-back").addEventListener("click", () => byId("confirm").close());
-byId("outcome").addEventListener("change", showFeed);
+byId("confirm").addEventListener("keydown", (event) => {
+  if (event.repeat && event.key === "Enter") event.preventDefault(); // It has been held since it opened the dialog.
+});
+byId("outcome").addEventListener("change", () => {
+  filterFeed(byId("outcome").value);
+  wake();
+});
 addEventListener("hashchange", () => {
   showFeed();
   if (token.get()) showDecision(chosen());

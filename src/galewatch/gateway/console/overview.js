@@ -39,6 +39,7 @@ export function showHealth(status, overview, trouble) {
     undecided && banner("down", `Nothing can be decided: ${undecided}.`),
     stop && banner("down", `${stop.author ?? "Someone"} stopped all actions`, stop.reason ? `: ${stop.reason}` : "."),
     unwell.slice(0, ROWS_SHOWN).map((words) => banner("not ready", words)),
+    unwell.length > ROWS_SHOWN && banner("not ready", `${number(unwell.length - ROWS_SHOWN)} more of the machines above are unwell.`),
     !actuator && banner("shadow", "Shadow mode: there is no actuator, so nothing is executed."),
   ]);
   document.body.classList.toggle("stale", Boolean(trouble));
@@ -92,7 +93,7 @@ export function showOverview(status, overview, order, refresh) {
   const waitingTotal = counts.unknown + counts.awaiting_approval + counts.half_done + counts.departed;
   showList("waiting", waiting, waitingTotal, "Nothing.", (act) => waitingRow(act, button));
 
-  showList("budgets", overview.budgets.slice(0, ROWS_SHOWN), 0, "None is in use.", (use) => [
+  showList("budgets", overview.budgets, overview.budgets_in_use, "None is in use.", (use) => [
     html("span", { class: "name", title: use.rule }, use.scope.startsWith("rack ") ? use.scope : use.rule),
     html("meter", { value: use.used, max: use.limit, high: use.limit * 0.99, optimum: 0, "aria-label": use.rule }),
     html("span", { class: "quiet" }, `${number(use.used)} of ${number(use.limit)}`),
