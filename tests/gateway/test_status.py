@@ -15,8 +15,6 @@ from galewatch.log.entries import Head, LogStatus
 from galewatch.trouble import Trouble
 from galewatch.wire.machine import MachineStatus
 
-NO_ARCHIVE = Archives()
-
 
 def answering(answer):
     call = AsyncMock(side_effect=[answer])
@@ -33,20 +31,14 @@ def read(monkeypatch):
         log=(),
         gate=(),
         executor=(),
-        archive=None,
-        archives=NO_ARCHIVE,
     ):
         backend = SimpleNamespace(
             site=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
             configured=True,
             tokens=SimpleNamespace(is_loaded=True),
             unmatched=Unmatched(),
-            settings=SimpleNamespace(controls=SimpleNamespace(generation=0, setting=lambda name: archive)),
-            log=answering(
-                LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000, archives)
-                if archives
-                else Unavailable("down")
-            ),
+            settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
+            log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),
             replicas=answering(SimpleNamespace(waiting_for=None, prefix=9, reasoner_calls=0, troubles=[])),
             supervisor=answering(MachineStatus()),
@@ -71,11 +63,45 @@ def test_each_trouble_is_listed_once_and_does_not_by_itself_end_readiness(read):
     assert read(log=[lost], executor=None).troubles == [lost]
 
 
-def test_an_archive_is_moving_from_when_its_setting_changes_until_the_log_has_read_everything_back(read):
-    assert not read(archive="/old", archives=Archives("/old")).archive_moving
-    assert read(archive="/new", archives=Archives("/old")).archive_moving
-    assert read(archive=None, archives=Archives("/old")).archive_moving
-    assert read(archive="/new", archives=Archives("/new", gathered=False)).archive_moving
-    assert read(archive="/new", archives=None).archive_moving
-    assert not read(archive="/first").archive_moving
-    assert not read(archives=None).archive_moving
+def is_moving(setting, *views, is_ready=True):
+    """`setting` is at the head, entry 7. The log answers with each view in turn, and repeats the last."""
+    remaining = list(views)
+
+    async def log_status():
+        view = remaining.pop(0) if remaining[1:] else remaining[0]
+        if isinstance(view, Exception):
+            raise view
+        return LogStatus(is_ready, "n2", 1, Head(view[0], 9), archives=view[1])
+
+    async def reach_settings(index):
+        if isinstance(setting, Exception):
+            raise setting
+        backend.settings = SimpleNamespace(index=index, controls=SimpleNamespace(setting=lambda _: setting))
+
+    backend = SimpleNamespace(
+        log=SimpleNamespace(status=log_status),
+        head_index=AsyncMock(return_value=7),
+        names=SimpleNamespace(reach_settings=reach_settings),
+        settings=SimpleNamespace(index=3, controls=SimpleNamespace(setting=lambda _: "/old")),
+    )
+    return asyncio.run(status._may_archive_be_moving(backend))
+
+
+def test_an_archive_is_moving_from_when_its_setting_changes_until_the_log_has_read_everything_back():
+    assert not is_moving("/old", (7, Archives("/old")))
+    assert is_moving("/new", (7, Archives("/old")))
+    assert is_moving(None, (7, Archives("/old")))
+    assert is_moving("/new", (7, Archives("/new", gathered=False)))
+    assert not is_moving("/first", (7, Archives()))
+
+
+def test_a_member_that_lags_does_not_speak_for_a_move_back_to_its_archive():
+    lagging = 5, Archives("/old")
+    assert is_moving("/old", lagging, lagging, (7, Archives("/old", gathered=False)))
+    assert is_moving("/old", lagging)
+
+
+def test_a_machine_that_cannot_tell_says_that_the_archive_is_moving():
+    assert is_moving("/old", Unavailable("its log is down"))
+    assert is_moving("/old", (7, Archives("/old")), is_ready=False)
+    assert is_moving(Unavailable("its gate is down"), (7, Archives("/old")))

@@ -263,10 +263,10 @@ def test_an_archive_is_added_and_then_moved_and_the_old_one_may_go(tmp_path):
             client = cluster.client("n1")
             producer = Producer(client, "p")
             await producer.send(150)
-            await client.set_archive(str(old), 10)
+            await client.set_archive(str(old), first := (await client.barrier()).position)
             await eventually(lambda: oldest_is_archived(cluster))
-            await client.set_archive(str(new), 30)
-            await cluster.client("n2").set_archive(str(old), 20)
+            await client.set_archive(str(new), first + 20)
+            await cluster.client("n2").set_archive(str(old), first + 10)
             await producer.send(50)
 
             async def moved():

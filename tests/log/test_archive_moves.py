@@ -46,7 +46,6 @@ class Scene:
             3, segment_entries=20, segments_kept=1, archive_retry_s=0.002, trouble_s=0.0, idle_tick_s=1.0
         )
         self.archivers, self._tasks = {}, {}
-        self._position = 0
 
     def start_archivers(self):
         for zone, name in enumerate(self.stage.names):
@@ -77,8 +76,8 @@ class Scene:
 
     def set(self, name):
         (self.folder / name).mkdir(exist_ok=True)
-        self._position += 1
-        change = ArchiveChange("set", str(self.folder / name), self._position)
+        position = self.stage.write().verdicts[0].first
+        change = ArchiveChange("set", str(self.folder / name), position)
         self.stage.write(msgspec.msgpack.encode(change), kind=Kind.ARCHIVE)
 
     def objects(self, name):

@@ -94,8 +94,12 @@ def _say_machines(machines: list[Json], can_decide: bool) -> None:
         machine["fewest_copies"] for machine in machines if machine.get("fewest_copies") is not None
     ]:
         say(f"Fewest copies of any acknowledged entry: {max(copies)}.")
-    if any(machine.get("archive_moving") for machine in machines):
-        say("Some of the log is still only in a former archive. Keep that one.")
+    # A machine that cannot tell says true. One that says false has asked a majority, so it speaks for all.
+    if all(machine.get("archive_moving", True) for machine in machines):
+        if can_decide:
+            say("Some of the log may still be only in a former archive. Keep that one.")
+        else:
+            say("If the archive has been changed lately, keep the former archive for now.")
     for machine in machines:
         for trouble in machine.get("troubles", ()):
             say(f"{machine['node']}: {trouble['summary']}", style="bold red")

@@ -1,6 +1,11 @@
-"""This machine's own view of itself. It needs no quorum and no token."""
+"""This machine's own view of itself. It needs no quorum and no token.
+
+People delete data on the word of `archive_moving` and `fewest_copies`. So those two are never taken from a
+cached view: they are found out anew for each request, and err on the safe side if that fails.
+"""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable
 from typing import TypeVar
 
@@ -11,9 +16,8 @@ from galewatch.actuators import api as executor_api
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
-from galewatch.gate.controls import Controls
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.controls import ControlsView
+from galewatch.gateway.controls import ControlsView, settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, check_tokens_if_able, json_response
 from galewatch.gateway.settings import differences
 from galewatch.gateway.unmatched import UnmatchedView
@@ -24,6 +28,9 @@ from galewatch.trouble import Trouble
 T = TypeVar("T")
 
 PATIENCE_S = 1.0
+ARCHIVE_PATIENCE_S = 0.6
+"""For the linearizable read. It is short, since a machine that has just lost its quorum must still answer."""
+_POLL_S = 0.01
 
 routes = web.RouteTableDef()
 
@@ -42,7 +49,7 @@ class Status(msgspec.Struct):
     fewest_copies: int | None
     free_bytes: int | None
     archive_moving: bool
-    """Some segments may still be only in a former archive."""
+    """Some segments may still be only in a former archive, or this machine cannot tell."""
     troubles: list[Trouble]
     warnings: list[Trouble]
     """These do not page."""
@@ -55,6 +62,7 @@ class Status(msgspec.Struct):
 
 
 async def read_status(backend: Backend, may_read: bool = False) -> Status:
+    """From what this machine's processes last heard, which is good enough for metrics."""
     log = await _or_none(backend.log.status())
     head = log.committed.position if log else 0
     machine, executor, gate, replicas = await asyncio.gather(
@@ -94,7 +102,7 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         waiting_for=waiting_for,
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,
-        archive_moving=_is_archive_moving(log, controls),
+        archive_moving=True,
         troubles=list(troubles.values()),
         warnings=differences(backend.site.cluster, controls) if controls else [],
         unmatched=backend.unmatched.view(may_read),
@@ -104,13 +112,28 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
     )
 
 
-def _is_archive_moving(log: LogStatus | None, controls: Controls | None) -> bool:
-    """The log learns of a setting only after it has been acknowledged. Either view may also be missing."""
-    if log is None:
-        return bool(controls and controls.setting("archive"))
-    archives = log.archives
-    has_changed = controls is None or (controls.setting("archive") or None) != archives.current
-    return not archives.gathered or (has_changed and archives.current is not None)
+async def read_fresh_status(backend: Backend, may_read: bool = False) -> Status:
+    status, is_moving, copies = await asyncio.gather(
+        read_status(backend, may_read), _may_archive_be_moving(backend), _or_none(backend.log.fewest_copies())
+    )
+    return msgspec.structs.replace(status, archive_moving=is_moving, fewest_copies=copies)
+
+
+async def _may_archive_be_moving(backend: Backend) -> bool:
+    """False only if a linearizable read shows that the log uses the archive that is set, and no other.
+
+    The gate acknowledges a setting before the log's members are told of it, so both have to be read.
+    """
+    with contextlib.suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(ARCHIVE_PATIENCE_S):
+            if not (await backend.log.status()).ready:
+                return True
+            settings = await settings_at_head(backend)
+            while (log := await backend.log.status()).committed.index < settings.index:
+                await asyncio.sleep(_POLL_S)
+            archives, wanted = log.archives, settings.controls.setting("archive") or None
+            return not archives.gathered or archives.current not in (None, wanted)
+    return True
 
 
 def _last_known_stop(backend: Backend, log: LogStatus | None) -> records.Stop | None:
@@ -126,11 +149,11 @@ def _last_known_stop(backend: Backend, log: LogStatus | None) -> records.Stop | 
 @routes.get("/v1/status")
 async def get_status(request: web.Request) -> web.Response:
     backend = request.app[BACKEND]
-    status = await read_status(backend, _may_read(request))
+    status = await read_fresh_status(backend, _may_read(request))
     if status.stop or status.unmatched.examples:
         await check_tokens_if_able(request)
         if not _may_read(request):
-            status = await read_status(backend)
+            status = await read_fresh_status(backend)
     return json_response(status)
 
 

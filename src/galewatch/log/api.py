@@ -7,7 +7,7 @@ from galewatch.log.attestations import Attested
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.ledger import Members
-from galewatch.log.messages import Message
+from galewatch.log.messages import Holdings, Message
 from galewatch.log.requests import Declined
 from galewatch.log.segment import Span
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
@@ -98,6 +98,9 @@ READ: Method[Read, list[Entry] | None] = Method("log.read", Read, list[Entry] | 
 """None means "I have none of that, but I am out of touch, so another member might"."""
 VIEW: Method[None, View] = Method("log.view", None, View)
 STATUS: Method[None, LogStatus] = Method("log.status", None, LogStatus)
+FEWEST_COPIES: Method[None, int] = Method("log.fewest_copies", None, int)
+"""Unlike the count in `STATUS`, this one rests only on what the members say after it was asked for."""
+HOLDINGS: Method[None, Holdings] = Method("log.holdings", None, Holdings)
 ATTESTED: Method[None, Attested] = Method("log.attested", None, Attested)
 TOKENS: Method[None, tuple[int, Tokens | None]] = Method("log.tokens", None, tuple[int, Tokens | None])
 """The index that the member has committed, and the tokens there if it knows them."""

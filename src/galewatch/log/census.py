@@ -70,7 +70,7 @@ class Census:
     @property
     def reaches_room(self) -> bool:
         """Whether this member, as the leader, would have a majority whose disks take writes."""
-        own = self._holdings(None)
+        own = self.own_holdings
         lately = self._stamp._replace(serial=self._stamp.serial - _ROUNDS_FRESH)
         hear_us = [one for one in self._fresh() if one.after and one.after.follows(lately)]
         able = {one.sender for one in (own, *hear_us) if one.takes_writes}
@@ -84,12 +84,20 @@ class Census:
         """The peers that are up, and have that entry on their own disks."""
         return [one.sender for one in self._fresh() if ranges.contains(one.on_disk, index)]
 
-    def fewest_copies(self) -> int:
-        """Of any committed entry that is not archived, on the disks of the members that are in touch.
+    @property
+    def in_touch(self) -> list[str]:
+        return [one.sender for one in self._fresh()]
+
+    @property
+    def own_holdings(self) -> Holdings:
+        return self._holdings(None)
+
+    def fewest_copies(self, peers: list[Holdings] | None = None) -> int:
+        """Of any committed entry that is not archived, on this disk and the peers', by default as last heard.
 
         The last few seconds' entries are left out, since the holdings may be older than they are.
         """
-        everyone = [self._holdings(None), *self._fresh()]
+        everyone = [self.own_holdings, *(self._fresh() if peers is None else peers)]
         archived = ranges.union(*(one.archived for one in everyone))
         counted = ranges.difference(ranges.span(1, max(one.settled for one in everyone)), archived)
         # The count can fall only where a counted range begins, or just after one that somebody holds.

@@ -106,6 +106,10 @@ class LogClient:
         waiting_for = None if status.ready else status.waiting_for
         return msgspec.structs.replace(status, waiting_for=waiting_for, troubles=[], free_bytes=None)
 
+    async def fewest_copies(self) -> int:
+        """Of any entry that is not archived, as the nearest member counts them now."""
+        return await self._ask(self._nearest_first()[0], api.FEWEST_COPIES)
+
     async def attested(self, min_index: int) -> Attested:
         """What the gates' marks say, from the nearest member that has committed as far as `min_index`."""
         for name in self._nearest_first():

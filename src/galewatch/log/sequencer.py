@@ -9,9 +9,10 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from galewatch.log import ledger
+from galewatch.log.archive_setting import change_in
 from galewatch.log.basis import Basis, latest_after
 from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
-from galewatch.log.orders import record_type
+from galewatch.log.orders import record_type, type_of
 from galewatch.log.requests import Declined
 from galewatch.log.state import State
 
@@ -28,6 +29,8 @@ class Sequencer:
         """Producers' histories that are ahead of the ledger's, each with the index that last changed it."""
         self._patches_wait_until = 0.0
         store = state.store
+        self._settings_position = store.tail.last.last
+        """No setting has a later position. What came before this term is not known, so it starts there."""
         self.latest = store.ledger.latest
         """Unlike the ledger's, it covers the entries that have not committed."""
         for entry in store.tail.between(store.commit_index, store.tail.last.index):
@@ -49,7 +52,17 @@ class Sequencer:
             return Declined(f"{lack}, and this machine is behind", outdated=True)
         if record == b"change" and state.now < self._patches_wait_until:
             return Declined("the whole inventory is being replaced")
+        if kind == Kind.ARCHIVE and self._is_from_outdated_setting(payload):
+            return Declined("the settings may have changed since that archive was read", overloaded=True)
         return None
+
+    def _is_from_outdated_setting(self, payload: bytes) -> bool:
+        """A late change could bring back an archive that status has already let a person delete.
+
+        Position 0 is that of the archive from `init`, which replaces no other.
+        """
+        change = change_in(payload)
+        return change.step == "set" and 0 < change.position < self._settings_position
 
     def append(
         self, kind: Kind, payload: bytes, batches: Sequence[Batch]
@@ -75,6 +88,8 @@ class Sequencer:
         entry = Entry(index, state.term, first, count, time, steady, kind, list(batches), skipped, payload)
         state.append(entry)
         self.latest = latest_after(self.latest, entry)
+        if type_of(entry) == b"setting":
+            self._settings_position = entry.first
         return entry, verdicts
 
     def times(self) -> tuple[float, float]:

@@ -1,6 +1,7 @@
 """The log process: it drives one `Member` with real sockets, files, threads and clocks."""
 
 import asyncio
+import contextlib
 import fcntl
 import gc
 import itertools
@@ -44,6 +45,7 @@ _FULL_DISK_RETRY_S = 0.25
 _HAND_OVER_PATIENCE_S = 1.5
 _INTRODUCTION_S = 1.0
 _PEER_READ_S = 1.5
+_HOLDINGS_S = 0.5
 _LANES = {
     messages.Append: "entries",
     messages.Install: "entries",
@@ -116,6 +118,8 @@ class _Process:
         server.on(api.READ, self._on_read)
         server.on(api.VIEW, self._on_view)
         server.on(api.STATUS, self._on_status)
+        server.on(api.FEWEST_COPIES, self._on_fewest_copies)
+        server.on(api.HOLDINGS, self._on_holdings)
         server.on(api.ATTESTED, self._on_attested)
         server.on(api.TOKENS, self._on_tokens)
         server.on(api.HAND_OVER, self._on_hand_over)
@@ -377,6 +381,21 @@ class _Process:
         status, archiver = self._member.status(), self._archiver
         troubles = status.troubles + archiver.troubles()
         return msgspec.structs.replace(status, troubles=troubles, archives=archiver.archive.archives)
+
+    async def _on_fewest_copies(self, _: None) -> int:
+        """A peer that does not answer now holds no copy that anybody should count on."""
+        census, told = self._member.census, list[messages.Holdings]()
+
+        async def ask(name: str) -> None:
+            if link := self._link(name, "holdings"):
+                with contextlib.suppress(Unavailable):
+                    told.append(await link.call(api.HOLDINGS, None, _HOLDINGS_S))
+
+        await asyncio.gather(*map(ask, census.in_touch))
+        return census.fewest_copies(told)
+
+    async def _on_holdings(self, _: None) -> messages.Holdings:
+        return self._member.census.own_holdings
 
     async def _on_attested(self, _: None) -> Attested:
         return self._member.store.ledger.attested
