@@ -4,7 +4,7 @@ BUILT_FROM := pyproject.toml setup.py constraints.txt $(wildcard src/*/native/*.
 # An editable install has no bytecode. Where Python may not write any, each process would compile its own.
 COMPILE := $(BIN)/python -m compileall -q src
 
-.PHONY: demo test lint lock
+.PHONY: demo test quick lint lock
 
 demo: .venv/installed
 	$(BIN)/galewatch demo
@@ -12,6 +12,9 @@ demo: .venv/installed
 # A test of real processes runs 25 of them, so it gets several cores.
 test: .venv/installed-dev
 	$(BIN)/pytest -q --dist loadfile -n $$($(BIN)/python -c 'import os; print(max(1, os.cpu_count() // 4))')
+
+quick: lint
+	$(BIN)/pytest -q --quick --dist worksteal -n logical
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
