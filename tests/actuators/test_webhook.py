@@ -256,3 +256,40 @@ def test_a_status_stands_though_its_body_is_cut_short_unless_the_body_is_the_ans
         return web.Response()
 
     assert call(verb, answer)[0] is outcome
+
+
+@pytest.mark.parametrize(
+    ("status", "ends", "outcome"),
+    [(202, True, Outcome.RUNNING), (200, True, Outcome.DONE), (200, False, Outcome.RUNNING)],
+)
+def test_a_start_is_told_while_the_body_is_open_and_only_its_end_is_done(status, ends, outcome):
+    async def scenario():
+        started, over = asyncio.Event(), asyncio.Event()
+
+        async def answer(request):
+            request.transport.write(b"HTTP/1.1 %d X\r\nContent-Length: 2\r\n\r\n{" % status)
+            await started.wait()
+            request.transport.write(b"}" * ends)
+            await over.wait()
+            return web.Response()
+
+        async with asyncio.timeout(60), serving(answer) as (url, _):
+            actuator = Webhook(lambda: URL(url), 300 if ends else 0, lambda _: started.set())
+            reply = await actuator.execute(ATTEMPT)
+            over.set()
+            await actuator.close()
+        return reply.outcome
+
+    assert asyncio.run(scenario()) is outcome
+
+
+def test_a_call_to_execute_says_when_it_expires():
+    expiries = []
+
+    async def answer(request):
+        expiries.append(int(request.headers["Galewatch-Expires"]))
+        return web.Response()
+
+    before = time.time()
+    call("execute", answer)
+    assert before + 9 <= expiries[0] <= time.time() + 10

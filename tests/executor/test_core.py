@@ -6,6 +6,7 @@ from galewatch.actuators.base import Outcome, Reply
 from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
 from galewatch.gate import records
+from galewatch.gate.actions import ATTEMPTS_MAX
 from galewatch.gate.work import Work
 from tests.gate.rig import Rig
 
@@ -191,6 +192,7 @@ def test_a_stop_between_the_claim_and_the_call_keeps_the_call_back():
     scene.show(0)
     assert not executor.still_wants(call)
     executor.learn(call, Reply(Outcome.UNSENT), 2)
+    scene._now = 2
     assert (scene.run(answers(Outcome.DONE, Outcome.DONE), 5).act.state, scene.made) == ("cancelled", [])
 
 
@@ -276,6 +278,64 @@ def test_a_restored_cluster_calls_no_target_until_it_is_resumed(began):
     scene.rig.record(records.Stop(False))
     assert (scene.run(answers(None, Outcome.DONE), 15).act.state, scene.calls("execute")) == ("done", [])
     assert {call.actuator for _, call in scene.made} == {renewed}
+
+
+@pytest.mark.parametrize("ran", [1, 2, 7, ATTEMPTS_MAX, None])
+@pytest.mark.parametrize("known", ["pending", "turned away", "voided"])
+def test_a_restored_cluster_finds_the_attempt_that_ran_in_the_lost_history(known, ran):
+    scene = Scene().run(answers(Outcome.DEFERRED, None), 0 if known == "pending" else 2)
+    if known == "voided":
+        scene.rig.result(scene.act, "void")
+        ran = ran and max(ran, 2)
+    first = scene.act.attempt
+    scene.rig.record(records.NewGeneration(7, "it was recovered"))
+    scene.rig.record(records.Stop(False))
+    sent = scene.calls("execute")
+
+    def answer(_, call, now):
+        if round(now * 10) % 7 == 0:
+            return Outcome.LOST
+        if call.attempt.attempt != ran:
+            return Outcome.VOID
+        return Outcome.DONE if now > 30 else Outcome.RUNNING
+
+    scene.run(answer, 60)
+    in_force = scene.rig.gate.arbiter.targets[scene.act.key].in_force
+    assert scene.calls("execute") == sent
+    if ran:
+        assert (scene.act.state, scene.act.attempt, list(in_force)) == ("done", ran, ["drain_host"])
+    else:
+        assert (scene.act.state, in_force) == ("cancelled", {})
+        assert {call.attempt.attempt for _, call in scene.made} >= set(range(first, ATTEMPTS_MAX + 1))
+
+
+def test_a_deferral_from_before_a_generation_says_nothing_of_a_later_attempt():
+    scene = Scene().run(answers(Outcome.DEFERRED, None), 2)
+    scene.executors = {scene.claimant: scene.executors[scene.claimant]}
+    scene.rig.record(records.NewGeneration(7, "it was recovered"))
+    scene.rig.record(records.Stop(False))
+    scene.run(lambda _, call, __: Outcome.FAILED if call.attempt.attempt == 2 else Outcome.VOID)
+    assert scene.rig.gate.arbiter.targets[scene.act.key].in_force["drain_host"].half_done
+
+
+def test_a_call_that_is_still_open_after_its_start_allows_no_other_attempt():
+    scene = Scene().run(answers(None, None), 1)
+    ((zone, call),) = scene.made
+    scene.executors[zone].hear_start(call.attempt)
+    assert scene.run(answers(None, None), 0.2).act.started
+    del scene.executors[zone]
+    scene.run(answers(None, Outcome.VOID))
+    assert (scene.act.state, scene.calls("execute")) == ("unknown", [(1, OLD)])
+
+
+def test_a_stop_voids_the_call_of_a_paused_claimant_within_two_seconds():
+    scene = Scene().run(answers(None, None), 1)
+    paused = scene.executors.pop(zone := scene.claimant)
+    scene.rig.record(records.Stop(True, author="ann"))
+    assert scene.run(answers(None, Outcome.VOID), 2).calls("abort")
+    scene.executors[zone] = paused
+    scene.run(answers(Reply(Outcome.REFUSED, is_fenced=True), Outcome.VOID))
+    assert scene.act.state == "cancelled"
 
 
 @pytest.mark.parametrize("actuator", [NEW, None])

@@ -74,7 +74,7 @@ def test_a_target_that_cannot_settle_voids_nothing(tmp_path):
     [
         (Quirk.DROPS_REQUEST, ["lost", "void"]),
         (Quirk.DROPS_ANSWER, ["lost", "done"]),
-        (Quirk.REFUSES, [409, "failed"]),
+        (Quirk.REFUSES, [422, "failed"]),
     ],
 )
 def test_settling_tells_what_a_quirk_did(tmp_path, quirk, expected):

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from galewatch.gate import records
+from galewatch.gate.actions import ATTEMPTS_MAX
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
 from galewatch.policy.parse import default_policy_text
@@ -179,11 +180,22 @@ def test_a_new_generation_stops_and_never_sends_what_was_unfinished(rig, act):
     rig.record(records.Stop(False))
     rig.record(generation)
     assert (rig.gate.memory.controls.stop, rig.pages) == (None, {})
-    rig.result(act, "void", "other")
+    for outcome in "void", "refused", "unsent":
+        rig.result(act, outcome, "other")
+        assert (act.state, act.attempt, act.never_ran) == ("claimed", 1, None)
+    rig.record(records.Result(act.id, ATTEMPTS_MAX, "other", "void"))
     assert act.state == "cancelled"
 
 
-def test_a_copy_of_the_log_gives_other_ids_and_later_fences(rig):
+def test_an_action_has_no_more_attempts_than_a_recovered_log_asks_about(rig, act):
+    for _ in range(ATTEMPTS_MAX):
+        assert act.state == "pending"
+        rig.claim(act)
+        rig.result(act, "void")
+    assert (act.state, act.note) == ("cancelled", "none of its 100 attempts ran")
+
+
+def test_a_copy_of_the_log_gives_other_ids(rig):
     def next_action(era, later_s):
         rig.gate, rig.entries, rig.time = Gate(backup), list(entries), rig.time + later_s
         rig.append(Kind.TICK, era)
@@ -194,7 +206,6 @@ def test_a_copy_of_the_log_gives_other_ids_and_later_fences(rig):
     lost, restored = next_action(b"abcd", 0), next_action(b"efgh", 1)
     assert lost.number == restored.number
     assert lost.id != restored.id
-    assert lost.fence < restored.fence
 
 
 def test_a_policy_that_changes_under_a_pending_action_cancels_it_or_is_refused(rig, act):

@@ -40,6 +40,10 @@ async def any_action(action: str, fence: int) -> None:
     """What a caller that has no log recognises."""
 
 
+Started = Callable[["Attempt"], None]
+"""Is told that a target has begun an attempt, while the call that sent it is still open."""
+
+
 @dataclass(frozen=True, slots=True)
 class Attempt:
     """One try at one action. `fence` rises from each action on a target to the next."""
@@ -91,6 +95,8 @@ class Reply:
     """Why, in the target's own words. It is logged and shown to people, so it must hold no secret."""
     wait_s: float = 0
     """How long the target asked to be left alone."""
+    is_fenced: bool = False
+    """With `REFUSED`: the fence was too low, or the target had voided or already had that attempt."""
 
 
 class Actuator(Protocol):

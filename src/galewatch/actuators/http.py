@@ -6,7 +6,7 @@ import json
 import re
 import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from email.utils import mktime_tz, parsedate_tz
 
@@ -34,6 +34,8 @@ class Answer:
     retry_after_s: float
     url: URL = field(repr=False)
     path_is_secret: bool = False
+    hung: bool = False
+    """Its body was still open when the caller's time ran out."""
 
     @property
     def quoted(self) -> str:
@@ -150,10 +152,12 @@ class Caller:
         *,
         address: str | None = None,
         permit: Permit | None = None,
+        on_status: Callable[[int], None] = lambda _: None,
     ) -> Answer:
         """Send `body` as JSON. `address` chooses among those of the URL's host. Raises `NoAnswer`.
 
         With a `permit`, no byte is sent until that has returned, and its `Withheld` is passed on.
+        `on_status` is told the status before the body is read.
         """
         permitted = _PermittedBody(body, permit) if permit else None
         where, tls_name, head = url, None, None
@@ -180,6 +184,7 @@ class Caller:
                 head = Answer(
                     response.status, b"", retry_after_s(response.headers), url, self._path_is_secret
                 )
+                on_status(response.status)
                 return replace(head, body=await read_bounded(response, self._bytes_max))
         # These errors' own texts may quote the whole URL, and so its credentials.
         except aiohttp.ClientConnectorError as error:
@@ -191,7 +196,7 @@ class Caller:
             if permitted and permitted.refusal:
                 raise permitted.refusal from None
             if head and self._status_suffices:
-                return head
+                return replace(head, hung=isinstance(error, TimeoutError))
             outcome = Outcome.UNSENT if permitted and permitted.is_kept_back else Outcome.LOST
             raise NoAnswer(outcome, f"no answer from {url.origin()}: {type(error).__name__}") from error
 

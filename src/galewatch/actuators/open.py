@@ -6,7 +6,7 @@ from urllib.parse import unquote
 
 from yarl import URL
 
-from galewatch.actuators.base import Actuator, Recognise
+from galewatch.actuators.base import Actuator, Recognise, Started
 from galewatch.actuators.kubernetes import KINDS, PREFIX
 from galewatch.actuators.webhook import Webhook
 
@@ -15,14 +15,16 @@ def kubeconfig_in(setting: str) -> Path | None:
     return Path("/", unquote(setting.removeprefix(PREFIX))) if setting.startswith(PREFIX) else None
 
 
-def open_actuator(setting: str, webhook_url: Callable[[], URL], recognise: Recognise) -> Actuator:
+def open_actuator(
+    setting: str, webhook_url: Callable[[], URL], recognise: Recognise, started: Started
+) -> Actuator:
     """It connects to nothing until it is used."""
     if path := kubeconfig_in(setting):
         # Its client library takes a second to import and 60 MB to hold, which a webhook's users are spared.
         from galewatch.actuators.kubernetes.actuator import Kubernetes
 
         return Kubernetes(path, recognise)
-    return Webhook(webhook_url)
+    return Webhook(webhook_url, started=started)
 
 
 def check_kubeconfig(path: Path) -> None:

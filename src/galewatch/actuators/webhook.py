@@ -2,19 +2,23 @@
 
 import contextlib
 import dataclasses
+import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from yarl import URL
 
-from galewatch.actuators.base import Attempt, Outcome, Permit, Reply, Standing, unconditionally
+from galewatch.actuators.base import Attempt, Outcome, Permit, Reply, Standing, Started, unconditionally
 from galewatch.actuators.http import Answer, Caller, NoAnswer
 from galewatch.errors import InvalidInput
 
 EXECUTE_TIMEOUT_S = 300.0
 """From a target that cannot settle, a late answer is the only way to learn the outcome."""
+EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
+"""Lets a target that keeps no records turn away a call from an executor that was paused."""
 
+_FENCED = 409
 _CALLER_REJECTED = 401, 407
 _BUSY = 408, 425, 429
 
@@ -25,9 +29,11 @@ class _Settlement(msgspec.Struct):
 
 
 class Webhook:
-    def __init__(self, url: Callable[[], URL], timeout_s: float = EXECUTE_TIMEOUT_S) -> None:
+    def __init__(
+        self, url: Callable[[], URL], timeout_s: float = EXECUTE_TIMEOUT_S, started: Started = lambda _: None
+    ) -> None:
         """`url` is asked at each call, so that new credentials take effect at once."""
-        self._url = url
+        self._url, self._started = url, started
         self._patient, self._prompt = Caller(timeout_s=timeout_s, status_suffices=True), Caller()
         self._connects = True
         self._rejected: Attempt | None = None
@@ -35,14 +41,22 @@ class Webhook:
 
     async def execute(self, attempt: Attempt, permit: Permit = unconditionally) -> Reply:
         fields = "id", "attempt", "fence", "kind", "target", "params"
+        body = {name: getattr(attempt, name) for name in fields}
+        headers = {EXPIRES_HEADER: str(int(time.time()) + EXPIRES_AFTER_S)}
+
+        def on_status(status: int) -> None:
+            if status in (200, 202):
+                self._started(attempt)
+
         try:
-            answer = await self._call(
-                "POST", "execute", {name: getattr(attempt, name) for name in fields}, permit
-            )
+            answer = await self._call("POST", "execute", body, permit, headers=headers, on_status=on_status)
         except NoAnswer as error:
             return error.reply
         if answer.status in (200, 202):
-            return Reply(Outcome.DONE if answer.status == 200 else Outcome.RUNNING)
+            # A target that streams its progress sends its 200 first, and is done when the body ends.
+            return Reply(Outcome.DONE if answer.status == 200 and not answer.hung else Outcome.RUNNING)
+        if answer.status == _FENCED:
+            return dataclasses.replace(_quoting(Outcome.REFUSED, answer), is_fenced=True)
         if answer.status in _CALLER_REJECTED + _BUSY:
             return _quoting(Outcome.DEFERRED, answer)
         return _quoting(Outcome.REFUSED if 400 <= answer.status < 500 else Outcome.LOST, answer)
@@ -103,7 +117,7 @@ class Webhook:
         return _quoting(Outcome.CANNOT_SETTLE, answer)
 
     async def _call(
-        self, method: str, route: str, body: object = None, permit: Permit | None = None
+        self, method: str, route: str, body: object = None, permit: Permit | None = None, **options: Any
     ) -> Answer:
         try:
             url = self._url()
@@ -111,7 +125,8 @@ class Webhook:
             raise NoAnswer(Outcome.UNSENT, str(error)) from None
         caller = self._patient if route == "execute" else self._prompt
         try:
-            answer = await caller.call(method, (url / route).with_query(url.query), body, permit=permit)
+            where = (url / route).with_query(url.query)
+            answer = await caller.call(method, where, body, permit=permit, **options)
         except NoAnswer as error:
             self._connects = error.outcome is not Outcome.UNSENT
             raise

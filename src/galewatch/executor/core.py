@@ -10,6 +10,7 @@ Invariants:
 - An abort does not depend on the claimant, which may never hear of it. If the action goes on, each executor
   tells the target itself. Nor does it depend on the log, which takes no claim while its disks are full.
   Nor on the gates, if it is for a stop, which the log takes without them.
+- Lost entries may hold later attempts than the log knows. It settles each in turn, until one is not void.
 """
 
 import math
@@ -58,6 +59,8 @@ class Call:
     """For an abort."""
     is_unlogged: bool = False
     """An abort that went ahead of its claim to settle. Its answer decides nothing."""
+    forestalls: bool = False
+    """An unlogged abort that only voids another executor's late call. The usual abort still follows."""
 
 
 @dataclass
@@ -86,6 +89,14 @@ class Job:
     abort_due: float = 0
     abort_answered: bool = False
     """The target has answered an abort from this executor."""
+    forestalled: bool = False
+    void_through: int = 0
+    """For an action that may hide attempts: the last that the target has called void."""
+
+    @property
+    def attempt(self) -> int:
+        """The one to ask about."""
+        return max(self.act.attempt, self.void_through + 1)
 
     def awaits_answer(self, now: float) -> bool:
         return self.executing_since is not None and now - self.executing_since < EXECUTE_PATIENCE_S
@@ -113,6 +124,17 @@ class Executor:
         """Whether a stop would abort anything."""
         return any(map(_is_running, self._jobs.values()))
 
+    @property
+    def showing_loss(self) -> Act | None:
+        """An action whose refusal has shown that the log must begin a new generation."""
+        return next((job.act for job in self._jobs.values() if job.act.ends_generation is not None), None)
+
+    def hear_start(self, attempt: Attempt) -> None:
+        """The target has begun it, though the call that sent it is still open."""
+        job = self._jobs.get(attempt.id)
+        if job and job.executing_since is not None and job.act.attempt == attempt.attempt:
+            job.started = True
+
     def hear_stop(self, reason: str, now: float) -> None:
         """Of a stop in the log that is newer than all that it has seen, and that no gate tells of."""
         for job in filter(_is_running, self._jobs.values()):
@@ -137,7 +159,8 @@ class Executor:
             elif job is None or (job.act.attempt, job.act.releases) != (act.attempt, act.releases):
                 # A claim that comes back unsent goes round all the zones before anyone waits longer.
                 rounds = act.attempt - 1 + act.releases // ZONES
-                backoff_s = min(2.0 ** min(rounds - 2, 16), RETRY_BACKOFF_MAX_S) if job else 0
+                backoff_s = min(2.0 ** min(rounds - 2, 16), RETRY_BACKOFF_MAX_S)
+                backoff_s = backoff_s if job and act.state == "pending" else 0
                 self._tickets += 1
                 self._jobs[act.id] = Job(act, now, now + self._turn_s(act) + backoff_s, self._tickets)
             else:
@@ -186,7 +209,7 @@ class Executor:
             job.abort_due = now + max(ABORT_PATIENCE_S, min(reply.wait_s, TARGET_WAIT_MAX_S))
         if call.is_unlogged:
             job.asking = None if job.asking == call.verb else job.asking
-            job.abort_answered |= outcome not in (Outcome.LOST, Outcome.UNSENT)
+            job.abort_answered |= not call.forestalls and outcome not in (Outcome.LOST, Outcome.UNSENT)
             return
         if call.verb == "execute":
             job.executing_since, job.due = None, now + SETTLE_EVERY_S / 2
@@ -198,6 +221,9 @@ class Executor:
             job.abort_answered |= call.verb == "abort" and not job.answer_lost
             if outcome is Outcome.CANNOT_SETTLE and job.awaits_answer(now):
                 return  # The call itself may yet answer in time.
+            if not job.started and job.act.may_run_despite(outcome, call.attempt.attempt):
+                job.void_through, job.due = max(job.void_through, call.attempt.attempt), now
+                return
         job.due = max(job.due, now + min(reply.wait_s, TARGET_WAIT_MAX_S))
         job.started |= outcome is Outcome.RUNNING
         if outcome is Outcome.RUNNING and not note and (job.note or job.act.note).startswith(BLOCKED):
@@ -205,7 +231,7 @@ class Executor:
         # Each note looks like a sign of life, so a machine that is getting no answers logs only its first.
         if note and not (was_lost and job.answer_lost):
             job.note = "" if note == job.act.note else note
-        result = self._result_of(job, outcome, note)
+        result = self._result_of(job, call.attempt.attempt, replace(reply, outcome=outcome, note=note))
         if result is None or _has_taken_effect(result, job.act):
             return
         # The call to execute may have answered while the question was on its way, and it knows better.
@@ -214,15 +240,20 @@ class Executor:
 
     def _next(self, job: Job, now: float, usable: bool) -> Claim | Result | Call | None:
         act, ours = job.act, job.act.claimant == self._claimant(job)
-        if act.off_limits:
+        if act.off_limits or act.ends_generation is not None:
             return None
         if act.abort:
             job.abort_heard = min(job.abort_heard, now)
         if ours and not job.executed:
             job.executed, job.renewed = True, now
             return self._call(job, "execute")
+        if usable and not ours and self._may_be_unsent(job, now):
+            job.forestalled = True
+            return replace(self._call(job, "abort"), is_unlogged=True, forestalls=True)
         if usable and self._abort_is_overdue(job, now, ours):
             return replace(self._call(job, "abort"), is_unlogged=True)
+        if job.result is None and job.started and job.executing_since is not None and not act.started:
+            job.result, job.due = self._result_of(job, act.attempt, Reply(Outcome.RUNNING)), now
         if job.result is not None:
             if now < job.due:
                 return None
@@ -250,6 +281,12 @@ class Executor:
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
         return self._call(job, verb)
 
+    def _may_be_unsent(self, job: Job, now: float) -> bool:
+        """Its claimant has not reacted to an abort, and so may be paused with the call still in hand."""
+        act = job.act
+        is_untouched = act.state == "claimed" and not (act.started or act.settling or job.forestalled)
+        return is_untouched and now >= job.abort_heard + TURN_S + self._turn_s(act)
+
     def _abort_is_overdue(self, job: Job, now: float, ours: bool) -> bool:
         if job.act.state != "claimed" or job.abort_answered or job.asking == "abort":
             return False
@@ -258,16 +295,17 @@ class Executor:
         patience_s = ABORT_PATIENCE_S + (0 if ours else ABANDONED_AFTER_S + self._turn_s(job.act))
         return now >= max(job.abort_heard + patience_s, job.abort_due)
 
-    def _result_of(self, job: Job, outcome: Outcome, note: str) -> Result | None:
+    def _result_of(self, job: Job, attempt: int, reply: Reply) -> Result | None:
+        outcome, note = reply.outcome, reply.note
         if outcome is Outcome.VOID and (job.started or job.act.started):
             outcome, note = Outcome.CANNOT_SETTLE, "the target started it, and later said that it had not"
-        elif job.deferred is not None and not job.started:
+        elif job.deferred is not None and not (job.started or job.act.may_hide_attempts):
             # It did not run, but only a void allows another attempt.
             if outcome in (Outcome.FAILED, Outcome.CANNOT_SETTLE):
                 outcome = Outcome.REFUSED
             note = job.deferred
         told = _TOLD.get(outcome)
-        return Result(job.act.id, job.act.attempt, self._claimant(job), told, note) if told else None
+        return Result(job.act.id, attempt, self._claimant(job), told, note, reply.is_fenced) if told else None
 
     def _claim(self, job: Job, now: float, *, to_settle: bool = False) -> Claim:
         act, job.due = job.act, now + RESEND_S
@@ -279,7 +317,7 @@ class Executor:
         act = job.act
         attempt = Attempt(
             act.id,
-            act.attempt,
+            job.attempt,
             act.fence,
             act.kind,
             act.target,
@@ -318,6 +356,8 @@ def _is_running(job: Job) -> bool:
 
 def _has_taken_effect(result: Result, act: Act) -> bool:
     """Or never will. The other results end the job, so while the job lasts they have not."""
+    if act.may_run_despite(result.outcome, result.attempt):
+        return True
     if result.outcome in ("void", "refused", "unsent") and act.started:
         return act.state == "unknown"
     if result.outcome == "unsent" and result.incarnation != act.claimant:

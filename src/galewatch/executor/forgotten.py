@@ -11,7 +11,8 @@ import msgspec
 from galewatch.actuators.base import Withheld
 from galewatch.errors import Unavailable
 from galewatch.gate import api
-from galewatch.gate.actions import number_of
+from galewatch.gate.actions import Act, number_of
+from galewatch.gate.arbiter.fences import given_at
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
 
@@ -22,7 +23,7 @@ class _Known(msgspec.Struct):
 
 async def recognise(cluster: str, log: LogClient, gates: GateClient, action: str, fence: int) -> None:
     """Raises `Withheld`, having asked for a new generation, if the log has forgotten that action."""
-    number, decided_s = number_of(action), fence // 1000
+    number, decided_s = number_of(action), given_at(fence)
     if not number or not cluster.startswith(action.partition("-")[0]):  # Another cluster's.
         return
     try:
@@ -38,6 +39,17 @@ async def recognise(cluster: str, log: LogClient, gates: GateClient, action: str
             raise Withheld(cause)
     except Unavailable as error:
         raise Withheld(str(error)) from error
+
+
+async def report_refusal(log: LogClient, act: Act) -> None:
+    """Asks for a new generation if the gate has found that this action's refusal shows a loss."""
+    if act.ends_generation is not None:
+        cause = (
+            f"the target refused the fence of {act.kind} of {act.target}, so it has had an action that the"
+            " log has lost, as when snapshots are put back"
+        )
+        with contextlib.suppress(Unavailable):
+            await log.begin_generation(act.ends_generation, cause, above=given_at(act.fence))
 
 
 async def _is_lacking(gates: GateClient, lookup: api.ActionLookup) -> bool:

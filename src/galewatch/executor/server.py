@@ -14,7 +14,7 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.executor.core import Call, Executor
-from galewatch.executor.forgotten import recognise
+from galewatch.executor.forgotten import recognise, report_refusal
 from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
 from galewatch.executor.settings import Settings
@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 STEP_EVERY_S = 0.1
 STOPS_EVERY_S = 1.0
+LOSSES_EVERY_S = 0.5
 
 
 async def serve(site: Site) -> None:
@@ -45,9 +46,8 @@ class ExecutorServer:
         self._gates = GateClient(site, self._log)
         self._core = Executor(site.machine, secrets.token_hex(8))
         self._tasks = asyncio.TaskGroup()
-        self._targets = Targets(
-            site.folder, self._tasks, partial(recognise, site.cluster.id, self._log, self._gates)
-        )
+        recognises = partial(recognise, site.cluster.id, self._log, self._gates)
+        self._targets = Targets(site.folder, self._tasks, recognises, self._core.hear_start)
         self._settings = Settings(site, self._log)
         self._health = Health(site, self._log, self._gates)
         self._paging = Paging(site, self._log, self._gates, self._settings)
@@ -69,6 +69,7 @@ class ExecutorServer:
                 self._keep_stepping(),
                 self._keep_posting(),
                 self._watch_for_stops(),
+                self._report_losses(),
                 self._tending.run(self._core.turn),
                 self._settings.keep_applied(),
                 self._paging.follow_gate(self._core.turn),
@@ -117,6 +118,12 @@ class ExecutorServer:
                 if self._core.has_running and (stop := await self._view.unapplied_stop()):
                     self._core.hear_stop(stop.as_reason, time.monotonic())
                     self._tell()
+
+    async def _report_losses(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(LOSSES_EVERY_S)
+            if act := self._core.showing_loss:
+                await report_refusal(self._log, act)
 
     async def _call(self, call: Call) -> None:
         # Settling can carry an action forward, as it does a drain, so it too needs the permit.

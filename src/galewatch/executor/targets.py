@@ -19,6 +19,7 @@ from galewatch.actuators.base import (
     Recognise,
     Reply,
     Standing,
+    Started,
     Withheld,
     any_action,
 )
@@ -72,8 +73,14 @@ class Target:
 
 
 class Targets:
-    def __init__(self, folder: Path, tasks: asyncio.TaskGroup, recognise: Recognise = any_action) -> None:
-        self._folder, self._tasks, self._recognise = folder, tasks, recognise
+    def __init__(
+        self,
+        folder: Path,
+        tasks: asyncio.TaskGroup,
+        recognise: Recognise = any_action,
+        started: Started = lambda _: None,
+    ) -> None:
+        self._folder, self._tasks, self._recognise, self._started = folder, tasks, recognise, started
         self._targets: dict[str, Target] = {}
         self._wanted: set[str] = set()
         self._current = ""
@@ -139,7 +146,7 @@ class Targets:
             if target.unreachable or time.monotonic() - probed >= IDLE_PROBE_EVERY_S:
                 try:
                     actuator = actuator or await asyncio.to_thread(
-                        open_actuator, target.setting, url, self._recognise
+                        open_actuator, target.setting, url, self._recognise, self._started
                     )
                     target.unreachable = await actuator.probe()
                 except Exception as error:

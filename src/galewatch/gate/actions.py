@@ -9,6 +9,9 @@ from galewatch.policy.world import Need, target_key
 
 State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
 
+ATTEMPTS_MAX = 100
+"""So that a log which has lost entries can settle every attempt that they may have held."""
+
 
 def number_of(action: str) -> int:
     """Of the decision that an action's id ends in, or 0 if it is no such id."""
@@ -26,7 +29,7 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     params: Params
     by: str
     fence: int
-    """Rises from each action to the next."""
+    """Rises from each action on a target to the next. It is final once the action has been sent."""
     position: int
     """Of its commit."""
     reverts: int | None = None
@@ -54,6 +57,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Someone other than the claimant may have asked the target to void the attempt."""
     off_limits: bool = False
     """It comes from a restored log, so it may be another cluster's. Nobody may call its target about it."""
+    ends_generation: int | None = None
+    """Its target's refusal showed that this generation has lost entries. Executors ask for a new one."""
     never_ran: Literal["refused", "unsent"] | None = None
     approve_by: float | None = None
     approved: bool = False
@@ -68,6 +73,16 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     @property
     def key(self) -> str:
         return target_key(self.of, self.target)
+
+    @property
+    def may_hide_attempts(self) -> bool:
+        """Whether lost entries may hold a later attempt. A new generation leaves it with no claimant."""
+        return self.state in ("claimed", "unknown") and self.claimant is None and not self.started
+
+    def may_run_despite(self, outcome: str, attempt: int) -> bool:
+        """Whether news that one attempt did not run leaves open that a hidden one did."""
+        is_of_one = outcome in ("refused", "unsent") or (outcome == "void" and attempt < ATTEMPTS_MAX)
+        return is_of_one and self.may_hide_attempts
 
     @property
     def need(self) -> Need:

@@ -47,6 +47,8 @@ PAGES_EVERY_S = 1.0
 PLACE_EVERY_S = 5.0
 VETOES_EVERY_S = 3600.0
 POLICIES_MAX = 1000
+RESTORE_S_MIN = 1.0
+"""No cluster acts, is put back from snapshots and elects a leader in less."""
 FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 WHOLE = Layout()
 
@@ -159,6 +161,8 @@ class Gate:
         """Only a person can tell a power cut from snapshots of every member that were put back."""
         clock = self.clock
         away_s = (clock.time - before.time) - (clock.steady - before.steady)
+        if away_s > RESTORE_S_MIN and clock.index > self.decides_after:
+            self.memory.totals.away_from = float(before.time)
         if away_s > DOWN_S and clock.index > self.decides_after + 1:
             span = f"{away_s:.0f} seconds" if away_s < 120 else f"{away_s / 60:,.0f} minutes"
             summary = (

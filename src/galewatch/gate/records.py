@@ -128,6 +128,8 @@ class Result(Tagged, frozen=True):
     outcome: Learnt
     note: str = ""
     """The target's own words."""
+    is_fenced: bool = False
+    """It was refused for its fence, or because the target had voided or already had that attempt."""
 
 
 class Reverted(Tagged, frozen=True):

@@ -8,6 +8,8 @@ Invariants:
 - An attempt has one claimant and one actuator. Another attempt follows only that actuator's `void`, and never
   once it has said that it started.
 - A budget is taken at the commit. It comes back at once only if the action is known not to have run.
+- An action that was unfinished when a generation began is known not to have run only once every attempt that
+  it could have had is void.
 """
 
 from typing import Literal
@@ -18,8 +20,9 @@ from galewatch.actuators.base import BLOCKED
 from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.premises import AGENT, Plan, plan
 from galewatch.evidence.releases import Rollback, current_release
-from galewatch.gate.actions import Act, State
+from galewatch.gate.actions import ATTEMPTS_MAX, Act, State
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
@@ -55,7 +58,7 @@ class Lifecycle:
     ) -> None:
         self._world, self._memory, self._clock, self._controls = world, memory, memory.clock, memory.controls
         self._targets, self._cases, self._rules, self._vetoes = targets, cases, rules, vetoes
-        self._sequence, self._pages = sequence, pages
+        self._sequence, self._pages, self._fences = sequence, pages, Fences(memory)
 
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
@@ -69,7 +72,7 @@ class Lifecycle:
             target=need.target,
             params=planned.params,
             by=by,
-            fence=self._sequence.next_fence(),
+            fence=self._fences.next_for(need.target),
             position=clock.position,
             reverts=planned.deploy if declared.reverts_deploy_within_s else None,
             known_bad=planned.known_bad,
@@ -225,6 +228,8 @@ class Lifecycle:
         """Why a pending action must not run."""
         if reason := act.abort or self._objection(act):
             return reason
+        if act.attempt > ATTEMPTS_MAX:
+            return f"none of its {ATTEMPTS_MAX} attempts ran"
         level, within_s = (
             self._cases[act.need].level,
             self._world.policy.actions[act.kind].reverts_deploy_within_s,
@@ -288,7 +293,9 @@ class Lifecycle:
         # Nobody may ask about it yet, so a person should know of one that had gone to its target.
         state: State = "claimed" if act.state == "pending" else "unknown"
         doubted = replace(act, state=state, actuator=actuator, settling=True, abort=reason, approve_by=None)
-        self._targets.put_act(replace(doubted, claimant=None, never_ran=None, off_limits=True))
+        self._targets.put_act(
+            replace(doubted, claimant=None, never_ran=None, off_limits=True, ends_generation=None)
+        )
 
     def _adopted(self, act: Act) -> Act:
         """A doubted action is this cluster's once a person has resumed it with the same actuator.
@@ -327,10 +334,18 @@ class Lifecycle:
                 is_first = act.attempt == 1 and not act.releases
                 since = self._clock.time if is_first else act.waiting_since
                 claimed = replace(act, state="claimed", claimant=claim.incarnation, actuator=claim.actuator)
-                self._targets.put_act(replace(claimed, waiting_since=since, claimed_at=self._clock.time))
+                fence = self._fences.take(act) if act.attempt == 1 else act.fence
+                self._targets.put_act(
+                    replace(claimed, fence=fence, waiting_since=since, claimed_at=self._clock.time)
+                )
 
     def result(self, act: Act, result: Result) -> None:
-        if act.attempt != result.attempt or act.state == "pending":
+        if act.ends_generation is not None or act.may_run_despite(result.outcome, result.attempt):
+            return
+        if act.may_hide_attempts and result.attempt >= act.attempt:
+            if result.outcome in ("started", "done", "failed", "overruled"):
+                act = replace(act, attempt=result.attempt)
+        elif act.attempt != result.attempt or act.state == "pending":
             return
         is_about_its_claim = result.outcome == "unsent" or (result.outcome == "unknown" and not act.settling)
         if is_about_its_claim and result.incarnation != act.claimant:
@@ -344,7 +359,20 @@ class Lifecycle:
             act = replace(act, note="", blocked_since=None)  # It said why the target could not be reached.
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
-        self._learn(replace(act, reported_position=self._clock.position), result.outcome)
+        act = replace(act, reported_position=self._clock.position)
+        if result.is_fenced and act.state == "claimed" and not (act.settling or act.started):
+            self._fenced_off(act)
+        else:
+            self._learn(act, result.outcome)
+
+    def _fenced_off(self, act: Act) -> None:
+        """The target answered as it does to a low fence or a void attempt, and nobody is settling it."""
+        if act.abort:  # An abort does not wait for a claim to settle, so one may have voided the attempt.
+            self._learn(replace(act, settling=True), "refused")
+        elif self._fences.refusal_shows_loss(act):
+            self._targets.put_act(replace(act, state="unknown", ends_generation=self._controls.generation))
+        else:
+            self._learn(act, "refused")
 
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
@@ -394,6 +422,8 @@ class Lifecycle:
             case "void":
                 self._reopen(replace(act, attempt=act.attempt + 1))
             case "unsent" if is_certain:
+                if act.attempt == 1 and not act.settling:
+                    self._fences.give_back(act)
                 self._reopen(replace(act, releases=act.releases + 1))
             case "refused" if is_certain:
                 self._fail(act, "none", act.note or "the target refused it", refused=True)

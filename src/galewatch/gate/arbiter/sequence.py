@@ -23,6 +23,11 @@ class Totals(msgspec.Struct):
     digest: str = ""
     """A rolling hash of all decisions."""
     fence: int = 0
+    """Every new fence is above this one. See `fences.py` for it and the next two."""
+    ranks: dict[str, int] = {}
+    """The last that each target was given. The longest idle comes first."""
+    away_from: float = 0.0
+    """The log time at which the log's latest absence began."""
     era: str = "0"
     """A random value that the present leader logged. A copy of the cluster has another, and so other ids."""
 
@@ -43,11 +48,6 @@ class DecisionSequence:
 
     def next_action_id(self, cluster: str) -> str:
         return f"{cluster}-{self._totals.era}-{self.next_number}"
-
-    def next_fence(self) -> int:
-        """It follows log time, so a cluster restored from a backup goes on above the fences that it lost."""
-        self._totals.fence = max(self._totals.fence + 1, int(self._clock.time * 1000))
-        return self._totals.fence
 
     def close(
         self,

@@ -119,7 +119,7 @@ class MockTarget:
         fenced_out = order.fence < fence or (order.fence == fence and order.id != holder)
         if fenced_out or quirk is Quirk.REFUSES or self._fates.get(key) in ("void", "failed"):
             self._fates.setdefault(key, "failed")
-            return 409, None
+            return 422 if quirk is Quirk.REFUSES else 409, None
         self._fences[order.target] = order.fence, order.id
         self._fates[key] = runs_until = now + (SLOW_ACTION_S if quirk is Quirk.SLOW else self._action_s)
         return 202 if self._accepts_early else 200, runs_until

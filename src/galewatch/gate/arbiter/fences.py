@@ -1,0 +1,71 @@
+"""Gives each action the fence by which its target refuses a call that is late, or from a log that went back.
+
+A fence is a *rank* in its upper half, and the log's time, inverted, in its lower half. The rank counts the
+actions that have been claimed on the target, so fences rise from each to the next.
+
+A log that is put back from snapshots gives out a rank again, at a later time and so with a lower fence. The
+target refuses that, which is the only way for the log to learn that it has forgotten an action. A new
+generation lifts all ranks above those that may be lost.
+"""
+
+from galewatch.gate.actions import Act
+from galewatch.gate.memory import Memory, remember
+
+_HALF = 1 << 32
+RANK_MIN = 1 << 11
+"""Up to 0.7.0 a fence was a Unix time in milliseconds, which stays below this rank until the year 2248."""
+GENERATIONS_SINCE = 1_700_000_000
+"""A generation is a Unix second. Counted from here, it is a rank that fits a signed 64-bit fence."""
+RANK_BY_GENERATION_MAX = (1 << 31) - (1 << 24)
+TARGETS_MAX = 100_000
+"""Beyond this, the longest idle is forgotten, and every rank is kept above what it had."""
+
+
+def given_at(fence: int) -> int:
+    """The Unix second at which this release or an earlier one gave out a fence."""
+    return _HALF - 1 - fence % _HALF if fence // _HALF > RANK_MIN else fence // 1000
+
+
+class Fences:
+    """Ranks go by the target's name alone, as a webhook's fences do: a host and a tenant may share one."""
+
+    def __init__(self, memory: Memory) -> None:
+        self._totals, self._clock, self._controls = memory.totals, memory.clock, memory.controls
+
+    def next_for(self, target: str) -> int:
+        """It uses up no rank. Only `take` does, so an action that is never sent lifts no later one."""
+        return (self._last_rank(target) + 1) * _HALF + max(0, _HALF - 1 - int(self._clock.time))
+
+    def take(self, act: Act) -> int:
+        """The final fence of an action whose first attempt is being claimed.
+
+        If the log has been away since the commit, a lost history may have sent the action under its fence.
+        """
+        totals, fence = self._totals, act.fence
+        if fence // _HALF <= self._last_rank(act.target) or given_at(fence) <= totals.away_from:
+            fence = self.next_for(act.target)
+        totals.ranks.pop(act.target, None)
+        if len(totals.ranks) >= TARGETS_MAX:
+            totals.fence = max(totals.fence, next(iter(totals.ranks.values())) * _HALF)
+        remember(totals.ranks, act.target, fence // _HALF, TARGETS_MAX)
+        return fence
+
+    def give_back(self, act: Act) -> None:
+        """Its target has not heard of it."""
+        if self._is_newest(act):
+            self._totals.ranks[act.target] -= 1
+
+    def refusal_shows_loss(self, act: Act) -> bool:
+        """Whether a target that refuses this fence has had a higher one from entries that the log has lost.
+
+        Only a log that has been away can have gone back. An absence that began before this generation did is
+        one that a person has been told of.
+        """
+        return self._is_newest(act) and self._totals.away_from > self._controls.generation
+
+    def _is_newest(self, act: Act) -> bool:
+        return self._totals.ranks.get(act.target) == act.fence // _HALF
+
+    def _last_rank(self, target: str) -> int:
+        by_generation = min(self._controls.generation - GENERATIONS_SINCE, RANK_BY_GENERATION_MAX)
+        return max(self._totals.ranks.get(target, RANK_MIN), by_generation, self._totals.fence // _HALF)
