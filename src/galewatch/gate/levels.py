@@ -1,6 +1,8 @@
 """What a partition tells the arbiter: what is true, and never what to do. Nothing flows the other way."""
 
+import enum
 from collections.abc import Collection, Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,6 +17,21 @@ from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
 
 
+class Persistence(enum.IntEnum):
+    """Why a symptom is not known to have gone."""
+
+    FIRES = 1
+    OWES_A_RUN = 2
+    """It fired, and has become unknown with no healthy run since."""
+    UNPROVEN = 3
+    """Its alert has resolved, as an alert also does when scrapes fail."""
+
+
+class DrainCause(NamedTuple):
+    kind: str
+    persistence: Persistence
+
+
 class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """All that the evidence and the votes say of one need. The default is that of a healthy target."""
 
@@ -26,6 +43,11 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     went_ts: float = 0
     """The time that this event speaks of, if it came late. Otherwise infinity."""
     is_blind: bool = False
+    """Some premise is unknown on every instance, because the target does not report it."""
+    unsettled_since: float = NEVER
+    """Since when some premise has been unknown on every instance though samples arrive, as after an edit."""
+    other_causes: tuple[DrainCause, ...] = ()
+    """For an undo that returns a host to service: the other drains whose symptoms stand there."""
     look_alike: str | None = None
     """Why a declared fact explains the symptom."""
     changed_at: int = 0

@@ -74,6 +74,12 @@ class World:
         )
         self.undos = {action.undoes: kind for kind, action in policy.actions.items() if action.undoes}
         """For each kind that stays in force until it is undone: its undo."""
+        self.drains = [
+            kind
+            for kind, action in policy.actions.items()
+            if kind in self.undos and action.target == "host" and not action.stays_in_service
+        ]
+        """The kinds that take a host out of service until they are undone."""
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
             for signal in policy.signals

@@ -1,7 +1,5 @@
 """What becomes of a target once its action has finished: budgets come back, and failure is never silent."""
 
-from collections.abc import Iterator
-
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT
@@ -15,6 +13,7 @@ from galewatch.policy.schema import Budget, Rate
 from galewatch.policy.world import Need, World, split_key
 
 SHOULD_HELP_IN_S = 60.0
+SHOULD_SETTLE_IN_S = 60.0
 WATCHED_S = 900.0
 REMEMBERED_S_MIN = 3600.0
 """So that a rule which an edit adds has a past to count."""
@@ -43,8 +42,8 @@ class Aftercare:
         if len(in_force) < len(state.in_force) or min(lefts_s, default=0) < 0:
             past = tuple(one for one, left_s in zip(state.past, lefts_s, strict=True) if left_s >= 0)
             self._targets.put(key, replace(state, in_force=in_force, past=past))
-        time, causes = self._clock.time, list(self._silences(target, in_force))
-        wake_at = time + min((left_s for left_s in lefts_s if left_s >= 0), default=NEVER)
+        time, (causes, wake_at) = self._clock.time, self._unknowns(target, in_force)
+        wake_at = min([wake_at, *(time + left_s for left_s in lefts_s if left_s >= 0)])
         if undone := self._still_undone(key):
             # A person who has repaired the target may undo the action before the samples show it.
             if time < undone.time + SHOULD_HELP_IN_S:
@@ -102,18 +101,31 @@ class Aftercare:
                     found.setdefault(kind, (rollback.time, rollback.time + WATCHED_S))
         return found
 
-    def _silences(self, target: str, in_force: dict[str, Force]) -> Iterator[Cause]:
+    def _unknowns(self, target: str, in_force: dict[str, Force]) -> tuple[list[Cause], float]:
+        """Pages for the agent's actions whose target's state is unknown, and when the next one is due."""
+        causes, wake_at = [], NEVER
         for kind, force in in_force.items():
-            needs = Need(kind, target), Need(self._world.undos.get(kind, kind), target)
-            if (
-                force.by == AGENT
-                and not force.shadow
-                and any(self._cases[need].level.is_blind for need in needs)
-            ):
+            if force.by != AGENT or force.shadow:
+                continue
+            levels = [
+                self._cases[Need(one, target)].level for one in (kind, self._world.undos.get(kind, kind))
+            ]
+            page_at = min(level.unsettled_since for level in levels) + SHOULD_SETTLE_IN_S
+            details = {"action": force.action, "target": target}
+            if any(level.is_blind for level in levels):
                 summary = (
                     f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is well"
                 )
-                yield Cause(f"silent under {kind}", summary, {"action": force.action, "target": target})
+                causes.append(Cause(f"silent under {kind}", summary, details))
+            elif self._clock.time >= page_at:
+                summary = (
+                    f"{target} is under {kind}, and the agent cannot tell if it is well: since an edit, a"
+                    " retraction or a gap, its samples have made no whole run that fires or clears"
+                )
+                causes.append(Cause(f"unsettled under {kind}", summary, details))
+            else:
+                wake_at = min(wake_at, page_at)
+        return causes, wake_at
 
     def _is_spent(self, need: Need, force: Force) -> bool:
         """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""

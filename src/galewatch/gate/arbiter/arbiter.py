@@ -49,7 +49,7 @@ class Arbiter:
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
         self.pages = pages = Pages(memory.pages, clock)
         self.vetoes = vetoes = Vetoes(world, clock, controls, targets, cases)
-        self._rules = rules = Rules(world, targets, self.holdings, controls, clock)
+        self._rules = rules = Rules(world, targets, cases, self.holdings, controls, clock)
         self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
         self.expiry = Expiry(world, clock, targets)
         self._aftercare = Aftercare(world, clock, targets, cases)

@@ -10,7 +10,7 @@ from galewatch.gate import records
 from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.rules import SOURCE_QUEUE, STOP_QUEUE
+from galewatch.gate.arbiter.rules import OTHER_CAUSE, SOURCE_QUEUE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.controls import check_tenants, mode_name
 from galewatch.gate.memory import Answer, Memory
@@ -140,7 +140,9 @@ class Orders:
         targets, real = self._targets, {kind for kind in kinds if self._controls.mode(kind) != "shadow"}
         targets.changed.update(act.key for act in targets.live.values() if act.kind in kinds)
         self._cases.due.update(
-            need for need, case in self._cases.by_need.items() if case.rests and need.kind in kinds
+            need
+            for need, case in self._cases.by_need.items()
+            if case.rests and (need.kind in kinds or case.rule == OTHER_CAUSE)
         )
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():

@@ -6,18 +6,27 @@ import msgspec
 
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.actions import Act
+from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.arbiter.vetoes import is_unapproved
 from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
+from galewatch.gate.levels import Persistence
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, bears_on
 from galewatch.policy.world import Need, World
 
 STOP_QUEUE = "stop"
 SOURCE_QUEUE = "source"
+OTHER_CAUSE = "other_cause"
 PAGE_AFTER_S = 60.0
 SOURCE_UNREAD_S_MAX = 60.0
+
+_PERSISTS = {
+    Persistence.FIRES: "still fires",
+    Persistence.OWES_A_RUN: "fired, and has had no healthy run since",
+    Persistence.UNPROVEN: "is an alert whose recovery is not proven yet",
+}
 
 
 class Block(msgspec.Struct, frozen=True, gc=False):
@@ -38,9 +47,15 @@ class Block(msgspec.Struct, frozen=True, gc=False):
 
 class Rules:
     def __init__(
-        self, world: World, targets: Targets, holdings: Holdings, controls: Controls, clock: Clock
+        self,
+        world: World,
+        targets: Targets,
+        cases: Cases,
+        holdings: Holdings,
+        controls: Controls,
+        clock: Clock,
     ) -> None:
-        self._world, self._targets, self._holdings = world, targets, holdings
+        self._world, self._targets, self._cases, self._holdings = world, targets, cases, holdings
         self._controls, self._clock = controls, clock
         rules = world.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
@@ -66,6 +81,8 @@ class Rules:
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
+        if not by_person and (block := self._other_cause(need, is_shadow)):
+            return block
         taken = [past for past in state.past if is_shadow or not past.shadow]
         return self._on_target(need, params, taken, override_hold_down) or self.on_others(
             need, is_shadow, by_person
@@ -73,10 +90,38 @@ class Rules:
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
+        if act.by == AGENT and (block := self._other_cause(act.need, False)):
+            return block
         taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
         return self._on_target(act.need, act.params, taken, act.by != AGENT) or self.on_others(
             act.need, False, act.by != AGENT
         )
+
+    def _other_cause(self, need: Need, is_shadow: bool) -> Block | None:
+        """An undo that returns a host to service waits while anything else should keep the host out.
+
+        A real undo waits for no shadow, and so for no kind that is only pretended on this host.
+        """
+        drains, own, host = self._world.drains, self._world.policy.actions[need.kind].undoes, need.target
+        if own not in drains:
+            return None
+        in_force = self._targets[self._world.key_of(need)].in_force
+        others = {
+            kind: force
+            for kind, force in in_force.items()
+            if kind != own and kind in drains and (is_shadow or not force.shadow)
+        }
+        for kind, force in others.items():
+            if force.by != AGENT:
+                return Block(OTHER_CAUSE, f"{force.by}'s {kind} keeps {host} out of service")
+        for kind, persistence in self._cases[need].level.other_causes:
+            if is_shadow or kind in others or self._controls.mode(kind) != "shadow":
+                reason = f"the symptom of {kind} on {host} {_PERSISTS[persistence]}"
+                # In every other case that kind's own action or pages account for the host.
+                is_unexplained = persistence is Persistence.OWES_A_RUN and kind not in others
+                page_key = f"{OTHER_CAUSE} {need.kind}" if is_unexplained else ""
+                return Block(OTHER_CAUSE, reason, page_key=page_key, page_after_s=PAGE_AFTER_S)
+        return None
 
     def _on_target(
         self, need: Need, params: Params, taken: list[Past], override_hold_down: bool

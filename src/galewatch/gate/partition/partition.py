@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from galewatch.evidence import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
-from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.levels import QUIET, Level, Persistence
 from galewatch.gate.partition.polls import Dismissal, Electorate, Poll
 from galewatch.gate.partition.watches import Watch, is_recovery
 from galewatch.gate.support import Tally, Vote
@@ -28,6 +28,8 @@ PROOF_EVERY_S = 60.0
 RUN_EVERY_S = 1.0
 """For a need that waits for a newer run. Samples that change no state are not announced."""
 RUN_EVERY_S_MAX = 10.0
+BLIND_EVERY_S = 30.0
+"""For a silent target. It may report again with values between the thresholds, which change no state."""
 TIMELY_S = 1.0
 """A sample that is no older than this when it comes speaks of the present."""
 
@@ -131,6 +133,9 @@ class Partition:
         if not (due or voted):
             return {}
         due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
+        if len(drains := self._shard.seen.world.drains) > 1:  # Each one's undo waits for the others' causes.
+            returns = {undos[kind] for kind in drains}
+            due.update([Need(undo, host) for kind, host in due if kind in returns for undo in returns])
         self.due, self._voted = set(), set()
         reviewed = ((need, self._review(need, position, need in due)) for need in sorted(due | voted))
         levels = {need: level for need, level in reviewed if level}
@@ -199,6 +204,11 @@ class Partition:
             return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
         if watch.absent_since < NEVER:  # A bad run takes as long as a healthy one, so this misses none.
             return found.time + min(max(RUN_EVERY_S, (found.time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
+        is_unproven = any(cause.persistence is Persistence.UNPROVEN for cause in level.other_causes)
+        if is_unproven or level.unsettled_since < NEVER:
+            return found.time + RUN_EVERY_S_MAX
+        if level.is_blind and found.need.kind in found.seen.world.undos:
+            return found.time + BLIND_EVERY_S
         if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():
             return found.time + PROOF_EVERY_S
         return NEVER

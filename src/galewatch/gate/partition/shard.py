@@ -333,9 +333,10 @@ class Shard:
         """Some of their evidence has been retracted. No vote on it counts until its worker has heard so."""
         world = self.seen.world
         for need in (need for one in series if world.present[one] for need in world.needs_reading(one)):
-            if (partition := self._partition_of(need)) and (watch := partition.watches.get(need)):
-                watch.patched_at = self._clock.position
-                partition.due.add(need)
+            if partition := self._partition_of(need):
+                partition.due.add(need)  # One that seemed healthy may owe a run again.
+                if watch := partition.watches.get(need):
+                    watch.patched_at = self._clock.position
 
     # The step
 

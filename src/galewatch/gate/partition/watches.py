@@ -12,11 +12,13 @@ A symptom stays present while its target has no instances, or only new ones that
 import msgspec
 
 from galewatch.evidence import newcomers, redeploys, scrapes
-from galewatch.evidence.census import NARROW_SERIES_MAX
+from galewatch.evidence.census import NARROW_SERIES_MAX, Census
 from galewatch.evidence.conditions import State
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.evidence.releases import without_proofs
+from galewatch.evidence.silence import LONG_AGO
 from galewatch.gate.levels import Level
+from galewatch.gate.partition.drain_causes import other_causes
 from galewatch.gate.partition.polls import Poll
 from galewatch.gate.timers import NEVER
 
@@ -44,6 +46,23 @@ def _is_plainly_present(found: Premises) -> bool:
         )
         for premise in found.action.when
     )
+
+
+def _is_only_unsettled(found: Premises) -> bool:
+    """Whether the unknown premises all still get samples, which have merely made no whole run.
+
+    That follows an edit of a threshold, a retraction or a silence, while values lie between the thresholds.
+    """
+    unknown = [census for census in found.censuses if census.dark == census.total]
+    return bool(unknown) and all(_is_reporting(census, found) for census in unknown)
+
+
+def _is_reporting(census: Census, found: Premises) -> bool:
+    """A series does not count if a variant of it fell silent while firing: the others say nothing of that."""
+    seen, condition = found.seen, census.premise.condition
+    slots = seen.tables.slots_of([one for one in census.instances if not seen.reading(one, condition).lost])
+    newest = seen.tables.by_condition[condition].sampled(slots, LONG_AGO)
+    return bool((newest + seen.world.policy.unknown_after_s >= found.time).any())
 
 
 class Watch(msgspec.Struct, omit_defaults=True, gc=False):
@@ -86,12 +105,16 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.absent_since = found.time
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
+        is_unknown = not (symptoms or has_gone) and found.is_blind()
+        is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
         return Level(
             symptoms=symptoms,
             has_gone=has_gone,
             went_at=self.went_at,
             went_ts=self.went_ts,
-            is_blind=not (symptoms or has_gone) and found.is_blind(),
+            is_blind=is_unknown and not is_unsettled,
+            unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
+            other_causes=other_causes(found) if symptoms else (),
             look_alike=because,
             changed_at=max(stated_at, self.patched_at) if symptoms else 0,
             notices=without_proofs(found.notices),
