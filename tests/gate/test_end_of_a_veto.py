@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
@@ -168,3 +169,107 @@ def test_a_healthy_run_of_a_host_that_has_returned_ends_it_while_the_gates_are_h
     rig.fail("spare")
     rig.record(records.Stop(False))
     assert is_vetoed(rig) == stands
+
+
+@pytest.mark.parametrize(("healthy", "stands"), [(3, False), (2, True)])
+def test_a_veto_that_went_unwatched_in_a_halt_ends_by_a_run_in_the_evidence_or_pages(rig, healthy, stands):
+    rig.patch(hosts=[SPARE])
+    cancel_drain(rig, "spare")
+    halt(rig)
+    rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
+    rig.patch(remove={"hosts": ["spare"]})
+    rig.patch(hosts=[SPARE])
+    rig.wait(1)
+    rig.send("hw_errors", *[0] * healthy, host="spare")
+    rig.wait(2)
+    rig.fail("spare")
+    rig.record(records.Stop(False))
+    assert is_vetoed(rig) == ("unwatched drain_host spare" in rig.pages) == stands
+
+
+# Recoveries that are retracted
+
+
+def readings(rig, value, times):
+    """Sends h5's samples a second apart. Returns the retraction of just those, to be ordered later."""
+    rig.wait(1)
+    first = rig.head + 1
+    for number in range(times):
+        if number:
+            rig.wait(1)
+        rig.send("hw_errors", value, host="h5")
+    return records.Retract("hw_errors", {"host": "h5"}, Retraction([], first, rig.head, rig.time))
+
+
+@pytest.mark.parametrize("false_samples", [3, 20])
+@pytest.mark.parametrize("bad_samples_since", [0, 2, 10])
+def test_it_stands_again_when_its_recovery_is_retracted_until_a_true_one(
+    rig, false_samples, bad_samples_since
+):
+    cancel_drain(rig, "h5")
+    false = readings(rig, 0, false_samples)
+    if bad_samples_since:
+        readings(rig, 50, bad_samples_since)
+        assert not is_vetoed(rig)
+        rig.gate = Gate(rig.gate.checkpoint())
+    rig.record(false)
+    assert [hold.author for hold in rig.gate.memory.controls.holds.values()] == ["ann"]
+    readings(rig, 50, 3)
+    assert rig.vote("drain_host", "h5")[-1] == "operator"
+    readings(rig, 0, 3)
+    assert not is_vetoed(rig)
+
+
+def test_a_restored_veto_cancels_the_action_that_the_false_recovery_let_through(rig):
+    cancel_drain(rig, "h5")
+    false = readings(rig, 0, 3)
+    readings(rig, 50, 3)
+    assert rig.vote("drain_host", "h5")[-1] == "act"
+    rig.record(false)
+    assert rig.last_act().state == "cancelled"
+
+
+def test_it_stays_ended_until_no_healthy_run_is_left(rig):
+    cancel_drain(rig, "h5")
+    bad, first, second = readings(rig, 50, 3), readings(rig, 0, 4), readings(rig, 0, 4)
+    readings(rig, 50, 8)
+    for retraction in bad, first:
+        rig.record(retraction)
+        assert not is_vetoed(rig)
+    rig.record(second)
+    assert is_vetoed(rig)
+
+
+def test_retracting_a_later_fault_restores_nothing(rig):
+    cancel_drain(rig, "h5")
+    readings(rig, 0, 3)
+    rig.record(readings(rig, 50, 8))
+    assert not is_vetoed(rig)
+
+
+def test_one_that_a_person_released_is_not_restored(rig):
+    cancel_drain(rig, "h5")
+    rig.record(records.Hold("host", "h5", False, "drain_host"))
+    rig.record(readings(rig, 0, 3))
+    assert not is_vetoed(rig)
+
+
+def test_a_persons_undo_after_a_false_recovery_is_a_veto_once_that_is_retracted(rig):
+    rig.fail("h5")
+    rig.do("drain_host", "h5")
+    rig.wait(31)
+    false = readings(rig, 0, 3)
+    rig.request("undrain_host", "h5")
+    rig.finish()
+    assert not is_vetoed(rig)
+    rig.record(false)
+    assert is_vetoed(rig)
+
+
+def test_it_is_restored_while_the_gates_are_halted_too(rig):
+    cancel_drain(rig, "h5")
+    halt(rig)
+    rig.record(readings(rig, 0, 3))
+    readings(rig, 50, 3)
+    rig.record(records.Stop(False))
+    assert is_vetoed(rig)

@@ -37,6 +37,16 @@ class Lifted(msgspec.Struct, frozen=True):
     """Set once a different order has followed, which such a request would lift in its place."""
 
 
+class EndedVeto(msgspec.Struct, frozen=True):
+    """A veto that a recovery ended. It stands again if that recovery is retracted."""
+
+    veto: Hold
+    since: float
+    """The log time from which a healthy run counted."""
+    positions: tuple[int, int]
+    """The recovery's samples lie between these."""
+
+
 class Controls(msgspec.Struct):
     generation: int = 0
     generation_after: int = 0
@@ -69,6 +79,8 @@ class Controls(msgspec.Struct):
     """By the names in `set_at`."""
     vetoed_at: dict[str, float] = {}
     """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
+    ended_vetoes: dict[str, EndedVeto] = {}
+    """By `Hold.name`, the oldest first."""
     set_aside_at: tuple[float, ...] = ()
     """The steady times of the last few entries that were set aside."""
     unseen_stop: int = 0
@@ -119,6 +131,7 @@ class Controls(msgspec.Struct):
         self._admit(order.name, order, order.held, position)
         self._note_renewal(order.name, self.holds.get(order.name), order if order.held else None)
         self.vetoed_at.pop(order.name, None)
+        self.ended_vetoes.pop(order.name, None)
         if order.held:
             self.holds[order.name] = order
         else:

@@ -23,7 +23,7 @@ from galewatch.evidence.retraction import retract
 from galewatch.evidence.samples import Samples
 from galewatch.evidence.upgrade_debts import await_scopes
 from galewatch.gate import checkpoint as checkpoints
-from galewatch.gate import lasting, records, retractions
+from galewatch.gate import hindsight, lasting, records, retractions
 from galewatch.gate.actions import Act
 from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
@@ -244,6 +244,8 @@ class Gate:
         self.arbiter.review_targets()
         if self.memory.controls.stop is None:
             self.memory.controls.is_halted = self.shard.is_halted = False
+            if self.memory.controls.fails_while_halted:
+                hindsight.review_unwatched_vetoes(self.seen, self.arbiter, self.memory)
             self.memory.roster.end_sessions()  # Each worker then gives its votes again.
             self._begin_afresh()
 
@@ -283,6 +285,9 @@ class Gate:
                     arbiter.hear_executor(step)
             case records.Reverted():
                 arbiter.hear_reverted(record)
+            case records.Retract() if retraction := self.memory.retractions.get(self.clock.position):
+                # By now the arbiter has heard of any recovery that came just before the retraction.
+                hindsight.restore_vetoes(retraction, self.seen, arbiter, self.memory)
             case records.Paged():
                 arbiter.pages.delivered(record.numbers)
             case records.Warn():

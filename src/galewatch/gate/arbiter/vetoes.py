@@ -3,6 +3,9 @@
 Such a *veto* is an ordinary hold on one kind and target, which can also end by itself: a rollback's at the
 next deploy, and any other when samples from after the veto show that its symptom has gone. No edit ends a
 person's veto, but it is forgotten once its target has been away for a month.
+
+Invariant: a veto stays ended only while the log shows the recovery that ended it. So an ended one is
+remembered, and stands again if those samples are retracted.
 """
 
 from collections.abc import Iterable
@@ -14,15 +17,17 @@ from galewatch.evidence.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.clock import Clock
-from galewatch.gate.controls import Controls
+from galewatch.gate.controls import Controls, EndedVeto
 from galewatch.gate.levels import Level
-from galewatch.gate.records import Hold
+from galewatch.gate.memory import remember
+from galewatch.gate.records import Hold, hold_name
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import Touched
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need, World, target_key
 
 UNAPPROVED = "nobody approved it in time"
 AWAY_S_MAX = 30 * 86_400.0
+ENDED_MAX = 4096
 
 
 def is_unapproved(hold: Hold) -> bool:
@@ -39,11 +44,16 @@ class Vetoes:
         self.changed = False
 
     def cast(self, need: Need, by: str, reason: str, deploy: int | None = None) -> None:
-        if not self._world.knows(need) or (deploy is None and self._cases[need].level.has_gone):
+        if not self._world.knows(need) or self._name(need) in self._controls.holds:
             return
         of = self._world.policy.actions[need.kind].target
-        if not self._controls.hold_on(of, need.target, need.kind):
-            veto = Hold(of, need.target, True, need.kind, "recovery", author=by, reason=reason)
+        veto = Hold(of, need.target, True, need.kind, "recovery", author=by, reason=reason)
+        if deploy is None and self._cases[need].level.has_gone:
+            # The recovery came first, at some time after the action.
+            state = self._targets[self._world.key_of(need)]
+            taken = max((past.committed.time for past in state.past if past.kind == need.kind), default=0.0)
+            self._remember(veto, taken, 0)
+        else:
             self._set(veto if deploy is None else replace(veto, until="deploy", deploy=deploy))
             self._controls.vetoed_at[veto.name] = self._clock.time
 
@@ -55,7 +65,7 @@ class Vetoes:
             return
         if hold.until == "recovery":
             if level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold):
-                self.lift(need)
+                self.end_by_recovery(need)
         elif hold.until == "deploy" and level.notices and action.reverts_deploy_within_s:
             rollbacks = self._targets.standing_for(need).rollbacks
             if (
@@ -63,6 +73,28 @@ class Vetoes:
                 != hold.deploy
             ):
                 self.lift(need)
+
+    def end_by_recovery(self, need: Need) -> None:
+        veto = self._controls.holds[self._name(need)]
+        since, cast_at = self._since(veto), self._controls.set_at[veto.name]
+        self._end(veto)
+        self._remember(veto, since, cast_at)
+
+    def _remember(self, veto: Hold, since: float, after: int) -> None:
+        ended = EndedVeto(veto, since, (after, self._clock.position))
+        remember(self._controls.ended_vetoes, veto.name, ended, ENDED_MAX)
+
+    def ended(self, need: Need) -> EndedVeto | None:
+        return self._controls.ended_vetoes.get(self._name(need))
+
+    def restore(self, ended: EndedVeto) -> None:
+        """Its recovery has been retracted. An action that has started since is cancelled or aborted."""
+        self._set(veto := ended.veto)
+        self._controls.vetoed_at[veto.name] = ended.since
+        self._targets.changed.add(target_key(veto.of, veto.target))
+
+    def _name(self, need: Need) -> str:
+        return hold_name(self._world.policy.actions[need.kind].target, need.target, need.kind)
 
     def follow(self, touched: Touched) -> None:
         """After a patch. A target that returns is a new one, so its approval may be asked for again."""
@@ -98,7 +130,7 @@ class Vetoes:
         return {Need(h.kind or "", h.target): self._since(h) for h in holds if h.until == "recovery"}
 
     def awaited_since(self, need: Need) -> float | None:
-        hold = self._controls.hold_on(self._world.policy.actions[need.kind].target, need.target, need.kind)
+        hold = self._controls.holds.get(self._name(need))
         return self._controls.vetoed_at.get(hold.name) if hold and hold.until == "recovery" else None
 
     def _since(self, hold: Hold) -> float:
@@ -120,8 +152,8 @@ class Vetoes:
         return [need for hold in self._all() if self._world.knows(need := Need(hold.kind or "", hold.target))]
 
     def lift(self, need: Need) -> None:
-        hold = self._controls.hold_on(self._world.policy.actions[need.kind].target, need.target, need.kind)
-        if hold and hold.until != "release":
+        self._controls.ended_vetoes.pop(name := self._name(need), None)
+        if (hold := self._controls.holds.get(name)) and hold.until != "release":
             self._end(hold)
 
     def _end(self, hold: Hold) -> None:

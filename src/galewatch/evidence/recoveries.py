@@ -1,0 +1,63 @@
+"""Whether the stored evidence shows that a symptom went away at some time, even if it has since come back.
+
+The gate normally learns of a recovery as it happens. It has to look back after a retraction, which may have
+taken the recovery away, and after a halt in which it was not watching. Traces blur with age, so a no may mean
+"cannot tell", while a yes is certain.
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+from functools import reduce
+
+from galewatch.evidence.census import Census
+from galewatch.evidence.premises import Premises
+from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.traces import Trace, traces_of
+from galewatch.native.layouts import CLEAR, FIRING
+
+Span = tuple[float, float]
+"""From one `ts` until another."""
+
+
+def has_recovered_since(found: Premises, since: float, retractions: Iterable[Retraction]) -> bool:
+    """Whether some premise was false on all its series at once, each by a whole run from `since` on.
+
+    A trace still holds retracted samples, so only those after a series' last retraction count.
+    """
+    retracted_to: dict[int, float] = {}
+    for retraction in retractions:
+        for series in retraction.series:
+            retracted_to[series] = max(retracted_to.get(series, -math.inf), retraction.last_time)
+    return any(_was_false(census, found, since, retracted_to) for census in found.censuses)
+
+
+def _was_false(census: Census, found: Premises, since: float, retracted_to: dict[int, float]) -> bool:
+    tables, opposite = found.seen.tables, CLEAR if census.premise.state == "firing" else FIRING
+    table = tables.by_condition[census.premise.condition]
+    traces, spans = traces_of(table, tables.slots_of(list(census.instances))), []
+    for series in census.instances:
+        start = max(since, math.nextafter(retracted_to.get(series, -math.inf), math.inf))
+        if not (own := traces[tables.slots.item(series)]):
+            return False
+        spans += [list(_proven_spans(trace, opposite, table.rule.samples, start)) for trace in own]
+    return bool(spans and reduce(_overlaps, spans))
+
+
+def _proven_spans(trace: Trace, state: int, samples: int, start: float) -> Iterator[Span]:
+    """When the trace was in that state by a run of `samples`, none of them older than `start`."""
+    run, proven = 0, math.inf
+    for stretch in trace.stretches:
+        if stretch.state != state and proven < math.inf:
+            yield proven, stretch.first
+            proven = math.inf
+        counts = stretch.leads == state and stretch.last >= start
+        run = run + stretch.samples_within(start, math.inf) if counts else 0
+        if stretch.state == state and run >= samples:
+            proven = min(proven, max(start, stretch.first))
+    if proven < math.inf:
+        yield proven, math.inf
+
+
+def _overlaps(ours: list[Span], theirs: list[Span]) -> list[Span]:
+    pairs = ((max(one[0], other[0]), min(one[1], other[1])) for one in ours for other in theirs)
+    return [(start, end) for start, end in pairs if start < end]
