@@ -1,6 +1,9 @@
 """A machine's trouble pages, across a restart of its executor."""
 
 import asyncio
+import builtins
+import errno
+import os
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
@@ -19,6 +22,7 @@ def hurried(monkeypatch):
 
     monkeypatch.setattr(paging, "Fanout", lambda *_: SimpleNamespace(ask=ask))
     monkeypatch.setattr(paging, "LOOK_EVERY_S", 0.01)
+    monkeypatch.setattr(paging, "RESEND_RESOLVES_EVERY_S", 0.4)
     monkeypatch.setattr(troubles, "GRACE_S", 0)
     monkeypatch.setattr(troubles, "LINGER_S", 0.1)
 
@@ -36,7 +40,12 @@ def run_executor(folder, pager, present, until, settings=None):
             site, None, None, settings or SimpleNamespace(pager=f"{pager.url}/api/v2/alerts")
         )
         async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
-            jobs = pages.follow_machine(gather), pages.keep_sending(tasks), pages.keep_saving()
+            jobs = (
+                pages.follow_machine(gather),
+                pages.keep_sending(tasks),
+                pages.keep_saving(),
+                pages.keep_resolving(),
+            )
             running = list(map(tasks.create_task, jobs))
             while not until():
                 await asyncio.sleep(0.01)
@@ -61,6 +70,50 @@ def test_a_trouble_that_went_during_a_restart_is_resolved(tmp_path):
         for (one,) in pager.taken
     ]
     assert sent == [("trouble actuator n1", False), ("trouble actuator n1", True)]
+
+
+DOWN = [Trouble("actuator", "It is down.")]
+
+
+def is_resolved(pager):
+    return pager.taken and datetime.fromisoformat(pager.taken[-1][0]["endsAt"]) < datetime.now(UTC)
+
+
+def test_a_page_is_resolved_though_its_executor_died_the_moment_it_was_sent(tmp_path):
+    with running_receiver() as pager:
+        run_executor(tmp_path, pager, DOWN, lambda: pager.taken)
+        run_executor(tmp_path, pager, [], lambda: is_resolved(pager))
+
+
+def test_a_page_is_resolved_though_its_disk_was_full(tmp_path, monkeypatch):
+    def only_in_place(opener):
+        def guarded(path, *more, **options):
+            if str(path).startswith(str(tmp_path)) and not os.path.exists(path):
+                raise OSError(errno.ENOSPC, "No space left on device")
+            return opener(path, *more, **options)
+
+        return guarded
+
+    with running_receiver() as pager:
+        run_executor(tmp_path, pager, [], (tmp_path / "troubles").exists)
+        size = (tmp_path / "troubles").stat().st_size
+        with monkeypatch.context() as full:
+            full.setattr(os, "open", only_in_place(os.open))
+            full.setattr(builtins, "open", only_in_place(open))
+            run_executor(tmp_path, pager, DOWN, lambda: pager.taken)
+        assert (tmp_path / "troubles").stat().st_size == size
+        run_executor(tmp_path, pager, [], lambda: is_resolved(pager))
+
+
+def test_a_page_is_kept_until_every_peer_has_its_resolve(tmp_path):
+    with running_receiver() as first, running_receiver() as second:
+        both = SimpleNamespace(pager=f"{first.url}/api/v2/alerts {second.url}/api/v2/alerts")
+        run_executor(tmp_path, first, DOWN, lambda: first.taken and second.taken, both)
+        refused = []
+        second.answer = lambda body: (refused.append(body) or 503, {})
+        run_executor(tmp_path, first, [], lambda: is_resolved(first) and len(refused) > 2, both)
+        second.answer = lambda _: (200, {})
+        run_executor(tmp_path, first, [], lambda: is_resolved(second), both)
 
 
 def test_a_trouble_that_stands_is_sent_to_a_pager_that_is_set_later(tmp_path, caplog):

@@ -74,6 +74,19 @@ class Pager:
         failures = await asyncio.gather(*(self._to_alertmanager(url, []) for url in peers))
         return [f"{url.origin()} ({why})" for url, why in zip(peers, failures, strict=True) if why]
 
+    def owe_resolve(self, page: Page) -> bool:
+        """Leaves its resolve to `resend_resolves`. False if the pager's address cannot be read just now."""
+        try:
+            urls = self._urls()
+        except InvalidInput:
+            return False
+        for url in filter(is_alertmanager, urls):
+            self._owed.setdefault(url, {})[page.key, page.number] = page, time.monotonic()
+        return True
+
+    def owes_resolve(self, page: Page) -> bool:
+        return any((page.key, page.number) in owed for owed in self._owed.values())
+
     async def resend_resolves(self) -> None:
         """A resolve counts as sent once one peer has taken it, and another would go on firing for hours.
 

@@ -30,9 +30,12 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 1.0
 SAVE_EVERY_S = 0.5
+SAVE_PATIENCE_S = 2.0
+"""A trouble's page waits this long to be noted on disk, and no longer: the disk may be the trouble."""
 CONFIRM_EVERY_S = 10.0
 """How often a listing of pages that has not changed is checked against the head of the log."""
 PROBE_PEERS_EVERY_S = 15.0
+RESEND_RESOLVES_EVERY_S = 15.0
 TURN_S = 5.0
 """How long each zone has to deliver a page and log that, before the next one tries."""
 
@@ -51,6 +54,7 @@ class Paging:
         self._unlogged: dict[int, Delivery] = {}
         """The pages that the gate takes for undelivered."""
         self._bell, self._news = Bell(), False
+        self._resolves_bell, self._has_resolves = Bell(), False
 
     async def follow_gate(self, turn: Callable[[str], int]) -> NoReturn:
         """Lists pages only as of the log's head: a gate that is catching up would show old ones as new."""
@@ -104,13 +108,14 @@ class Paging:
             told = await executors.ask(others, api.TROUBLES, None) if present else {}
             now = time.monotonic()
             pages = self.trouble_pages.step(present, told, now, time.time())
-            self._unresolved.add(pages)
             for page in pages:
                 self._of_machine.show(page, now)
-            if now - started > troubles.LINGER_S:
-                for page in self._unresolved.take_inherited():
-                    # The next listing lacks it, and resolves it.
-                    self._of_machine.show(page, now, taken=True)
+            if self._settings.pager:
+                self._unresolved.add(pages)
+                # Before then, a page of the last executor's may be for a trouble that has yet to show again.
+                if now - started > troubles.LINGER_S:
+                    self._has_resolves |= self._unresolved.resolve_all_but(pages, self._pager)
+                    self._resolves_bell.ring()
             self._of_machine.keep_only_shown(now, set())
             self._tell()
             await asyncio.sleep(LOOK_EVERY_S)
@@ -128,6 +133,8 @@ class Paging:
         if not self._settings.pager:
             why_not = None
         elif step == "page":
+            if deliveries is self._of_machine:
+                await self._unresolved.await_saving(page, SAVE_PATIENCE_S)
             why_not = await self._pager.page(page)
         else:
             why_not = await self._pager.update(page, resolved=step == "resolve")
@@ -136,8 +143,6 @@ class Paging:
         elif not why_not and step == "page":
             self.trouble_pages.delivered(page)
             log.warning("page: %.1000s", page.summary)
-        elif not why_not and step == "resolve" and not delivery.stands:
-            self._unresolved.resolved(page)
         deliveries.finish(delivery, step, time.monotonic(), taken=why_not is None)
         self._tell()
 
@@ -147,10 +152,15 @@ class Paging:
             await self._unresolved.save()
             await asyncio.sleep(SAVE_EVERY_S)
 
+    async def keep_resolving(self) -> NoReturn:
+        while True:
+            self._has_resolves = False
+            await self._pager.resend_resolves()
+            await self._resolves_bell.wait(lambda: self._has_resolves, RESEND_RESOLVES_EVERY_S)
+
     async def watch_peers(self) -> NoReturn:
         failed_before = False
         while True:
-            await self._pager.resend_resolves()
             failing = await self._pager.failing_peers()
             trouble = Trouble("pager_peer", f"An Alertmanager takes no pages: {', '.join(failing)}")
             self.troubles = [trouble] if failing and failed_before else []  # A restart is no trouble.

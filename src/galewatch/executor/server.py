@@ -76,6 +76,7 @@ class ExecutorServer:
                 self._paging.follow_machine(self._troubles),
                 self._paging.watch_peers(),
                 self._paging.keep_saving(),
+                self._paging.keep_resolving(),
                 self._paging.keep_sending(self._tasks),
             ):
                 self._tasks.create_task(job)

@@ -1,28 +1,61 @@
-"""The trouble pages of this machine that have not been resolved, kept on disk for the next executor."""
+"""The trouble pages of this machine that may be firing, kept on disk for the next executor.
 
+A page is noted before it is sent, and stays until every peer of the pager has taken its resolve. The file has
+its room from the start and is written in place, since one of the troubles is a full disk.
+"""
+
+import asyncio
+import contextlib
+import os
 from pathlib import Path
 
-from galewatch.actuators.pager import Page
-from galewatch.cluster.kept import Kept
+import msgspec
+
+from galewatch.actuators.pager import Page, Pager
+from galewatch.bell import Bell
+
+FILE_BYTES = 16 << 10
 
 
 class Unresolved:
     def __init__(self, path: Path) -> None:
-        self._kept = Kept(path, dict[str, Page])
-        self._pages, self._inherited = dict(self._kept.saved), dict(self._kept.saved)
+        self._path, self._bell = path, Bell()
+        self._pages: dict[str, Page] = {}
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            self._pages = msgspec.json.decode(path.read_bytes(), type=dict[str, Page])
+        self._saved: dict[str, Page] | None = None
+        self._resolving: set[str] = set()
 
     def add(self, pages: list[Page]) -> None:
         for page in pages:
             self._pages[page.key] = page
-            self._inherited.pop(page.key, None)
+            self._resolving.discard(page.key)
+
+    def resolve_all_but(self, standing: list[Page], pager: Pager) -> bool:
+        """Forgets those whose resolves have been taken. Returns whether the pager has any new to send."""
+        before = set(self._resolving)
+        for key in sorted(self._pages.keys() - {page.key for page in standing}):
+            if key not in before:
+                if pager.owe_resolve(self._pages[key]):
+                    self._resolving.add(key)
+            elif not pager.owes_resolve(self._pages[key]):
+                del self._pages[key]
+                self._resolving.remove(key)
+        return bool(self._resolving - before)
 
     async def save(self) -> None:
-        await self._kept.save(self._pages)
+        if (wanted := dict(self._pages)) != self._saved:
+            with contextlib.suppress(OSError):  # The next call tries again.
+                await asyncio.to_thread(self._write, wanted)
+                self._saved = wanted
+                self._bell.ring()
 
-    def resolved(self, page: Page) -> None:
-        self._pages.pop(page.key, None)
+    async def await_saving(self, page: Page, patience_s: float) -> None:
+        await self._bell.wait(lambda: page.key in (self._saved or ()), patience_s)
 
-    def take_inherited(self) -> list[Page]:
-        """Those that an earlier executor raised, and this one has not."""
-        pages, self._inherited = list(self._inherited.values()), {}
-        return pages
+    def _write(self, pages: dict[str, Page]) -> None:
+        with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            size = max(FILE_BYTES, os.fstat(file.fileno()).st_size)
+            file.write(msgspec.json.encode(pages).ljust(size))
+            file.flush()
+            os.fsync(file.fileno())
