@@ -56,13 +56,22 @@ def stop(
     is_bundle = (cluster / "cluster.json").exists() and not (cluster / "client.json").exists()
     if local or is_bundle:
         stop_locally(cluster, reason)
+        attempts = None
     else:
         try:
-            ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
+            answer = ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
         except (InvalidInput, Unavailable):
             typer.echo("On any of the machines, `galewatch stop --local` is another way.", err=True)
             raise
-    say("Stopped. Running actions are aborted if their target allows; `galewatch status` lists them.")
+        attempts = answer.get("open_attempts")
+    if attempts is None:
+        say("Stopped. Attempts that are open may still run; `galewatch status` lists them.")
+    elif attempts:
+        say("Stopped. These attempts are still open, and are aborted if their target allows:")
+        for one in attempts:
+            say(f"  {one['kind']} {one['target']}: {one['id']}, attempt {one['attempt']}")
+    else:
+        say("Stopped. No attempt is open.")
 
 
 def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:

@@ -106,7 +106,7 @@ async def get_overview(request: web.Request) -> web.Response:
     silent = (machine.name for machine in backend.settings.machines if machine.name not in gateways)
     problems = dict.fromkeys(silent, "No answer from its gateway.") | problems
     seen = await backend.gates.ask_any(api.OVERVIEW, index)
-    unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.fence))
+    unfinished = sorted(seen.unfinished, key=lambda a: (a.state != "unknown", a.approve_by is None, a.number))
     pages = sorted(seen.pages, key=lambda page: (page.resolved, -page.number))
     in_force = seen.in_force[::-1]
     in_force.sort(key=lambda force: (force.shadow, not force.half_done))
