@@ -18,11 +18,14 @@ The agent's drain leaves a pod that the label covers, on itself, its workload or
 protected only by default, as in `kube-system`, run on most nodes, and still go. A refused rollback counts only against
 the same rollback, so asking again stays limited. The checker follows.
 
-The cordon is not fixed, and cannot be: the API server never hears of it. A hold or a server-side apply keeps the node
-out.
+The cordon was first thought impossible to fix, since the API server never hears of the second one. That holds only while
+Galewatch itself cordons. From 0.8.0 a drain sets the taint `galewatch.io/drained:NoSchedule`, so a cordon is always a
+person's. A taint beside a cordon would not do: `kubectl cordon` would still send nothing. The price is that `kubectl
+uncordon` no longer reopens a drained node, and that DaemonSets need a toleration. A node that 0.7.0 cordoned is undrained as before.
 
 ## Test
 
+`tests/actuators/kubernetes/test_drain.py::test_a_persons_cordon_is_never_lifted`,
 `tests/actuators/kubernetes/test_last_pod.py::test_only_a_persons_drain_evicts_a_protected_pod`, and
 `tests/gate/test_refusals.py::test_refused_rollbacks_do_not_use_up_the_attempts_of_another_deploy`.
 

@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import shutil
 import ssl
 import subprocess
 import urllib.error
@@ -21,6 +22,10 @@ AUDIT_POLICY = {
     "omitStages": ["RequestReceived"],
     "rules": [{"level": "Request", "users": [AGENT], "verbs": ["create", "update", "patch", "delete"]}],
 }
+
+
+def is_tainted(node):
+    return {"key": "galewatch.io/drained", "effect": "NoSchedule"} in node["spec"].get("taints", ())
 
 
 class ControlPlane:
@@ -64,6 +69,25 @@ class ControlPlane:
         finally:
             self.start_api_server()
             self.await_rights()
+
+    @contextmanager
+    def without_etcd(self):
+        """Its folder may be copied or replaced meanwhile."""
+        with self.outage():
+            self.etcd.kill()
+            self.etcd.wait()
+            yield self.folder / "etcd"
+            self.start_etcd()
+
+    def back_up(self):
+        with self.without_etcd() as data:
+            shutil.copytree(data, self.folder / "backup")
+
+    def restore(self):
+        """With no bump of the revision, so versions go back."""
+        with self.without_etcd() as data:
+            shutil.rmtree(data)
+            (self.folder / "backup").rename(data)
 
     def await_rights(self):
         may_act = ("auth", "can-i", "update", "nodes", "--as", AGENT)
@@ -113,6 +137,14 @@ class ControlPlane:
 
     def is_cordoned(self, node):
         return self.get("node", node)["spec"].get("unschedulable", False)
+
+    def is_closed(self, node):
+        """To new pods, by a drain or by a person."""
+        return is_tainted(self.get("node", node)) or self.is_cordoned(node)
+
+    def reopen(self, node):
+        """As the manual tells a person to."""
+        self.kubectl("taint", "node", node, "galewatch.io/drained-")
 
     def agent_writes(self, name):
         """Every body that the agent has stored under this name, from the API server's own audit log."""
@@ -189,8 +221,11 @@ def control_plane(folder, with_controllers=True):
 
             plane.api_server = start("kube-apiserver", api_server, answers)
 
-        start("etcd", etcd)
-        plane.start_api_server = start_api_server
+        def start_etcd():
+            plane.etcd = start("etcd", etcd)
+
+        plane.start_etcd, plane.start_api_server = start_etcd, start_api_server
+        start_etcd()
         start_api_server()
         if with_controllers:
             start("kube-controller-manager", controllers)

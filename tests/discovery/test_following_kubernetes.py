@@ -222,13 +222,13 @@ def test_tenants_by_label_are_refused_with_the_kubernetes_actuator(plane, cluste
 def test_what_happened_while_a_watch_expired_is_found(plane, monkeypatch):
     watch, refusals = Api.watch, []
 
-    async def too_late(api, path, version, hear, **selectors):
+    async def too_late(api, path, version, *callbacks, **selectors):
         if path.endswith("nodes") and not refusals:
             plane.call("DELETE", "api/v1/nodes/doomed")
             plane.call("POST", "api/v1/nodes", {"metadata": {"name": "unseen"}})
             version = "1"
         try:
-            await watch(api, path, version, hear, **selectors)
+            await watch(api, path, version, *callbacks, **selectors)
         except ApiError as error:
             refusals.append(error.status)
             raise

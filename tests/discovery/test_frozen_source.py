@@ -75,6 +75,7 @@ def test_the_log_is_told_of_a_reading_only_if_the_source_has_answered_since_the_
 def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
     unnoticed_s, clock = api.WATCH_TIMEOUT_S, SimpleNamespace(monotonic=lambda: now)
     hung = MagicMock(run=AsyncMock(), is_current=False, stepped_at=0, unnoticed_s=unnoticed_s)
+    hung.source_is_busy = False
     hung.failure, now = (unnoticed_s, "timed out"), PROMISED_S - GRACE_S - 1
     monkeypatch.setattr(process, "time", clock)
     for name, stand_in in ("Follower", hung), ("LogClient", None), ("GateClient", None), ("Fanout", None):

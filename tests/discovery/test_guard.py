@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from galewatch.discovery.guard import MISSING_S, REMEMBERED_S, REMEMBERED_STEP_S, Guard
 from galewatch.discovery.table import Table
+from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, parse_inventory
 
 
@@ -99,3 +100,47 @@ def test_a_host_that_is_kept_gives_up_an_address_that_another_has_taken():
     old, new = fleet(range(20)), fleet(range(1, 20))
     old.hosts["h0"], new.hosts["h1"] = Host("h0", "r", ("10.0.0.1",)), Host("h1", "r", ("10.0.0.1",))
     assert admit(Guard(), new, old, acted_on={("host", "h0")}).hosts["h0"].aliases == ()
+
+
+def held(guard, listed):
+    admit(guard, fleet(listed), fleet(range(40)))
+    return guard.loss_name
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("meanwhile", ["nothing", "it returns", "it is accepted"])
+@pytest.mark.parametrize("then", [range(5), range(12, 40), range(29)], ids=["more", "others", "fewer"])
+def test_an_acceptance_is_refused_unless_it_can_mean_only_the_present_loss(then, meanwhile, fails_over):
+    guard = Guard()
+    paged = held(guard, range(28))
+    assert guard.check_acceptance(paged) == guard.check_acceptance(None) == guard.held
+    if meanwhile == "it returns":
+        held(guard, range(40))
+    if meanwhile == "it is accepted":
+        guard.forget()
+    guard = Guard(guard.notes) if fails_over else guard
+    present = held(guard, then)
+
+    for name in paged, None:
+        with pytest.raises(InvalidInput, match=f"now lacks {40 - len(then)} of 40 hosts.*accept {present}"):
+            guard.check_acceptance(name)
+    assert guard.check_acceptance(present) == guard.held
+
+
+def test_a_loss_keeps_its_name_while_others_join_and_at_another_follower():
+    assert held(Guard(), range(28)) == held(Guard(), [*range(28), 77])
+
+
+def test_a_loss_of_more_instances_has_another_name():
+    def name(hosts):
+        guard, old, new = Guard(), fleet(range(9)), fleet(range(9))
+        old.services["s0"] = Service("s0", "g", "t", tuple(old.hosts), "v1")
+        new.services["s0"] = Service("s0", "g", "t", hosts, "v1")
+        admit(guard, new, old)
+        return guard.loss_name
+
+    assert name(("h0", "h1")) == name(("h0", "h2")) != name(("h0",))
+
+
+def test_the_notes_of_0_7_0_are_read():
+    assert Guard(msgspec.msgpack.encode([{1: [4, 3, 2, 1]}, {}])).peak == (4, 3, 2, 1)

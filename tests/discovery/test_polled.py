@@ -3,13 +3,16 @@
 import asyncio
 import os
 import threading
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from galewatch.discovery import reading
+from galewatch.discovery import polled, reading
 from galewatch.discovery.open import read_once
+from galewatch.discovery.source import SourceFailed
+from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
 
 
@@ -48,3 +51,26 @@ def test_a_read_that_hangs_fails_and_the_next_is_not_held_up(tmp_path, monkeypat
 
     assert asyncio.run(read_once(str(path), None)).hosts == []
     mounted.set()
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_a_busy_server_is_left_alone_for_as_long_as_it_asks(status, monkeypatch):
+    async def busy(_):
+        asked.append(clock.now)
+        return web.Response(status=status, headers={"Retry-After": "30"})
+
+    async def read():
+        app = web.Application()
+        app.router.add_get("/fleet", busy)
+        async with TestServer(app) as server:
+            source = polled.UrlSource(lambda: server.make_url("/fleet"))
+            for clock.now in 0, 10, 29, 40:
+                with pytest.raises(SourceFailed) as failure:
+                    await source.read(Table(), None)
+                assert failure.value.is_busy
+            await source.close()
+
+    asked, clock = [], SimpleNamespace(monotonic=lambda: clock.now)
+    monkeypatch.setattr(polled, "time", clock)
+    asyncio.run(read())
+    assert asked == [0, 40]

@@ -7,7 +7,7 @@ import yaml
 
 from galewatch.cluster.config import ReasonerSettings
 from tests.cluster import running_cluster
-from tests.kubernetes import control_plane
+from tests.kubernetes import control_plane, is_tainted
 from tests.monitoring import node_exporter, prometheus, report
 from tests.programs import eventually
 
@@ -21,7 +21,7 @@ def prometheus_config(exporter, cluster):
     return yaml.safe_load(text)
 
 
-def test_a_bad_host_is_cordoned_once_while_the_leader_dies_and_uncordoned_when_it_recovers(tmp_path):
+def test_a_bad_host_is_drained_once_while_the_leader_dies_and_undrained_when_it_recovers(tmp_path):
     def seen(value):
         entries = cluster.lines("/v1/log?limit=100000")
         return any(entry["type"] == "event" and entry["event"].get("value") == value for entry in entries)
@@ -46,7 +46,7 @@ def test_a_bad_host_is_cordoned_once_while_the_leader_dies_and_uncordoned_when_i
         (tmp_path / "prometheus/token").write_text(cluster.access["token"])
         stack.enter_context(prometheus(tmp_path / "prometheus", prometheus_config(exporter, cluster)))
         eventually(lambda: seen(0), "a healthy sample")
-        assert not plane.is_cordoned("node-1")
+        assert not plane.is_closed("node-1")
 
         # 3. Break the host, and kill the leader.
         leader = cluster.find_leader()
@@ -55,21 +55,21 @@ def test_a_bad_host_is_cordoned_once_while_the_leader_dies_and_uncordoned_when_i
         cluster.kill(leader)
         drain = cluster.decided("drain_host", "node-1")
         assert cluster.ended(drain) == "done"
-        assert plane.is_cordoned("node-1")
+        assert plane.is_closed("node-1")
 
         # 4. Bring the machine back, and repair the host.
         cluster.start(leader)
         report(tmp_path / "textfile", "hw_errors 0")
         undrain = cluster.decided("undrain_host", "node-1")
         assert cluster.ended(undrain) == "done"
-        assert not plane.is_cordoned("node-1")
+        assert not plane.is_closed("node-1")
         assert undrain["time"] - drain["time"] >= 30
 
         cluster.wait_ready()
         assert [each for each in cluster.decisions(on=leader) if each["outcome"] == "act"] == [drain, undrain]
-        # Every write that the API server took: the cordon, the end of the drain, and the uncordon.
+        # Every write that the API server took: the taint, the end of the drain, and the undrain.
         assert [
-            (node["spec"].get("unschedulable", False), node["metadata"]["annotations"]["galewatch.io/action"])
+            (is_tainted(node), node["metadata"]["annotations"]["galewatch.io/action"])
             for node in plane.agent_writes("node-1")
         ] == [
             (True, f"drain_host {drain['action']['id']}: running"),

@@ -24,6 +24,8 @@ class Acceptance(msgspec.Struct, frozen=True):
     author: str
     key: str
     """A repeat gets the first answer."""
+    loss: str | None = None
+    """The name of the loss that its sender saw."""
 
 
 STATUS: Method[None, DiscoveryStatus] = Method("discovery.status", None, DiscoveryStatus)

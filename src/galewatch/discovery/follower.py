@@ -66,12 +66,13 @@ class Follower:
         """Since when it has not been able to follow, and the latest cause."""
         self.unnoticed_s = 0.0
         """How long before that its source may have stopped answering."""
+        self.source_is_busy = False
         self._log, self._gates = log_client, gates
         self._logged: _Logged | None = None
         self._found: Found | None = None
         self._is_unguarded = True
         """The source has given a list that the guard has yet to pass, and the log to take."""
-        self._reported_at, self._reported_peak = -math.inf, self.guard.peak
+        self._reported_at, self._reported = -math.inf, (self.guard.peak, self.guard.losses)
         self._changes = 0
         self._writing = asyncio.Lock()
         self._accepted: dict[Acceptance, str] = {}
@@ -84,7 +85,7 @@ class Follower:
                     await self._step(source, configured_version())
                     self.is_current, self.failure = True, None
                 except (SourceFailed, Unavailable, InvalidInput) as error:
-                    self._fail(str(error), error.unnoticed_s if isinstance(error, SourceFailed) else 0)
+                    self._fail(error)
                     await asyncio.sleep(RETRY_S)
                 self.stepped_at = time.monotonic()
         finally:
@@ -95,8 +96,7 @@ class Follower:
             if acceptance not in self._accepted:
                 if not (self.is_current and self._logged and self._found):
                     raise Unavailable("the inventory's source is not being followed just now")
-                if not (loss := self.guard.held):
-                    raise InvalidInput("no loss is being held back")
+                loss = self.guard.check_acceptance(acceptance.loss)
                 logged, self._logged = self._logged, None
                 await self._write(logged, logged.fleet.patch_to(self._found.fleet), {}, acceptance.author)
                 self._logged = logged
@@ -105,9 +105,10 @@ class Follower:
                 await self._report()
             return self._accepted[acceptance]
 
-    def _fail(self, cause: str, unnoticed_s: float = 0) -> None:
+    def _fail(self, error: Exception) -> None:
+        cause, self.source_is_busy = str(error), isinstance(error, SourceFailed) and error.is_busy
         if self.failure is None:
-            self.unnoticed_s = unnoticed_s
+            self.unnoticed_s = error.unnoticed_s if isinstance(error, SourceFailed) else 0
             log.warning("the inventory is not being followed: %s", cause)
         self.is_current, self.failure = False, (self.failure[0] if self.failure else time.monotonic(), cause)
 
@@ -116,12 +117,13 @@ class Follower:
             logged = self._logged
             if not logged or logged.version < version or time.monotonic() - logged.read_at > REREAD_EVERY_S:
                 logged = self._logged = await asyncio.to_thread(_Logged, await self._packed_world())
-        found = self._found = await source.read(logged.fleet, logged.policy)
+        found = await source.read(logged.fleet, logged.policy)
         self._is_unguarded |= found.changed is None
         async with self._writing:
             if logged is not self._logged:
                 return
             self._logged = None  # Unless all that was found is known to be logged, it is all read again.
+            self._found = found  # Under the lock, so that an acceptance removes only what the guard has seen.
             await self._write(logged, await self._patch_for(found, logged), found.deploys, AUTHOR)
             self._logged, logged.is_compared, self._is_unguarded = logged, True, False
             if (
@@ -138,8 +140,9 @@ class Follower:
             return patch
         acted_on = await self._acted_on(logged) if missing_from(found.fleet, logged.fleet) else set()
         admitted = self.guard.admit(found.fleet, logged.fleet, acted_on, time.time())
-        if self.guard.peak != self._reported_peak:
-            await self._report()  # Once the inventory has shrunk, only the notes say how large it was.
+        if (self.guard.peak, self.guard.losses) != self._reported:
+            # Only the notes tell the next follower how large the inventory was, and what people were shown.
+            await self._report()
         return logged.fleet.patch_to(admitted)
 
     async def _acted_on(self, logged: _Logged) -> set[Subject]:
@@ -156,7 +159,7 @@ class Follower:
 
     async def _report(self) -> None:
         await self._gates.append(records.SourceRead(self.session, self.guard.notes))
-        self._reported_at, self._reported_peak = time.monotonic(), self.guard.peak
+        self._reported_at, self._reported = time.monotonic(), (self.guard.peak, self.guard.losses)
 
     async def _packed_world(self) -> bytes:
         return await self._gates.ask_any(api.WORLD, (await self._log.barrier()).index, PATIENCE_S)
@@ -199,5 +202,5 @@ class Follower:
                 await self._gates.order(change, resend=True, patience_s=PATIENCE_S)
                 self._changes += 1
                 return
-            self._fail("the log does not take its changes")
+            self._fail(Unavailable("the log does not take its changes"))
             await asyncio.sleep(RETRY_S)

@@ -14,10 +14,12 @@ from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 from msgspec.structs import replace
 
 from galewatch.discovery.source import ALIASES_MAX, UNLISTED_S
 from galewatch.discovery.table import Table
+from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import Inventory, Service, hosts_of
 from galewatch.policy.schema import Target
 
@@ -28,6 +30,7 @@ REMEMBERED_S = 600.0
 """A loss is measured from the largest size in this time, so that it cannot pass in small steps."""
 REMEMBERED_STEP_S = 10.0
 MISSING_S = 60.0
+LOSS_NAME_CHARACTERS = 10
 
 Subject = tuple[Target, str]
 
@@ -45,6 +48,7 @@ _NOTHING = Size(0, 0, 0, 0)
 class _Notes(NamedTuple):
     sizes: dict[int, Size]
     unlisted_since: dict[Subject, float]
+    losses: tuple[str, ...] = ()
 
 
 class Guard:
@@ -52,16 +56,20 @@ class Guard:
         """`notes` are those of the follower before."""
         self.held: str | None = None
         """The loss that is being held back, in words."""
+        self.loss_name = ""
+        """A digest of what that loss would remove, by which a person accepts it and no other."""
         saved = msgspec.msgpack.decode(notes, type=_Notes | dict[int, Size]) if notes else {}
         self._sizes = saved.sizes if isinstance(saved, _Notes) else saved  # 0.6.0 noted only these.
         """The largest size before a loss, in each step of Unix time."""
         self._unlisted_since = saved.unlisted_since if isinstance(saved, _Notes) else {}
         """The subjects whose loss has passed, and that stay only in case their targets return."""
         self._missing_since = dict(self._unlisted_since)
+        self.losses = saved.losses if isinstance(saved, _Notes) else ()
+        """The names of the first two losses that it has ever held back."""
 
     @property
     def notes(self) -> bytes:
-        saved = _Notes(self._sizes, self._unlisted_since)
+        saved = _Notes(self._sizes, self._unlisted_since, self.losses)
         return msgspec.msgpack.encode(saved) if any(saved) else b""
 
     @property
@@ -81,7 +89,10 @@ class Guard:
             found = _with_ids(found, ids)
         missing, waits_s = missing_from(found, logged), dict[Subject, float]()
         passed = {one: self._unlisted_since[one] for one in missing if one in self._unlisted_since}
-        self.held = self._suspect_loss(_without(passed, logged), found, now)
+        self.held = self._suspect_loss(counted := _without(passed, logged), found, now)
+        if self.held:
+            self.loss_name = _name_of_loss(counted, found)
+            self.losses = tuple(dict.fromkeys([*self.losses, self.loss_name]))[:2]
         for of, name in missing:
             if is_inferred and not (of == "host" and name in renamed):
                 waits_s[of, name] = UNLISTED_S
@@ -99,6 +110,24 @@ class Guard:
         for name in admitted.services.keys() - found.services.keys() if is_inferred else ():
             admitted.services[name] = replace(admitted.services[name], unconfirmed=True)
         return admitted
+
+    def check_acceptance(self, name: str | None) -> str:
+        """Returns the loss in words, if it is the one that the sender saw. Raises `InvalidInput` if not.
+
+        An acceptance with no name will do only while no other loss has been shown that it could mean.
+        """
+        if not self.held:
+            raise InvalidInput("no loss is being held back")
+        if name == self.loss_name or (name is None and self.losses == (self.loss_name,)):
+            return self.held
+        cause = "more than one loss has been held back" if name is None else "that is not the loss held back"
+        raise InvalidInput(
+            f"{cause}, so nothing was removed. The source now lacks {self.held}. {self.advice}"
+        )
+
+    @property
+    def advice(self) -> str:
+        return f"If they are really gone, run `galewatch inventory accept {self.loss_name}`."
 
     def forget(self) -> None:
         """The losses so far were real: a person accepted them, or the source announced each."""
@@ -127,6 +156,14 @@ def missing_from(found: Table, logged: Table) -> list[Subject]:
         "service": logged.services.keys() - found.services.keys(),
     }
     return [(of, name) for of, names in gaps.items() for name in sorted(names)]
+
+
+def _name_of_loss(logged: Table, found: Table) -> str:
+    """Instances go in by number, as the guard counts them, so one that is replaced changes no name."""
+    doubted = sorted((logged.services.keys() & found.services.keys()) - found.vouched_for)
+    narrowed = [(name, lost) for name in doubted if (lost := _lost(logged, found, name))]
+    content = msgspec.json.encode([missing_from(found, logged), narrowed])
+    return xxhash.xxh64_hexdigest(content)[:LOSS_NAME_CHARACTERS]
 
 
 def _without(subjects: Container[Subject], table: Table) -> Table:

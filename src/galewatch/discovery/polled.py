@@ -12,7 +12,7 @@ from yarl import URL
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.discovery import prometheus, targets
 from galewatch.discovery.reading import read_file
-from galewatch.discovery.source import Found, SourceFailed
+from galewatch.discovery.source import BUSY_WAIT_MAX_S, Found, SourceFailed
 from galewatch.discovery.table import Changed, Table
 from galewatch.errors import InvalidInput
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, parse_inventory
@@ -70,6 +70,8 @@ class UrlSource(_Polled):
         super().__init__()
         self._url, self._caller = url, Caller(bytes_max=INVENTORY_BYTES_MAX)
         self._memory = prometheus.Memory()
+        self._busy: tuple[float, str] | None = None
+        """Until when the server last asked to be left alone, and its words."""
 
     @property
     def _is_prometheus(self) -> bool:
@@ -77,7 +79,13 @@ class UrlSource(_Polled):
 
     async def _fetch(self) -> bytes:
         url = self._url().update_query(state="active") if self._is_prometheus else self._url()
+        if self._busy and time.monotonic() < self._busy[0]:
+            raise SourceFailed(self._busy[1], is_busy=True)
         answer = await self._caller.call("GET", url)
+        if answer.status == 429 or (answer.status >= 500 and answer.retry_after_s):
+            until = time.monotonic() + min(answer.retry_after_s, BUSY_WAIT_MAX_S)
+            self._busy = until, f"{url.origin()} answered {answer.quoted}"
+            raise SourceFailed(self._busy[1], is_busy=True)
         hint = f". To follow a Prometheus, end the URL with {targets.PATH}" if url.path == "/" else ""
         if answer.status != 200:
             raise SourceFailed(f"{url.origin()} answered {answer.quoted}{hint}")

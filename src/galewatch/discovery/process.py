@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 ASK_EVERY_S = 0.5
 GIVE_WAY_S = 15.0
 """A follower that has failed for this long lets the next machine try. The fault may be its own."""
+BUSY_GIVE_WAY_S = 300.0
+"""The same, if its source says that it is busy. The next machine would only add to the load."""
 TROUBLE_AFTER_S = 30.0
 UNNOTICED_S_MAX = 15.0
 """So much of the time before a hang was noticed counts towards that. The rest lets the next machine try."""
@@ -120,7 +122,9 @@ class DiscoveryServer:
             elif failure := follower.failure:
                 since = failure[0] - min(follower.unnoticed_s, UNNOTICED_S_MAX)
                 self._failure = self._failure[0] if self._failure else since, failure[1]
-                if time.monotonic() - failure[0] > GIVE_WAY_S:
+                if time.monotonic() - failure[0] > (
+                    BUSY_GIVE_WAY_S if follower.source_is_busy else GIVE_WAY_S
+                ):
                     break
             await asyncio.sleep(ASK_EVERY_S)
         task.cancel()
@@ -137,7 +141,7 @@ class DiscoveryServer:
         if follower and follower.guard.held:
             summary = (
                 f"The inventory's source no longer lists {follower.guard.held}. They are kept for now."
-                " If they are really gone, run `galewatch inventory accept`."
+                f" {follower.guard.advice}"
             )
             troubles.append(Trouble("inventory_held", summary))
         heard = api.Heard(follower.session, 0, follower.is_current) if follower else self._turns.heard(now)

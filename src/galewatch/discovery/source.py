@@ -13,6 +13,8 @@ DEFAULT = "default"
 SYSTEM_NAMESPACES_PREFIX = "kube-"
 """Kubernetes reserves it."""
 ALIASES_MAX = 64
+BUSY_WAIT_MAX_S = 60.0
+"""A source that asks to be left alone for longer is asked again after this."""
 UNLISTED_S = 600.0
 """What a list of targets lacks is taken to be unknown for so long, and then to be gone."""
 
@@ -20,10 +22,12 @@ UNLISTED_S = 600.0
 class SourceFailed(Exception):
     """It cannot be read just now. The message holds no credentials."""
 
-    def __init__(self, message: str, unnoticed_s: float = 0) -> None:
+    def __init__(self, message: str, unnoticed_s: float = 0, *, is_busy: bool = False) -> None:
         super().__init__(message)
         self.unnoticed_s = unnoticed_s
         """How long it may already have been unreadable, while it seemed only to be quiet."""
+        self.is_busy = is_busy
+        """It asked for less load, so another machine should not take over and read all of it afresh."""
 
 
 class Deploy(NamedTuple):

@@ -32,6 +32,7 @@ from galewatch.gateway.http import (
     numbering,
     query_number,
     read_body,
+    read_json,
     takes_turns,
 )
 from galewatch.gateway.replacement import Replacement
@@ -77,6 +78,11 @@ class PolicyText(msgspec.Struct):
 class Applied(msgspec.Struct):
     version: int
     changed: bool
+
+
+class Acceptance(msgspec.Struct, forbid_unknown_fields=True):
+    loss: str | None = None
+    """Its name, from the page. It may be left out only if discovery has never held back another."""
 
 
 class Accepted(msgspec.Struct):
@@ -198,13 +204,14 @@ async def _order_change(request: web.Request, change: records.Change, patience_s
 @routes.post("/v1/inventory/accept")
 async def accept_loss(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
+    given = await read_json(request, Acceptance) if request.body_exists else Acceptance()
     settings = await settings_at_head(backend)
     follower = settings.controls.follower
     for machine in settings.machines:
         if follower and machine.name == follower.machine:
             place = roster.locate(backend.site, machine)
             with contextlib.closing(Link(backend.site, place, Port.DISCOVERY)) as link:
-                wanted = discovery.Acceptance(author, key_of(request))
+                wanted = discovery.Acceptance(author, key_of(request), given.loss)
                 return json_response(Accepted(await link.call(discovery.ACCEPT, wanted, SLOW_S)))
     raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")
 

@@ -183,8 +183,8 @@ OPERATIONS = {
         Body(configuration.Patched),
         _NUMBERED,
     ),
-    "POST /v1/inventory/accept": Operation(
-        "operate", "Say that a loss which discovery holds back is real", (), Body(configuration.Accepted)
+    "POST /v1/inventory/accept": _order(
+        "Say that a loss which discovery holds back is real", configuration.Acceptance, configuration.Accepted
     ),
     "GET /v1/replay/world": _read("The configuration in its stored form", Any, configuration.WORLD),
     "GET /v1/replay/entries": _read("Evidence in its stored form", Any, configuration.ENTRIES, from_=_FROM),

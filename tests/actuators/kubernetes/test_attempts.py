@@ -32,7 +32,7 @@ def test_a_void_attempt_never_runs_but_the_next_may(plane, name, kind):
 
     assert settle(plane, first) == Outcome.VOID
     assert execute(plane, first) == Outcome.REFUSED
-    assert not plane.is_cordoned(name)
+    assert not plane.is_closed(name)
     assert not any(each["spec"] for each in plane.get("quota", "-n", name)["items"])
 
     second = replace(first, attempt=2)
@@ -56,7 +56,7 @@ def test_an_executor_frozen_after_its_check_cannot_overwrite_a_newer_decision(pl
     freeze_next_write(monkeypatch, lambda: execute(plane, action("undrain_host", name)))
 
     assert execute(plane, drain) == Outcome.REFUSED
-    assert not plane.is_cordoned(name)
+    assert not plane.is_closed(name)
     assert settle(plane, drain) == Outcome.CANNOT_SETTLE
 
 
@@ -65,7 +65,7 @@ def test_an_executor_frozen_after_its_check_loses_to_a_void(plane, name, monkeyp
     freeze_next_write(monkeypatch, lambda: settle(plane, drain))
 
     assert execute(plane, drain) == Outcome.REFUSED
-    assert not plane.is_cordoned(name)
+    assert not plane.is_closed(name)
 
 
 def test_a_settle_that_races_the_attempt_does_not_call_it_void(plane, name, monkeypatch):
@@ -73,7 +73,7 @@ def test_a_settle_that_races_the_attempt_does_not_call_it_void(plane, name, monk
     freeze_next_write(monkeypatch, lambda: execute(plane, drain))
 
     assert settle(plane, drain) == Outcome.DONE
-    assert plane.is_cordoned(name)
+    assert plane.is_closed(name)
 
 
 def test_an_unrelated_change_between_read_and_write_is_kept(plane, name, monkeypatch):
@@ -106,7 +106,7 @@ def test_an_abort_that_comes_first_voids_the_attempt(plane, name):
     drain = action("drain_host", name)
 
     assert [abort(plane, drain), execute(plane, drain)] == [Outcome.VOID, Outcome.REFUSED]
-    assert not plane.is_cordoned(name)
+    assert not plane.is_closed(name)
 
 
 # Release 0.4.0 had small fences, and kept no list of pods.
@@ -131,7 +131,7 @@ def test_a_drain_begun_by_0_4_0_is_finished_and_undone(plane, name):
 
     eventually(lambda: settle(plane, old_attempt("drain_host", name)) == Outcome.DONE, "the drain")
     assert execute(plane, action("undrain_host", name)) == Outcome.DONE
-    assert (plane.evictions(name), plane.is_cordoned(name)) == (["web"], False)
+    assert (plane.evictions(name), plane.is_closed(name)) == (["web"], False)
 
 
 def test_a_rollback_that_0_4_0_wedged_under_its_throttle_is_finished_and_the_throttle_undone(plane, name):
@@ -164,7 +164,7 @@ def test_a_write_that_a_busy_server_turns_away_is_tried_again(plane, name, monke
     assert execute(plane, replace(drain, attempt=2)) == Outcome.RUNNING
 
 
-def test_an_aborted_drain_whose_cordon_was_made_but_answered_502_is_in_force(plane, name, monkeypatch):
+def test_an_aborted_drain_whose_taint_was_made_but_answered_502_is_in_force(plane, name, monkeypatch):
     async def made_but_502(*arguments):
         monkeypatch.undo()
         await Api.write(*arguments)

@@ -240,9 +240,9 @@ def test_an_action_that_a_person_undid_is_noticed(plane, name):
     execute(plane, throttle)
     assert [tend(plane, drain), tend(plane, throttle)] == [None, None]
 
-    plane.kubectl("uncordon", name)
+    plane.reopen(name)
     plane.kubectl("delete", "quota", "--all", "-n", name)
-    assert "uncordoned" in tend(plane, drain) and "removed the quota" in tend(plane, throttle)
+    assert "reopened" in tend(plane, drain) and "removed the quota" in tend(plane, throttle)
     plane.kubectl("delete", "namespace", name, "--wait=false")
     assert tend(plane, throttle) is None
 
@@ -252,12 +252,12 @@ def test_a_drained_node_that_registers_again_is_noticed(plane, name):
     plane.kubectl("delete", "node", name)
     assert tend(plane, drain) is None
     plane.create_node(name)
-    assert "uncordoned" in (tend(plane, drain) or "")
+    assert "reopened" in (tend(plane, drain) or "")
 
 
 def test_an_action_is_still_tended_after_an_undo_that_never_ran(plane, name):
     drain = drained(plane, name)
     assert settle(plane, action("undrain_host", name)) == Outcome.VOID
     assert tend(plane, drain) is None
-    plane.kubectl("uncordon", name)
-    assert "uncordoned" in (tend(plane, drain) or "")
+    plane.reopen(name)
+    assert "reopened" in (tend(plane, drain) or "")

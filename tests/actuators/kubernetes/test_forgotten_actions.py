@@ -23,20 +23,20 @@ def test_a_label_that_the_log_lacks_stops_the_cluster_before_it_repeats_the_acti
         asyncio.run(cluster.start_all())
         lost = drain(cluster, "h7")["action"]["id"]
         kill_all(cluster)
-        plane.kubectl("uncordon", "h7")
+        plane.reopen("h7")
         for name in cluster.names:
             put_back(tmp_path / "snapshot", cluster.folder, name)
         asyncio.run(cluster.start_all())
 
         cluster.send(samples("hw_errors", 50, host="h7"))
-        eventually(lambda: is_stopped(cluster) or plane.is_cordoned("h7"), "a stop or a second drain")
-        assert not plane.is_cordoned("h7")
+        eventually(lambda: is_stopped(cluster) or plane.is_closed("h7"), "a stop or a second drain")
+        assert not plane.is_closed("h7")
         eventually(lambda: any(lost in summary for summary in pages(cluster)), "a page that names it")
 
         generation = eventually(lambda: cluster.status()["generation"], "a new generation")
         cluster.json("POST", "/v1/resume", {})
         eventually(
-            lambda: cluster.send(samples("hw_errors", 50, host="h7")) and plane.is_cordoned("h7"), "the drain"
+            lambda: cluster.send(samples("hw_errors", 50, host="h7")) and plane.is_closed("h7"), "the drain"
         )
         assert cluster.status()["generation"] == generation
 
@@ -51,7 +51,7 @@ def test_the_caller_is_told_only_of_an_action_that_the_label_bears_out(plane, na
     first = drained(plane, name)
     with pytest.raises(Withheld) as withheld:
         undrain()
-    assert (withheld.value.args, plane.is_cordoned(name)) == ((first.id, first.fence), True)
+    assert (withheld.value.args, plane.is_closed(name)) == ((first.id, first.fence), True)
 
     older = {"metadata": {"annotations": {"galewatch.io/action": "drain_host c-0-1: done"}}}
     plane.kubectl("patch", "node", name, "-p", json.dumps(older))

@@ -47,7 +47,7 @@ def certified(plane):
 def test_a_kubeconfig_may_hold_a_client_certificate(plane, name, configure):
     configure(certified(plane))
     drained(plane, name)
-    assert plane.is_cordoned(name)
+    assert plane.is_closed(name)
 
 
 def test_the_agent_has_only_the_rights_of_whoever_it_impersonates(plane, name, configure):

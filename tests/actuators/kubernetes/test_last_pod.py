@@ -202,7 +202,7 @@ def test_each_write_of_a_drain_needs_its_own_permit(plane, name):
     permits, drain = iter([]), action("drain_host", name)
     with pytest.raises(Withheld):
         reply(plane, "execute", drain, twice)
-    assert not plane.is_cordoned(name)
+    assert not plane.is_closed(name)
 
     execute(plane, drain)
     permits = iter(["the list", "an eviction"])

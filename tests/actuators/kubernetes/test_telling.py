@@ -15,7 +15,7 @@ def test_an_undone_drain_pages_only_if_the_host_still_fails_a_minute_later(is_re
     rig = Rig()
     rig.fail(host := host_of(rig))
     rig.do("drain_host", host)
-    rig.record(records.Reverted(rig.last_act().id, "drain_host", host, "someone uncordoned the node"))
+    rig.record(records.Reverted(rig.last_act().id, "drain_host", host, "someone reopened the node"))
     rig.wait(45)
     assert not rig.pages
     (rig.heal if is_repaired else rig.fail)(host)

@@ -15,7 +15,7 @@ from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle
 from tests.gate.rig import ACTUATOR, Rig
 
 
-def news_of_an_uncordoned_node(plane, actuator, is_marked):
+def news_of_a_reopened_node(plane, actuator, is_marked):
     """The gate has a drain in force, which went to `ACTUATOR`. Returns what tending at `actuator` logs."""
 
     async def answer(value):
@@ -29,7 +29,7 @@ def news_of_an_uncordoned_node(plane, actuator, is_marked):
     if is_marked:
         drain = replace(action("drain_host", "h5"), id=rig.last_act().id)
         assert (execute(plane, drain), settle(plane, drain)) == (Outcome.RUNNING, Outcome.DONE)
-        plane.kubectl("uncordon", "h5")
+        plane.reopen("h5")
     machine = SimpleNamespace(
         actuator=actuator,
         barrier=lambda: answer(Head(0, 0)),
@@ -50,19 +50,17 @@ def news_of_an_uncordoned_node(plane, actuator, is_marked):
     ],
 )
 def test_a_drain_is_called_undone_only_where_it_was_done(plane, actuator, is_marked, is_undone):
-    assert (
-        news_of_an_uncordoned_node(plane, actuator, is_marked) == ["someone uncordoned the node"] * is_undone
-    )
+    assert news_of_a_reopened_node(plane, actuator, is_marked) == ["someone reopened the node"] * is_undone
 
 
-def test_an_uncordon_during_a_second_drain_undoes_the_first_too(plane, name):
+def test_a_reopening_during_a_second_drain_undoes_the_first_too(plane, name):
     execute(plane, first := action("drain_host", name))
     assert abort(plane, first) == Outcome.FAILED
     execute(plane, second := action("drain_host", name))
-    plane.kubectl("uncordon", name)
+    plane.reopen(name)
 
     assert settle(plane, second) == Outcome.OVERRULED
-    assert tend(plane, first) == "someone uncordoned the node"
+    assert tend(plane, first) == "someone reopened the node"
 
 
 @pytest.mark.parametrize("kinds", [("drain_host", "undrain_host"), ("throttle_tenant", "unthrottle_tenant")])
@@ -89,6 +87,6 @@ def test_the_agents_own_undo_is_not_taken_for_a_persons(stage):
         rig.finish()
     before = overview(rig.gate).in_force, dict(rig.gate.memory.controls.holds)
 
-    rig.record(records.Reverted(drain.id, "drain_host", "h5", "someone uncordoned the node"))
+    rig.record(records.Reverted(drain.id, "drain_host", "h5", "someone reopened the node"))
     is_unchanged = before == (overview(rig.gate).in_force, rig.gate.memory.controls.holds)
     assert is_unchanged == (stage != "lost from the log")

@@ -32,26 +32,26 @@ def assert_ended_for_good(plane, cluster, drain, mark):
     assert plane.evictions(host) == ["web"]
 
 
-def test_a_persons_uncordon_ends_the_drain(plane, cluster):
+def test_a_persons_reopening_ends_the_drain(plane, cluster):
     drain = held_drain(plane, cluster, "h0")
-    plane.kubectl("uncordon", "h0")
+    plane.reopen("h0")
 
     assert_ended_for_good(plane, cluster, drain, ".overruled")
-    assert not plane.is_cordoned("h0")
+    assert not plane.is_closed("h0")
 
 
-def test_an_uncordon_after_the_drain_frees_its_budget_and_vetoes(plane, cluster):
+def test_a_reopening_after_the_drain_frees_its_budget_and_vetoes(plane, cluster):
     def in_force():
         return [force["target"] for force in cluster.json("GET", "/v1/overview")["in_force"]]
 
     plane.create_node("h5")
     cluster.send(samples("hw_errors", 25, host="h5"))
     assert cluster.ended(cluster.decided("drain_host", "h5")) == "done"
-    plane.kubectl("uncordon", "h5")
+    plane.reopen("h5")
 
-    eventually(lambda: "h5" not in in_force(), "the uncordon to be noticed")
+    eventually(lambda: "h5" not in in_force(), "the reopening to be noticed")
     assert "h5" in [hold["target"] for hold in cluster.json("GET", "/v1/controls")["holds"]]
-    assert not plane.is_cordoned("h5")
+    assert not plane.is_closed("h5")
 
 
 def test_a_recovery_ends_the_drain(plane, cluster):
@@ -87,8 +87,8 @@ def test_the_deadline_ends_the_drain_and_a_recovery_undoes_it(plane, cluster):
     overview = cluster.json("GET", "/v1/overview")
     assert "failed drain_host h35" in [page["key"] for page in overview["pages"] if not page["resolved"]]
     assert [force["half_done"] for force in overview["in_force"] if force["target"] == "h35"] == [True]
-    assert plane.is_cordoned("h35")
+    assert plane.is_closed("h35")
 
     cluster.send(samples("hw_errors", 0, host="h35"))
     assert cluster.ended(cluster.decided("undrain_host", "h35")) == "done"
-    assert not plane.is_cordoned("h35")
+    assert not plane.is_closed("h35")

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -16,7 +16,7 @@ import msgspec
 from kubernetes_asyncio.client import ApiClient
 
 from galewatch.actuators.base import Permit, unconditionally
-from galewatch.actuators.http import read_bounded
+from galewatch.actuators.http import read_bounded, retry_after_s
 from galewatch.actuators.kubernetes.kubeconfig import Login, read_kubeconfig
 from galewatch.errors import InvalidInput
 
@@ -46,7 +46,7 @@ class TooLate(Exception):
 class ApiError(Exception):
     """The API server, or a proxy in front of it, answered with an error."""
 
-    def __init__(self, status: int, body: bytes) -> None:
+    def __init__(self, status: int, body: bytes, wait_s: float = 0) -> None:
         try:
             failure = msgspec.json.decode(body, type=_Status)
         except (msgspec.DecodeError, ValueError, RecursionError):
@@ -55,10 +55,17 @@ class ApiError(Exception):
         words = " ".join([failure.message, *(cause.message for cause in causes if status == 429)])
         super().__init__(f"the API server answered {status}: {words[:MESSAGE_CHARS_MAX]}")
         self.status = status
+        self.wait_s = max(wait_s, failure.details.retry_after_seconds)
+        """How long the server asked to be left alone."""
         # A 404 that names no object comes from a wrong address, and says nothing of the target.
         self.gone = (status == 404 and bool(failure.details.name)) or any(
             cause.reason == "NamespaceTerminating" for cause in causes
         )
+
+    @property
+    def is_busy(self) -> bool:
+        """The server is up, and wants less load."""
+        return self.status == 429 or (self.status >= 500 and self.wait_s > 0)
 
     @property
     def permanent(self) -> bool:
@@ -71,8 +78,9 @@ class _Cause(msgspec.Struct):
     message: str = ""
 
 
-class _Details(msgspec.Struct):
+class _Details(msgspec.Struct, rename="camel"):
     name: str = ""
+    retry_after_seconds: int = 0
     causes: list[_Cause] = []
 
 
@@ -110,6 +118,8 @@ class Api:
         self.may_have_written = False
         self.permit: Permit = unconditionally
         """Asked just before each request that changes anything."""
+        self.wait_out: Callable[[ApiError], Awaitable[None]] | None = None
+        """If set, a page that a busy server turns away is asked for again once this returns."""
         self._deadline = math.inf
 
     @contextlib.contextmanager
@@ -134,20 +144,37 @@ class Api:
         """One consistent list, which is at least as new as this call."""
         query = {**selectors, "limit": str(size)}
         while True:
-            async with self._answer("GET", path, query) as response:
-                page = msgspec.json.decode(await read_bounded(response, ANSWER_BYTES_MAX), type=shape)
-            yield page
+            yield (page := await self.page(path, shape, **query))
             if not page.metadata.continue_:
                 return
             query["continue"] = page.metadata.continue_
 
+    async def page(self, path: str, shape: type[Page[T]], **query: str) -> Page[T]:
+        while True:
+            try:
+                async with self._answer("GET", path, query) as response:
+                    return msgspec.json.decode(await read_bounded(response, ANSWER_BYTES_MAX), type=shape)
+            except ApiError as error:
+                if not (error.is_busy and self.wait_out):
+                    raise
+                await self.wait_out(error)
+
     async def watch(
-        self, path: str, version: str, hear: Callable[[str, msgspec.Raw], None], **selectors: str
+        self,
+        path: str,
+        version: str,
+        hear: Callable[[str, msgspec.Raw], None],
+        begin: Callable[[], None],
+        **selectors: str,
     ) -> None:
-        """Tells each event after `version`, and its type, for `WATCH_S`. If expired, it raises `ApiError`."""
+        """Tells each event after `version`, and its type, for `WATCH_S`. If expired, it raises `ApiError`.
+
+        `begin` is called once the server has taken the request.
+        """
         query = {"watch": "true", "resourceVersion": version, "allowWatchBookmarks": "true"}
         query |= {**selectors, "timeoutSeconds": str(WATCH_S)}
         async with self._answer("GET", path, query, timeout_s=WATCH_TIMEOUT_S) as response:
+            begin()
             rest = b""
             async for chunk in response.content.iter_any():
                 lines, _, rest = (rest + chunk).rpartition(b"\n")
@@ -228,7 +255,7 @@ class Api:
             raise Unreachable(f"no answer from the API server: {str(error) or 'timed out'}") from error
         if response.status == 401:
             raise Unreachable("the API server answered 401: it does not take the kubeconfig's credentials")
-        raise ApiError(response.status, answer)
+        raise ApiError(response.status, answer, retry_after_s(response.headers))
 
 
 class Connector:

@@ -1,7 +1,7 @@
 """Drain and undrain a node.
 
-`edit` only cordons. The first `advance` then lists the pods, and stores that list on the node, so that all
-machines use the same one. A pod that tolerates the cordon and comes back has a new UID, and is left alone.
+`edit` only taints. The first `advance` then lists the pods, and stores that list on the node, so that all
+machines use the same one. A pod that tolerates the taint and comes back has a new UID, and is left alone.
 
 An eviction cannot be made conditional on the node or on another pod. So evictions go one at a time, each
 straight after reads which show that the drain still stands, and that the pod's workload serves elsewhere.
@@ -12,7 +12,8 @@ import time
 from datetime import timedelta
 
 from galewatch.actuators.base import BLOCKED, Outcome, Reply, Standing
-from galewatch.actuators.kubernetes.api import FIELD_MANAGER, ApiError, Object, TooLate
+from galewatch.actuators.kubernetes import taint
+from galewatch.actuators.kubernetes.api import ApiError, Object, TooLate
 from galewatch.actuators.kubernetes.change import (
     LIVE_PODS,
     Change,
@@ -28,13 +29,13 @@ from galewatch.actuators.kubernetes.change import (
 from galewatch.actuators.kubernetes.mark import Mark
 from galewatch.actuators.kubernetes.owners import TURN_ANNOTATION, Peers
 
-CORDON_ANNOTATION = "galewatch.io/cordoned-by"
 PODS_ANNOTATION = "galewatch.io/evicting"
 MIRROR_ANNOTATION = "kubernetes.io/config.mirror"
 # A dead kubelet never confirms a deletion, so a drain stops waiting this long after a pod's grace period.
 DELETION_PATIENCE = timedelta(seconds=60)
 # Reads that took longer than this license no eviction: the process may have been paused.
 CHECK_LIFETIME_S = 3.0
+REOPENED = "someone reopened the node"
 
 
 class _NodeChange(Change):
@@ -50,12 +51,7 @@ class Drain(_NodeChange):
         if objection := self._objection(await self._pods()):
             raise Declined(objection)
         _forget_pods(target)
-        if not target["spec"].get("unschedulable"):
-            target["spec"]["unschedulable"] = True
-            annotations(target)[CORDON_ANNOTATION] = self.attempt.id
-            _track_fields(target)
-        elif not _cordon_is_ours(target):
-            annotations(target).pop(CORDON_ANNOTATION, None)
+        taint.close(target, self.attempt.id)
         return Reply(Outcome.RUNNING)
 
     async def advance(self, target: Object) -> Reply:
@@ -69,7 +65,7 @@ class Drain(_NodeChange):
             return Reply(Outcome.FAILED, objection)
         if not remaining:
             late = some_of([_name(pod) for pod in pods])
-            return Reply(Outcome.DONE, late and f"these pods came after the cordon, and stay: {late}")
+            return Reply(Outcome.DONE, late and f"these pods came after the taint, and stay: {late}")
         if listed is None or TURN_ANNOTATION not in annotations(target):
             annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
             annotations(target)[TURN_ANNOTATION] = target["metadata"]["resourceVersion"]
@@ -77,15 +73,13 @@ class Drain(_NodeChange):
         return await self._evict_all(remaining, target)
 
     async def cut_short(self, target: Object, reason: str) -> Reply:
-        return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays cordoned: {reason}")
+        return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays closed: {reason}")
 
     async def finish(self, target: Object) -> None:
         _forget_pods(target)
-        if not _cordon_is_ours(target):
-            annotations(target).pop(CORDON_ANNOTATION, None)
 
     async def tend(self, target: Object, standing: Standing) -> str | None:
-        return None if target["spec"].get("unschedulable") else "someone uncordoned the node"
+        return None if taint.is_closed(target) else REOPENED
 
     async def _pods(self) -> list[Object]:
         pods = await self.api.items("api/v1/pods", fieldSelector=f"spec.nodeName={self.name},{LIVE_PODS}")
@@ -142,12 +136,10 @@ class Undrain(_NodeChange):
     is_undo = True
 
     async def edit(self, target: Object) -> Reply:
-        if _cordon_is_ours(target):
-            del target["spec"]["unschedulable"]
-        annotations(target).pop(CORDON_ANNOTATION, None)
+        taint.reopen(target)
         _forget_pods(target)
-        cordoned = target["spec"].get("unschedulable")
-        return Reply(Outcome.DONE, "the cordon is someone else's, so it stays" if cordoned else "")
+        note = "the cordon is someone else's, so it stays" if taint.is_cordoned(target) else ""
+        return Reply(Outcome.DONE, note)
 
 
 def _forget_pods(node: Object) -> None:
@@ -156,28 +148,11 @@ def _forget_pods(node: Object) -> None:
 
 
 def _overruled(node: Object) -> Reply | None:
-    if not node["spec"].get("unschedulable"):
-        return Reply(Outcome.OVERRULED, "someone uncordoned the node")
-    if CORDON_ANNOTATION in annotations(node) and not _cordon_is_ours(node):
+    if not taint.is_closed(node):
+        return Reply(Outcome.OVERRULED, REOPENED)
+    if taint.cordon_was_replaced(node):
         return Reply(Outcome.OVERRULED, "someone replaced the cordon with their own")
     return None
-
-
-def _cordon_is_ours(node: Object) -> bool:
-    """Our annotation survives a person's uncordon and cordon, but the server records who set each field."""
-    another_set_it = any(
-        entry.get("manager") != FIELD_MANAGER
-        and "f:unschedulable" in entry.get("fieldsV1", {}).get("f:spec", {})
-        for entry in node["metadata"].get("managedFields", ())
-    )
-    cordoned = node["spec"].get("unschedulable", False)
-    return cordoned and CORDON_ANNOTATION in annotations(node) and not another_set_it
-
-
-def _track_fields(node: Object) -> None:
-    """The server records who sets a field only on an object that has such a record already."""
-    entry = {"manager": FIELD_MANAGER, "operation": "Update", "apiVersion": "v1", "fieldsType": "FieldsV1"}
-    node["metadata"].setdefault("managedFields", [{**entry, "fieldsV1": {"f:metadata": {"f:name": {}}}}])
 
 
 def _must_leave(pod: Object) -> bool:

@@ -6,6 +6,7 @@ from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
 from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
 from galewatch.actuators.kubernetes.mark import is_running_on
+from galewatch.actuators.kubernetes.taint import is_closed
 
 PEERS_PAGE_SIZE = 20
 TURN_ANNOTATION = "galewatch.io/turn"
@@ -139,7 +140,7 @@ class Peers:
                 if not error.gone:
                     raise
                 return True
-            is_drained = is_running_on(node) and node["spec"].get("unschedulable", False)
+            is_drained = is_running_on(node) and is_closed(node)
             is_later = self._turn is not None and (_turn_of(node) or 0) > self._turn
             self._leaving[name] = is_drained and not is_later
         return self._leaving[name]

@@ -7,6 +7,7 @@
 
 import asyncio
 import math
+import re
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -69,11 +70,18 @@ class Source:
         async def follow() -> None:
             while _items(msgspec.json.encode(await self._stage.clients.order("GET", "inventory"))) != last:
                 await asyncio.sleep(1)
-                if self._timeline.now > accept_at:  # This is refused unless the guard holds a loss back.
-                    await self._stage.clients.order("POST", "inventory/accept", may_refuse=True)
+                if self._timeline.now > accept_at:
+                    await self._accept()
 
         last, accept_at = _items(self._states[-1]), self._timeline.now + CATCH_UP_S / 2
         await self._stage.demand_end("the source's last state", follow(), self._timeline.now + CATCH_UP_S)
+
+    async def _accept(self) -> None:
+        """It is refused unless the guard holds a loss back. If it needs the loss's name, the refusal says."""
+        order = self._stage.clients.order
+        answer = await order("POST", "inventory/accept", may_refuse=True)
+        if named := re.search(r"accept (\w+)`", answer.get("message", "")):
+            await order("POST", "inventory/accept", {"loss": named[1]}, may_refuse=True)
 
     def check(self, era: Era) -> None:
         gate, states, reached = era.gate(), list(map(_items, self._states)), 0
