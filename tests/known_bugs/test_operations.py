@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import shutil
 
 import msgspec
 import pytest
@@ -12,26 +11,11 @@ from galewatch.cluster import roster
 from galewatch.errors import Unavailable
 from tests.cluster import running_cluster
 from tests.programs import eventually
-from tests.system.repairs import is_stopped, kill_all, put_back
 from tests.wire.test_identity import ping, serving, sites  # noqa: F401
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("bug 109: with no worker or archive, snapshots of all five look like a power cut")
-def test_109_a_stop_outlasts_snapshots_that_are_put_back(tmp_path):
-    with running_cluster(tmp_path) as cluster:
-        kill_all(cluster)
-        shutil.copytree(cluster.folder, tmp_path / "snapshot")
-        asyncio.run(cluster.start_all())
-        cluster.json("POST", "/v1/stop")
-        kill_all(cluster)
-        for name in cluster.names:
-            put_back(tmp_path / "snapshot", cluster.folder, name)
-        asyncio.run(cluster.start_all())
-        assert is_stopped(cluster)
 
 
 @open_bug("bug 236: a machine that no list in reach names is taken at its word about its address")

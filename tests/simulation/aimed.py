@@ -16,6 +16,7 @@ from galewatch.cluster.config import ZONES
 from galewatch.discovery.follower import Follower
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.record import OperatorRequest
+from galewatch.lab.fleet.target import MockTarget
 from galewatch.lab.simulation.changes import Changes
 from galewatch.lab.simulation.clients import INVENTORY, Clients
 from galewatch.lab.simulation.disasters import Disasters
@@ -217,6 +218,18 @@ async def backup_falls_behind(stage, nemesis):
     await asyncio.sleep(5)
 
 
+async def backup_misses_an_attempt(stage, nemesis):
+    """It shows an action as pending. The first attempt is lost and voided, and the second runs."""
+    start = MockTarget._start
+
+    def lose_the_first(target, order, quirk, now):
+        return (0, None) if order.attempt == 1 else start(target, order, None, now)
+
+    with mock.patch.object(MockTarget, "_start", lose_the_first):
+        await backup_falls_behind(stage, nemesis)
+    await asyncio.sleep(20)
+
+
 def _alone(drill):
     """One of the changes or disasters that a run would otherwise have to draw."""
 
@@ -279,9 +292,10 @@ STORMS = {
     one_gate_alone_decides: Scope.SYSTEM,
     twins_outrun_executors: Scope.SYSTEM,
     backup_falls_behind: Scope.SYSTEM,
+    backup_misses_an_attempt: Scope.SYSTEM,
     follower_wakes_late: Scope.DISCOVERY,
 }
-QUIET = {backup_falls_behind, one_gate_alone_decides}
+QUIET = {backup_falls_behind, backup_misses_an_attempt, one_gate_alone_decides}
 """The clients make no trouble of their own, so that the storm alone says what is decided."""
 
 

@@ -289,6 +289,13 @@ BUGS = [
         {"self._lifecycle.doubt(act,": 'act.state == "pending" or self._lifecycle.doubt(act,'},
     ),
     Bug(
+        "settle only the attempt that a backup knows of",
+        "backup_misses_an_attempt",
+        ".*P2 STATE_IS_TRUE",
+        "gate/actions.py",
+        {"attempt < ATTEMPTS_MAX)": "False)"},
+    ),
+    Bug(
         "recover only the sealed part of a log",
         "majority_is_lost",
         "recover lost what a disk held",

@@ -17,6 +17,7 @@ from galewatch.log.sightings import Sighting
 from galewatch.wire import machine
 from galewatch.wire.rpc import Server
 from tests.cluster import running_cluster, samples, webhook
+from tests.operations.stage import running_target
 from tests.programs import eventually
 from tests.system.repairs import drain, is_stopped, kill_all, new_ports, put_back, succeeds
 
@@ -137,6 +138,28 @@ def test_a_worker_that_saw_a_generation_in_the_future_begins_only_one(tmp_path):
         first = eventually(lambda: generation(cluster), "a new generation")
         assert first > future
         eventually(lambda: sightings.unpack(kept.read_bytes()).generation == first, "its sighting")
+
+
+def test_a_webhooks_fence_stops_the_cluster_before_it_repeats_an_action(tmp_path):
+    with running_target() as target, running_cluster(tmp_path, actuator=target.url) as cluster:
+        take_snapshots(cluster, tmp_path / "snapshots")
+        asyncio.run(cluster.start_all())
+        drain(cluster, "h7")
+        kill_all(cluster)
+        for name in cluster.names:
+            put_back(tmp_path / "snapshots", cluster.folder, name)
+        asyncio.run(cluster.start_all())
+
+        cluster.send(samples("hw_errors", 50, host="h7"))
+        eventually(lambda: generation(cluster) or target.effects[1:], "a generation or a second drain")
+        assert (len(target.effects), len(target.rejected), is_stopped(cluster)) == (1, 1, True)
+        assert any("refused the fence of drain_host of h7" in page for page in pages(cluster))
+
+        succeeds("resume", "-c", cluster.folder)
+        eventually(
+            lambda: cluster.send(samples("hw_errors", 50, host="h7")) and target.effects[1:], "a new drain"
+        )
+        assert len(target.rejected) == 1 and not is_stopped(cluster)
 
 
 def test_with_nothing_that_outlives_the_snapshots_a_person_is_told_of_the_gap(tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+from dataclasses import replace
 
 import pytest
 
@@ -39,6 +40,14 @@ def test_a_label_that_the_log_lacks_stops_the_cluster_before_it_repeats_the_acti
             lambda: cluster.send(samples("hw_errors", 50, host="h7")) and plane.is_closed("h7"), "the drain"
         )
         assert cluster.status()["generation"] == generation
+
+
+def test_a_log_that_lost_a_claim_finds_its_attempt_under_any_fence(plane, name):
+    ran, actuator = drained(plane, name), Kubernetes(plane.agent_config)
+    for fence in ran.fence - 1, ran.fence + 1:
+        assert asyncio.run(actuator.abort(replace(ran, fence=fence), "recovered")).outcome == Outcome.DONE
+    refusal = asyncio.run(actuator.execute(replace(ran, id="another", fence=ran.fence - 1)))
+    assert (refusal.outcome, refusal.is_fenced) == (Outcome.REFUSED, True)
 
 
 def test_the_caller_is_told_only_of_an_action_that_the_label_bears_out(plane, name):

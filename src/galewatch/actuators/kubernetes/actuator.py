@@ -165,18 +165,18 @@ async def _despite_conflicts(step: Callable[[], Awaitable[T]]) -> T:
 
 
 async def _make_edit(change: Change, recognise: Recognise) -> Reply:
-    target = await change.read()
+    attempt, target = change.attempt, await change.read()
     mark = Mark.on(target)
-    if mark is None or mark.precedes(change.attempt):
-        if mark and (earlier := _action_behind(mark, target)):
-            await recognise(earlier, mark.fence)
+    if mark and not mark.is_of(attempt.id) and (other := _action_behind(mark, target)):
+        await recognise(other, mark.fence)
+    if mark is None or mark.precedes(attempt):
         reply = await _record(change, target, await change.edit(target))
         with contextlib.suppress(ApiError, Unreachable, Withheld):
             await _despite_conflicts(change.tidy)
         return reply
-    if mark.state is not Outcome.VOID and mark == Mark.of(change.attempt, mark.state):
+    if mark.state is not Outcome.VOID and mark.is_of(attempt.id) and mark.attempt == attempt.attempt:
         return _recorded(mark, target)  # Our write landed, and the conflict came from the library's resend.
-    raise Declined(f"it is fenced off by the label {MARK_LABEL}={mark}")
+    return Reply(Outcome.REFUSED, f"it is fenced off by the label {MARK_LABEL}={mark}", is_fenced=True)
 
 
 def _action_behind(mark: Mark, target: Object) -> str | None:

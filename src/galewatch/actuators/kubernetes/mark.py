@@ -40,7 +40,8 @@ class Mark(NamedTuple):
         return self.action == _hashed(action)
 
     def precedes(self, attempt: Attempt) -> bool:
-        return (self.fence, self.attempt) < (attempt.fence, attempt.attempt)
+        """A log that has lost an action's claim may not know the fence under which it was sent."""
+        return self.attempt < attempt.attempt if self.is_of(attempt.id) else self.fence < attempt.fence
 
     def __str__(self) -> str:
         return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"
