@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
@@ -14,6 +14,7 @@ from typer import Argument, Option
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
+from galewatch.client.answers import as_json
 from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
@@ -153,7 +154,7 @@ def apply_inventory(
 def _get(cluster: Path, token: str | None, path: str) -> bytes:
     async def get() -> bytes:
         async with connect(cluster, token) as client:
-            return await client.request("GET", path, expect_s=10)
+            return bytes(await client.request("GET", path, expect_s=10))
 
     return asyncio.run(get())
 
@@ -179,14 +180,14 @@ def _apply(
     if changes and not yes:
         typer.confirm(f"Apply this {what}?", abort=True)
 
-    async def put() -> bytes:
+    async def put() -> Any:
         async with connect(cluster, token, PATIENCE_S) as client:
             query = {"replaces": world.version}
             return await client.request(
-                "PUT", f"/v1/{what}", query=query, body=text, repeatable=True, expect_s=30
+                "PUT", f"/v1/{what}", query=query, body=text, repeatable=True, expect_s=30, read=as_json(Any)
             )
 
-    say(f"The {what} is in force, as version {msgspec.json.decode(asyncio.run(put()))['version']}.")
+    say(f"The {what} is in force, as version {asyncio.run(put())['version']}.")
 
 
 def _say_changes(changes: list[Change]) -> None:

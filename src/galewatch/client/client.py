@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 
 from galewatch.client.access import Access, AccessFiles
+from galewatch.client.answers import Reader, as_json, as_lines, is_delimited, whole
 from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Unavailable
 
 Json = dict[str, Any]
@@ -77,6 +78,10 @@ class _Problem(msgspec.Struct):
     message: str
 
 
+class _Positioned(msgspec.Struct):
+    position: int
+
+
 class Client:
     """Use it with `async with`. A request raises `Unavailable` after `patience_s` without an answer."""
 
@@ -118,19 +123,18 @@ class Client:
         """One machine's own view."""
         try:
             async with asyncio.timeout(self._patience_s + FOLLOW_WAIT_S):
-                status: Json = msgspec.json.decode(await self._try(machine, "GET", "/v1/status"))
+                status: Json = await self._try(machine, "GET", "/v1/status", as_json(Json))
         except TimeoutError:
             raise Unavailable(f"{machine}: no answer") from None
         return status
 
     async def log(self, start: int = 1, limit: int = 1000) -> list[Json]:
-        return _lines(
-            await self.request("GET", "/v1/log", query={"from": start, "limit": limit}, expect_s=limit / 1e5)
-        )
+        query = {"from": start, "limit": limit}
+        return list(await self.request("GET", "/v1/log", query=query, expect_s=limit / 1e5, read=as_lines))
 
     async def decisions(self, after: int = 0, limit: int = 1000, wait_s: float = 0) -> list[Json]:
         query = {"after": after, "limit": limit, "wait": wait_s}
-        return _lines(await self.request("GET", "/v1/decisions", query=query, expect_s=wait_s))
+        return list(await self.request("GET", "/v1/decisions", query=query, expect_s=wait_s, read=as_lines))
 
     async def follow(self, after: int | Json = 0) -> AsyncIterator[Json]:
         """Every later decision, once and in order. It waits out any outage, and logs that it does.
@@ -197,8 +201,10 @@ class Client:
         """
         if producer is not None:
             query: Query = {"producer": producer, "seq": seq}
-            answer = await self.call("PATCH", "/v1/inventory", patch, query=query, repeatable=True)
-            return int(answer["position"])
+            answer: _Positioned = await self.call(
+                "PATCH", "/v1/inventory", patch, query=query, repeatable=True, shape=_Positioned
+            )
+            return answer.position
         # One that fails is never used again, since a copy of its request may still be on its way.
         name, seq = (
             self._idle_patchers.pop() if self._idle_patchers else (f"python-{secrets.token_hex(8)}", 1)
@@ -219,13 +225,17 @@ class Client:
         numbers: list[int] = []
         for start in range(0, len(names), 50_000):
             some = names[start : start + 50_000]
-            numbers += await self.call("POST", "/v1/series", some, query={"bits": 64}, repeatable=True)
+            numbers += await self.call(
+                "POST", "/v1/series", some, query={"bits": 64}, repeatable=True, shape=list[int]
+            )
         if 0 in numbers:
             raise InvalidInput(f"the policy and inventory declare no series {dict(names[numbers.index(0)])}")
         return numbers
 
-    async def call(self, method: str, path: str, json: object = None, **options: Any) -> Any:
-        """`request`, with JSON both ways.
+    async def call(
+        self, method: str, path: str, json: object = None, *, shape: Any = Any, **options: Any
+    ) -> Any:
+        """`request`, with JSON both ways. The answer is decoded as the type `shape`.
 
         An order that lets the agent do more names the head, so that a late copy cannot lift a later order.
         """
@@ -233,7 +243,7 @@ class Client:
         if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
             json = order | {"prefix": (await self.call("GET", "/v1/head"))["position"]}
         body = None if json is None else msgspec.json.encode(json)
-        return msgspec.json.decode(await self.request(method, path, body=body, **options))
+        return await self.request(method, path, body=body, read=as_json(shape), **options)
 
     async def request(
         self,
@@ -245,21 +255,26 @@ class Client:
         content_type: str = "application/json",
         repeatable: bool = False,
         expect_s: float = 0,
-    ) -> bytes:
-        """Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached."""
+        read: Reader = whole,
+    ) -> Any:
+        """Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached.
+
+        It returns what `read` makes of the answer: by default, its bytes. One that cannot be read is as one
+        that was lost.
+        """
         repeatable, loop = repeatable or method == "GET", asyncio.get_running_loop()
         silence_s = max(HEDGE_AFTER_S, 4 * self._usual_wait_s)
         headers = {"Content-Type": content_type}
         if method != "GET":  # So that an order which reaches several machines takes effect once.
             headers["Idempotency-Key"] = secrets.token_hex(16)
-        flying: dict[asyncio.Task[bytes], tuple[str, float]] = {}
+        flying: dict[asyncio.Task[Any], tuple[str, float]] = {}
         trouble, pause_s, in_doubt = "no machine answered", PAUSE_S, False
         try:
             async with asyncio.timeout(self._patience_s + expect_s):
                 while True:
                     if (machine := self.machine) not in [name for name, _ in flying.values()]:
                         connect_s = None if repeatable else silence_s
-                        attempt = self._try(machine, method, path, query, body, headers, connect_s)
+                        attempt = self._try(machine, method, path, read, query, body, headers, connect_s)
                         flying[asyncio.create_task(attempt)] = machine, loop.time()
                     hedge_s = expect_s + silence_s if repeatable else None
                     done, _ = await asyncio.wait(flying, timeout=hedge_s, return_when=asyncio.FIRST_COMPLETED)
@@ -313,11 +328,12 @@ class Client:
         machine: str,
         method: str,
         path: str,
+        read: Reader,
         query: Query | None = None,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
         connect_s: float | None = None,
-    ) -> bytes:
+    ) -> Any:
         """The caller limits the whole time. With `connect_s` it makes a new connection, within that time."""
         self._files.refresh()
         if machine not in self.access.urls:
@@ -348,7 +364,14 @@ class Client:
         if response.ok:
             self._distrusted = False
             self._note_generation(response.headers.get(GENERATION_HEADER, ""))
-            return answer
+        try:
+            if response.ok:
+                return read(answer, is_delimited(response.headers))
+            # A refusal that was cut short has lost the code that says what it means.
+            if response.status in (400, 409) and response.content_type == "application/json":
+                msgspec.json.decode(answer)
+        except ValueError as error:
+            raise Unavailable(f"{machine}: its answer, a {response.status}, is damaged: {error}") from None
         try:
             problem = msgspec.json.decode(answer, type=_Problem)
         except ValueError:  # A proxy answered, or the server did before any route saw the request.
@@ -365,8 +388,8 @@ class Client:
 
 
 async def _answer_to_another_copy(
-    unread: Rejected, copies: Iterable[asyncio.Task[bytes]], in_doubt: bool
-) -> bytes:
+    unread: Rejected, copies: Iterable[asyncio.Task[Any]], in_doubt: bool
+) -> Any:
     """One copy of a request was turned away unread. That is the answer only if no other can take effect."""
     for copy in asyncio.as_completed(list(copies)):
         try:
@@ -378,7 +401,3 @@ async def _answer_to_another_copy(
                 error.had_other_copies = True
                 raise
     raise Unavailable(f"{unread}. {_IN_DOUBT}") if in_doubt else unread
-
-
-def _lines(body: bytes) -> list[Json]:
-    return msgspec.json.Decoder().decode_lines(body)

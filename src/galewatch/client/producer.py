@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from galewatch.client.answers import as_json
 from galewatch.client.client import Client, Rejected, log
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import parse_lines
@@ -28,6 +29,9 @@ LINGER_S = 0.005
 class Stored:
     first: int
     count: int
+
+
+_read_stored = as_json(Stored)
 
 
 @dataclass(frozen=True)
@@ -223,13 +227,14 @@ class Producer:
         which = f"batch {self.next_seq} of producer {self.name}"
         was_in_doubt, self._in_doubt = self._in_doubt, True
         try:
-            answer = await self._client.request(
+            stored: Stored = await self._client.request(
                 "POST",
                 "/v1/events",
                 query={"producer": self.name, "seq": self.next_seq},
                 body=batch.body,
                 content_type=batch.content_type,
                 repeatable=True,
+                read=_read_stored,
             )
         except Unavailable as error:
             raise Unavailable(f"{which} stays queued: {error}") from None
@@ -251,7 +256,7 @@ class Producer:
                 return Rejected(error.status, error.code, f"{error}. It may have been stored long ago")
             return BatchRejected(error.status, error.code, f"{which}: {error}", [batch])
         self.next_seq, self._in_doubt = self.next_seq + 1, self._is_resumed
-        return msgspec.json.decode(answer, type=Stored)
+        return stored
 
     def _start_afresh(self, gap: Rejected) -> None:
         """With one batch in flight, a gap means that the log was restored or has forgotten this producer.
