@@ -52,7 +52,19 @@ def test_fences_rise_on_a_target_from_above_those_of_earlier_releases():
         rig.result(act, "done")
         rig.wait(1000)
     assert given == sorted(set(given))
-    assert given[-1] < 2**53
+
+
+def test_a_new_clusters_fences_are_above_those_of_the_one_that_it_replaces(monkeypatch):
+    def fence_of_one_founded_at(time):
+        def entry(rig, *what):
+            rig.time = max(rig.time, time)
+            return original(rig, *what)
+
+        monkeypatch.setattr(Rig, "entry", entry)
+        return claimed(Rig()).fence
+
+    original = Rig.entry
+    assert fence_of_one_founded_at(1.8e9) < fence_of_one_founded_at(1.8e9 + 60)
 
 
 def test_a_log_that_is_put_back_gives_a_lower_fence_until_a_generation_begins(rig):

@@ -28,6 +28,7 @@ from galewatch.gate.actions import Act
 from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
+from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.checkpoint import Checkpoint, Effect
 from galewatch.gate.clock import DOWN_S, Moment
 from galewatch.gate.controls import check_tenants
@@ -391,6 +392,7 @@ class Gate:
             memory.controls.settings[name] = records.Setting(name, value, author=configure.author)
             memory.controls.founded_with[name] = value
         if configure.founders:
+            Fences(memory).begin()
             self._enlist(records.Enlist(configure.founders))
         return Answer()
 

@@ -32,6 +32,7 @@ from galewatch.gateway import settings
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_action
 from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, read_json
+from galewatch.gateway.stopped import stopped_at
 from galewatch.log.basis import Basis
 from galewatch.log.entries import Kind
 from galewatch.log.orders import content_hash
@@ -232,9 +233,10 @@ async def post_stop(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
     order = records.Stop(True, **_signed(request, given))
     await check_sender_waits(request)
-    await request.app[BACKEND].log.append(Kind.STOP, records.pack_record(order), resend=True)
+    backend = request.app[BACKEND]
+    appended = await backend.log.append(Kind.STOP, records.pack_record(order), resend=True)
     report(order)
-    return json_response({"stopped": True})
+    return json_response(await stopped_at(backend.gates, appended.index))
 
 
 @routes.post("/v1/resume")

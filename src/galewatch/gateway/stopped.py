@@ -9,7 +9,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 
-PATIENCE_S = 2.0
+PATIENCE_S = 1.0
 """The stop holds already, and is acknowledged even if every gate is down."""
 
 

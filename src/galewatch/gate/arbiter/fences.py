@@ -5,7 +5,7 @@ actions that have been claimed on the target, so fences rise from each to the ne
 
 A log that is put back from snapshots gives out a rank again, at a later time and so with a lower fence. The
 target refuses that, which is the only way for the log to learn that it has forgotten an action. A new
-generation lifts all ranks above those that may be lost.
+cluster or generation starts its ranks from the clock, and so above all that a target has had from before.
 """
 
 from galewatch.gate.actions import Act
@@ -14,9 +14,9 @@ from galewatch.gate.memory import Memory, remember
 _HALF = 1 << 32
 RANK_MIN = 1 << 11
 """Up to 0.7.0 a fence was a Unix time in milliseconds, which stays below this rank until the year 2248."""
-GENERATIONS_SINCE = 1_700_000_000
-"""A generation is a Unix second. Counted from here, it is a rank that fits a signed 64-bit fence."""
-RANK_BY_GENERATION_MAX = (1 << 31) - (1 << 24)
+RANKS_SINCE = 1_700_000_000
+"""Counted from here, a Unix second is a rank that fits a signed 64-bit fence."""
+RANK_BY_CLOCK_MAX = (1 << 31) - (1 << 24)
 TARGETS_MAX = 100_000
 """Beyond this, the longest idle is forgotten, and every rank is kept above what it had."""
 
@@ -26,11 +26,19 @@ def given_at(fence: int) -> int:
     return _HALF - 1 - fence % _HALF if fence // _HALF > RANK_MIN else fence // 1000
 
 
+def _rank_at(second: int) -> int:
+    return min(max(second - RANKS_SINCE, RANK_MIN), RANK_BY_CLOCK_MAX)
+
+
 class Fences:
     """Ranks go by the target's name alone, as a webhook's fences do: a host and a tenant may share one."""
 
     def __init__(self, memory: Memory) -> None:
         self._totals, self._clock, self._controls = memory.totals, memory.clock, memory.controls
+
+    def begin(self) -> None:
+        """At the cluster's founding. Its targets may remember the fences of one that it replaces."""
+        self._totals.fence = max(self._totals.fence, _rank_at(int(self._clock.time)) * _HALF)
 
     def next_for(self, target: str) -> int:
         """It uses up no rank. Only `take` does, so an action that is never sent lifts no later one."""
@@ -67,5 +75,5 @@ class Fences:
         return self._totals.ranks.get(act.target) == act.fence // _HALF
 
     def _last_rank(self, target: str) -> int:
-        by_generation = min(self._controls.generation - GENERATIONS_SINCE, RANK_BY_GENERATION_MAX)
-        return max(self._totals.ranks.get(target, RANK_MIN), by_generation, self._totals.fence // _HALF)
+        totals = self._totals  # A generation's number is the second at which it began.
+        return max(totals.ranks.get(target, 0), _rank_at(self._controls.generation), totals.fence // _HALF)
