@@ -9,6 +9,8 @@ Invariants:
 Everything here blocks, for a limited time, so callers run it in threads. Every failure is `Unavailable`.
 """
 
+import bisect
+import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -50,7 +52,7 @@ class Archive:
             )
 
     def keep(self, name: str, data: bytes) -> None:
-        """Returns once the archive has given back exactly `data`. The name must fit no other content."""
+        """Returns once the archive has given back exactly `data`. Other content under that name is replaced."""
         store = self._current()
         if _whole(store, name) != data:
             store.put(name, data)
@@ -58,16 +60,35 @@ class Archive:
                 raise Unavailable(f"the archive did not give back {name} as it was written: may it be read?")
 
     def sighting(self, generation: int) -> bytes:
-        """Empty if there is none. Each generation has its own, since a copy of the cluster may write here."""
-        # Refused keys look like a missing object. So it must be missing twice, around a sign that is seen.
-        for _ in range(2):
-            if (found := _whole(self._current(), _sighting(generation))) is not None:
-                return found
-            self.look_for_sign()
-        return b""
+        """The newest, or empty. Each generation has its own, since a copy of the cluster may write here."""
+        if not (count := self._count_sightings(generation)):
+            return b""
+        name = _sighting(generation, count - 1)
+        return self._from_any([self.archives.current], name, lambda store, size: store.read(name, 0, size))
 
     def keep_sighting(self, generation: int, sighting: bytes) -> None:
-        self._current().put(_sighting(generation), sighting)
+        """Replaces the newest. Write-once storage refuses that, and is given one under the next number."""
+        if count := self._count_sightings(generation):
+            with contextlib.suppress(Unavailable):
+                return self.keep(_sighting(generation, count - 1), sighting)
+        return self.keep(_sighting(generation, count), sighting)
+
+    def _count_sightings(self, generation: int) -> int:
+        """They are numbered without gaps, so a search finds the end, and no right to list is needed."""
+
+        def is_missing(number: int) -> bool:
+            return not self.holds(_sighting(generation, number))
+
+        count = 0
+        while True:
+            step = 1
+            while not is_missing(count + step - 1):
+                count, step = count + step, 2 * step
+            count = bisect.bisect_left(range(count + step), True, count, count + step - 1, key=is_missing)
+            # Refused keys look like a missing object, so it must be missing twice, around a visible sign.
+            self.look_for_sign()
+            if is_missing(count):
+                return count
 
     def look_for_sign(self) -> None:
         if not self.holds(sign := _sign(self._machine)):
@@ -187,8 +208,8 @@ def _sign(machine: str) -> str:
     return f"seen-by-{machine}"
 
 
-def _sighting(generation: int) -> str:
-    return f"sighting-{generation}"
+def _sighting(generation: int, number: int) -> str:
+    return f"sighting-{generation}-{number}" if number else f"sighting-{generation}"
 
 
 def _read_local(disk: Disk, local: Segment) -> bytes:

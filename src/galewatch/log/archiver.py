@@ -87,7 +87,7 @@ class Archiver:
         self._settings = settings
         self._propose = propose
         self._loop = asyncio.get_running_loop()
-        self._moving, self._gathering = _Duty(), _Duty()
+        self._moving, self._gathering, self._looking_out = _Duty(), _Duty(), _Duty()
         self._archive = Archive(Archives(), site.cluster.id, site.machine.name)
         # Each zone keeps one segment more than the last, so one member uploads and the others only check.
         self._kept = settings.segments_kept + site.machine.zone
@@ -109,7 +109,7 @@ class Archiver:
         return self._archive
 
     def troubles(self) -> list[Trouble]:
-        for duty in (self._moving, self._gathering):
+        for duty in (self._moving, self._gathering, self._looking_out):
             if self._loop.time() >= duty.failing_since + self._settings.trouble_s:
                 summary = f"{self._site.machine.name} cannot use the archive: {duty.failure}"
                 return [Trouble("archive_failing", summary)]
@@ -129,22 +129,36 @@ class Archiver:
         return None
 
     async def keep_looking_out(self) -> NoReturn:
-        """See `sightings.py`. A failure of the archive is for `run` to report."""
-        duty = _Duty()
+        """See `sightings.py`."""
+        duty = self._looking_out
         while True:
             if self._member.leads and self.archive.archives.created:
-                with contextlib.suppress(Unavailable), contextlib.closing(LogClient(self._site)) as log:
-                    await self._look_out(duty, self.archive, log)
+                try:
+                    with contextlib.closing(LogClient(self._site)) as log:
+                        await self._look_out(duty, self.archive, log)
+                except Unavailable as error:
+                    duty.failed(f"its sighting of the log cannot be read: {error}")
+            else:
+                duty.succeeded()
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _look_out(self, duty: _Duty, archive: Archive, log: LogClient) -> None:
         """Each leader checks the log against the archive's sighting before it writes another."""
         member, generation = self._member, self._member.members.generation
         kept = unpack(await duty.call(archive.sighting, generation))
+        duty.succeeded()
 
         async def keep(sighting: bytes) -> None:
-            if lookout.generation == generation:
+            if lookout.generation != generation:
+                return
+            if not duty.failure:
+                duty.succeeded()  # The minute since the last one was no time of failure.
+            try:
                 await duty.call(archive.keep_sighting, generation, sighting)
+            except Unavailable as error:
+                duty.failed(f"it takes no sighting, so snapshots that are put back may go unnoticed: {error}")
+                raise
+            duty.succeeded()
 
         lookout: Lookout = Lookout(log, self._site.cluster.id, ARCHIVE, kept, keep)
         while member.leads and archive is self.archive and member.members.generation == generation:

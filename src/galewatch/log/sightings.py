@@ -22,7 +22,7 @@ from galewatch.wire.rpc import Method
 ARCHIVE = "its archive"
 LOOK_EVERY_S = 0.5
 KEEP_EVERY_S = 60.0
-"""And at the start, and after each stop. Under Object Lock, every one that is kept stays."""
+"""And at the start, and after each stop. In write-once storage, every one that is kept stays."""
 
 
 class Sighting(msgspec.Struct, frozen=True, array_like=True):
