@@ -1,6 +1,7 @@
 """A producer's numbered batches are stored once, in order."""
 
 from galewatch.errors import MAY_BE_FORGOTTEN
+from galewatch.log import dormant
 from galewatch.log.entries import Batch, Stored
 from galewatch.log.messages import Accepted
 from galewatch.log.requests import Declined
@@ -75,12 +76,34 @@ def test_a_new_leader_counts_the_uncommitted_batches_that_it_inherits():
     assert [entry.count for entry in stage.converge() if entry.batches] == [10, 0]
 
 
-def test_the_producer_that_has_been_silent_longest_is_forgotten_first():
+def test_the_producer_that_has_been_silent_longest_keeps_only_its_number():
     stage = Stage.running(1, producers_max=2)
-    for seq, producer in [(1, "p"), (1, "q"), (2, "p"), (1, "r")]:
-        verdict(stage, seq, producer)
-    assert isinstance(verdict(stage, 3, "p"), Stored)
-    assert "not known" in verdict(stage, 2, "q").message
+    stored = [verdict(stage, seq, producer) for seq, producer in [(1, "p"), (1, "q"), (2, "p"), (1, "r")]]
+    assert verdict(stage, 1, "p") == stored[0]
+    assert [verdict(stage, seq, "q").code for seq in (1, 3)] == ["too_old", "gap"]
+    assert isinstance(next_batch := verdict(stage, 2, "q"), Stored)
+    assert verdict(stage, 2, "q") == next_batch
+    assert verdict(stage, 1, "q").code == "too_old"
+
+
+def test_a_dormant_producers_first_batch_is_not_stored_again_after_snapshots_and_failover():
+    stage = Stage.running(producers_max=2)
+    for seq, name in [*((1, name) for name in "pqr"), (2, "p"), *((1, name) for name in "st")]:
+        assert isinstance(verdict(stage, seq, name), Stored)
+    for _ in range(120):
+        stage.write()
+    leader = stage.leader
+    stage.lose_power(*stage.names)
+    stage.start(*(name for name in stage.names if name != leader))
+    assert [verdict(stage, *sent).code for sent in [(1, "p"), (2, "p"), (1, "q")]] == ["too_old"] * 3
+
+
+def test_the_table_of_dormant_producers_is_bounded_and_drops_the_oldest(monkeypatch):
+    monkeypatch.setattr(dormant, "BUCKETS", 1)
+    table, names = {}, [f"p{number}" for number in range(dormant.PRODUCERS_IN_BUCKET_MAX + 1)]
+    for last, name in enumerate(names, 1):
+        dormant.keep(table, name, last)
+    assert [dormant.last_number(table, name) for name in names] == [0, *range(2, len(names) + 1)]
 
 
 def test_a_gap_says_whether_the_log_can_have_forgotten_the_producer():
@@ -89,5 +112,5 @@ def test_a_gap_says_whether_the_log_can_have_forgotten_the_producer():
         said.append(MAY_BE_FORGOTTEN in verdict(stage, 2, producer=name).message)
         verdict(stage, 1, producer=name)
     assert said == [False, False, True]
-    assert MAY_BE_FORGOTTEN in verdict(stage, 2, producer="p").message
+    assert MAY_BE_FORGOTTEN in verdict(stage, 2, producer="unknown").message
     assert MAY_BE_FORGOTTEN not in verdict(stage, 3, producer="r").message

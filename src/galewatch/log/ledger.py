@@ -12,7 +12,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import MAY_BE_FORGOTTEN
-from galewatch.log import records, tokens
+from galewatch.log import dormant, records, tokens
 from galewatch.log.archive_setting import Archives, change_in
 from galewatch.log.attestations import Attested
 from galewatch.log.basis import latest_after
@@ -152,6 +152,7 @@ class _Snapshot(msgspec.Struct, frozen=True):
     archives: Archives = Archives()
     latest: Latest | None = None
     tokens: Tokens | None = None
+    dormant_producers: dormant.Dormant = {}
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -167,7 +168,8 @@ class Ledger:
         self.latest = Latest()
         self.tokens: Tokens | None = None
         self.producers: OrderedDict[str, bytes] = OrderedDict()
-        """The one that has been silent the longest comes first, and is the first to be forgotten."""
+        """The one that has been silent the longest comes first, and is the first to become dormant."""
+        self._dormant: dormant.Dormant = {}
         self._producers_max = producers_max
         self._term_starts: list[tuple[int, int]] = []
 
@@ -178,6 +180,13 @@ class Ledger:
     @property
     def forgets(self) -> bool:
         return len(self.producers) >= self._producers_max
+
+    def history_of(self, producer: str) -> bytes | None:
+        """A dormant producer's has its last number, and no batches."""
+        if (history := self.producers.get(producer)) is not None:
+            return history
+        last = dormant.last_number(self._dormant, producer)
+        return _SEQ.pack(last) if last else None
 
     def apply(self, entry: Entry) -> None:
         if entry.term != self.last.term:
@@ -193,7 +202,9 @@ class Ledger:
         for producer, batch, first in numbered_batches(entry):
             self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
             if len(self.producers) > self._producers_max:
-                self.producers.popitem(last=False)
+                oldest, history = self.producers.popitem(last=False)
+                if last := _SEQ.unpack_from(history)[0]:
+                    dormant.keep(self._dormant, oldest, last)
         self.attested.apply(entry)
         if entry.kind is not Kind.EVENTS:
             self.latest, self.tokens = latest_after(self.latest, entry), tokens.after(self.tokens, entry)
@@ -218,6 +229,7 @@ class Ledger:
                 self.archives,
                 self.latest,
                 self.tokens,
+                self._dormant,
             )
         )
 
@@ -235,5 +247,6 @@ class Ledger:
         ledger.attested = snapshot.attested
         ledger.attested.index = snapshot.last.index
         ledger.producers = OrderedDict(snapshot.producers)
+        ledger._dormant = snapshot.dormant_producers
         ledger._term_starts = snapshot.term_starts
         return ledger

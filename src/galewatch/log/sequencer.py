@@ -118,4 +118,4 @@ class Sequencer:
 
     def _history(self, producer: str) -> bytes | None:
         ahead = self._uncommitted.get(producer)
-        return ahead[0] if ahead else self._state.store.ledger.producers.get(producer)
+        return ahead[0] if ahead else self._state.store.ledger.history_of(producer)
