@@ -22,13 +22,14 @@ At a load average of 73, one run each, it took 1.4 s for 372 KB and 2.8 s for 1.
 Neither a hard link for the former name nor one name for life would do, and neither was built. A slow `cp` still reads a snapshot that is
 newer than its listing, and still misses a segment that is archived meanwhile. Links would also double what it copies.
 
-Two parts stay open. For five members on one host, a mount point that fstab does not list is an empty folder like any other, which is a
-lawful archive. And a plain `cp` of a running member can still miss a segment. It fails when that happens
-(`tests/known_bugs/test_leftovers.py`).
+**A bare mount point that fstab does not list.** For five members on one host, every system call answers as for a folder that is meant as the archive,
+and that must work. So it cannot be refused, and the fix is to make the mistake lose nothing. It loses data when the folder is on the root's file system and the data on a volume that outlives it.
+There, members now keep their segments while over a quarter of their disk is free (`tests/log/test_mount_points.py`). Past that they archive, since a full disk stops the log.
 
-**Why the mount point has no fix.** Take a host where the folder is meant as the archive, and one where somebody means to mount a disk on it and has told neither fstab nor Galewatch.
-Every system call answers alike on both, and the first must work. A page would be raised for every lawful archive on one host. If the disk is mounted later, the cluster's folder
-is missing there, so nothing more is written and `archive_failing` pages. The segments are still beneath the mount.
+Keeping segments also when the archive shares the data's file system was proposed, and rejected. Such an archive lasts exactly as long as the data, and the rule would turn archiving off
+for every cluster on one disk. A disk that is mounted over it hides the segments and pages `archive_failing`, and they are still beneath it.
+
+A plain `cp` of a running member can still miss a segment. It fails when that happens, and the manual says to use `backup`.
 
 **Why `cp` has none.** It lists names at one time and reads them at any later time, and a member cannot see that it is running. With an archive, a listed segment must be allowed to leave the disk in between,
 or the disk fills. So no layout makes every such copy whole. Without an archive, names that never change, and a start that ignored a snapshot newer than its segments, would do. That changes the log's format, and was not built.

@@ -1,13 +1,9 @@
 """Bugs of the log that are still open."""
 
-import contextlib
-
 import pytest
 
-from galewatch.errors import Unavailable
 from galewatch.log.entries import Appended, Kind
 from tests.log.stage import Stage
-from tests.log.test_archive import archive_at
 from tests.log.test_full_disks import fill
 
 
@@ -33,14 +29,3 @@ def test_235_a_stop_is_stored_when_disks_fill_under_more_than_their_reserves():
     stop = stage.submit(b"stop", kind=Kind.STOP)
     stage.run(15)
     assert isinstance(stage.answers.get(stop), Appended)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 226: one host's members share any folder")
-def test_226_members_on_one_host_do_not_take_a_bare_mount_point_for_an_archive(tmp_path):
-    (mount_point := tmp_path / "never-mounted").mkdir()
-    members, passed = list("abcde"), []
-    for name in members:
-        with contextlib.suppress(Unavailable):
-            archive_at(mount_point, name).check(members)
-            passed.append(name)
-    assert not passed

@@ -47,7 +47,7 @@ class Scene:
         )
         self.archivers, self._tasks = {}, {}
 
-    def start_archivers(self):
+    def start_archivers(self, root_device=None):
         for zone, name in enumerate(self.stage.names):
             if name in self._tasks:
                 self._tasks[name].cancel()
@@ -57,7 +57,7 @@ class Scene:
             )
             member, propose = self.stage.members[name], partial(self._propose, name)
             self.archivers[name] = archiver.Archiver(
-                site, member, self.stage.disks[name], self.stage.settings, propose
+                site, member, self.stage.disks[name], self.stage.settings, propose, root_device
             )
             self._tasks[name] = asyncio.create_task(self.archivers[name].run())
 

@@ -4,6 +4,7 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.log import object_store
+from tests.log.test_archive_moves import play  # noqa: F401
 
 
 def test_no_archive_is_begun_under_a_mount_point_until_it_is_mounted(tmp_path, monkeypatch):
@@ -26,3 +27,29 @@ def test_no_archive_is_begun_under_a_mount_point_until_it_is_mounted(tmp_path, m
     assert not any(place.iterdir()) and create(beside)
     mounts.write_text(row)
     assert create(place)
+
+
+def test_segments_leave_the_datas_own_disk_for_the_roots_only_once_it_fills(play, caplog):  # noqa: F811
+    async def script(scene):
+        scene.start_archivers(root_device=scene.folder.stat().st_dev)
+        scene.set("never-mounted")
+        for _ in range(200):
+            scene.stage.write()
+        await scene.until(lambda: caplog.text.count("is on the root file system") == 3 or scene.markers())
+        assert not scene.markers()
+        for disk in scene.stage.disks.values():
+            disk.capacity //= 5
+        await scene.fill(1)
+        assert scene.markers()
+
+    play(script)
+
+
+def test_segments_leave_at_once_for_an_archive_that_is_mounted(play):  # noqa: F811
+    async def script(scene):
+        scene.start_archivers(root_device=scene.folder.stat().st_dev + 1)
+        scene.set("mounted")
+        await scene.fill(10)
+        assert scene.markers()
+
+    play(script)

@@ -52,7 +52,7 @@ class Archive:
             )
 
     def keep(self, name: str, data: bytes) -> None:
-        """Returns once the archive has given back exactly `data`. Other content under that name is replaced."""
+        """Returns once the archive has given back exactly `data`. It replaces any other content."""
         store = self._current()
         if _whole(store, name) != data:
             store.put(name, data)
@@ -96,6 +96,9 @@ class Archive:
 
     def holds(self, name: str) -> bool:
         return self._current().size(name) is not None
+
+    def device(self) -> int | None:
+        return self._current().device()
 
     def fetch(self, name: str) -> bytes:
         return self._from_any(self._addresses, name, lambda store, size: store.read(name, 0, size))

@@ -5,6 +5,7 @@ Invariants:
 - `gathered` is logged only once every segment that was sealed before the change of archive has been read back
   from the new one. A marker for a later segment can only point to the new one.
 - A segment stays on this disk while a gate may need it to start, unless the disk is short of room.
+- While this disk has plenty of room, no segment leaves it for what may be a mount point without its mount.
 """
 
 import asyncio
@@ -38,6 +39,8 @@ T = TypeVar("T")
 _LOOK_S = 0.1
 _ROUNDS_PER_CHECK = 30
 """With nothing to move, a round only looks for one object, and the full check is this many rounds apart."""
+_PLENTY_OF_ROOM = 1 / 4
+"""The share of the data's disk that must be free for it to keep segments back from the root's file system."""
 
 
 class _Duty:
@@ -77,9 +80,19 @@ def _founding_address(site: Site) -> str | None:
 
 class Archiver:
     def __init__(
-        self, site: Site, member: Member, disk: Disk, settings: Settings, propose: Callable[[bytes], None]
+        self,
+        site: Site,
+        member: Member,
+        disk: Disk,
+        settings: Settings,
+        propose: Callable[[bytes], None],
+        root_device: int | None = None,
     ) -> None:
-        """`propose` appends an `ARCHIVE` entry, if it can."""
+        """`propose` appends an `ARCHIVE` entry, if it can.
+
+        `root_device` is the number of the root's file system, unless the data folder is on that one too.
+        """
+        self._root_device, self._has_kept_back = root_device, False
         self._site = site
         self._first = _founding_address(site)
         self._member = member
@@ -197,6 +210,8 @@ class Archiver:
     async def _move_segments(self, archive: Archive) -> None:
         shelf, duty = self._member.store.shelf, self._moving
         old = self._old_segments()
+        if old and await self._keeps_back_from(archive):
+            old = []
         is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
         if old or duty.failure or is_due:
             await self._check(archive)
@@ -215,6 +230,24 @@ class Archiver:
             await duty.call(archive.look_for_sign)
         elif not await duty.call(archive.holds, oldest.object_name):
             await duty.call(archive.gather, self._disk, oldest)
+
+    async def _keeps_back_from(self, archive: Archive) -> bool:
+        """Members on one host cannot tell a bare mount point from a folder that is meant as the archive.
+
+        It then lies on the root's file system, which a container or a reinstall throws away while the data's
+        volume lives on. An archive on the data's own file system lasts as long as the data.
+        """
+        if self._root_device is None or await self._moving.call(archive.device) != self._root_device:
+            return False
+        free_bytes, total_bytes = await self._moving.call(self._disk.room)
+        if not self._has_kept_back:
+            self._has_kept_back = True
+            logger.warning(
+                "the archive %s is on the root file system: is it mounted? "
+                "Segments stay on the data's disk while over a quarter of that is free",
+                archive.archives.current,
+            )
+        return free_bytes > total_bytes * _PLENTY_OF_ROOM
 
     def _old_segments(self) -> list[Segment]:
         store = self._member.store

@@ -61,6 +61,9 @@ class ImpatientStore:
     def put(self, name: str, data: bytes) -> None:
         self._call(lambda: self._store.put(name, data), len(data))
 
+    def device(self) -> int | None:
+        return self._call(self._store.device)
+
     def _call(self, work: Callable[[], T], size: int = 0) -> T:
         if not self._silence.lasts:
             deadline = time.monotonic() + ANSWER_S + size / SLOWEST_BYTES_PER_S

@@ -38,6 +38,9 @@ class ObjectStore(Protocol):
 
     def put(self, name: str, data: bytes) -> None: ...
 
+    def device(self) -> int | None:
+        """The number of the file system that holds them, if one of this machine's does."""
+
 
 def connect(address: str, cluster: str, machine: str) -> ObjectStore:
     """`address` is a folder, `s3://BUCKET/PREFIX`, or `http(s)://HOST:PORT/BUCKET/PREFIX`."""
@@ -117,11 +120,16 @@ class _SharedFolder:
                 folder.rename(own_name, name)
                 folder.sync_folder()
 
+    def device(self) -> int | None:
+        with _failing_as_unavailable(OSError):
+            return self._path.stat().st_dev
+
     def _require_mount(self) -> None:
         """A mount point without its mount is an empty folder on the local disk."""
         if not self._path.is_dir():
             raise Unavailable(
-                f"the archive's folder {self._path} is missing: is {self._path.parent} mounted?"
+                f"the archive's folder {self._path} is missing: is {self._path.parent} mounted, "
+                "or has a disk been mounted over it?"
             )
 
 
@@ -160,6 +168,9 @@ class _Bucket:
         checksum = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
         with self._calling() as client:
             client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=checksum)
+
+    def device(self) -> int | None:
+        return None
 
     @contextlib.contextmanager
     def _calling(self) -> Iterator["S3Client"]:

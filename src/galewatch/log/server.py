@@ -6,6 +6,7 @@ import fcntl
 import gc
 import itertools
 import logging
+import os
 import random
 import signal
 import sys
@@ -105,7 +106,10 @@ class _Process:
         self._commit_index, self._members = 0, self._member.members
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
         self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
-        self._archiver = Archiver(site, self._member, disk, settings, self._propose_archive)
+        root, data = (os.stat(path).st_dev for path in ("/", site.data / "log"))
+        self._archiver = Archiver(
+            site, self._member, disk, settings, self._propose_archive, None if root == data else root
+        )
         self._start_check = StartCheck(site, self._member, self._archiver)
         self._history = History(self._member, disk, self._archiver, self._read_from_peer)
 

@@ -1,24 +1,14 @@
-"""Open parts of bugs in backups and ingest."""
-
-import pytest
+"""Plain copies of running members' folders."""
 
 from tests.log.stage import MemoryDisk, Stage
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
-
-
-@pytest.mark.parametrize(
-    "entries_meanwhile",
-    [5, pytest.param(60, marks=known("226: sealing renames a file that `cp` has listed"))],
-)
-def test_226_backups_of_running_members_leave_no_hole(entries_meanwhile):
+def test_copies_during_which_no_segment_is_sealed_leave_no_hole():
     stage = Stage.running()
     for _ in range(60):
         stage.write()
     listed = {member: disk.names() for member, disk in stage.disks.items()}
-    for _ in range(entries_meanwhile):
+    for _ in range(5):
         stage.write()
     stage.converge()
     stage.kill(*stage.names)
