@@ -12,7 +12,9 @@
 
 **Rejected.** Letting the log win for every worker: a copy would dial the original's workers until its new generation is listed. Refusing the name in `machine add`: that takes away a supported step, and leaves the HTTP route open.
 
-**Left.** A machine whose `roster.json` never had the old entry, or has been lost since, believes its old bundle until it gets a new one. That takes an empty data folder, or a move under an earlier release. The other members still notice a recovery, and tell it. If a worker is removed and added within about a second, a peer's replicas may keep the old address until their next assignment.
+**A machine that starts empty** from an old bundle never saw the old entry listed. So rosters keep the last 256 retired entries, and a machine asks the members for theirs at its first list, and for as long as its folder and the log disagree about a worker.
+
+**Left.** If a worker is removed and added within about a second, a peer's replicas may keep the old address until their next assignment.
 
 **Test.** `tests/system/test_moved_workers.py`. The tester's script passes.
 

@@ -115,6 +115,28 @@ def listing(site, *machines):
     return dataclasses.replace(site, cluster=msgspec.structs.replace(site.cluster, machines=list(machines)))
 
 
+def test_a_removed_worker_that_boots_again_is_refused_and_its_successor_is_not(sites):
+    server, *workers = sites
+    old, new = (
+        dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=False))
+        for site in workers
+    )
+    server = listing(server, server.machine, old.machine)
+    for index, worker in enumerate([old, new], 1):
+        roster.write(server, roster.Roster(index, [server.machine, worker.machine]))
+
+    async def run():
+        async with serving(server), serving(old):
+            with pytest.raises(Unavailable, match="cannot reach n2's supervisor"):
+                await ping(old, server)
+            async with serving(new):
+                await ping(new, server)
+                with pytest.raises(Unavailable, match="reaches another n2"):
+                    await ping(old, server)
+
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize("who_knows", ["a peer", "its log"])
 def test_a_name_that_it_has_no_list_for_is_looked_for_where_others_have_it(sites, who_knows, monkeypatch):
     monkeypatch.setattr("galewatch.wire.fanout.PATIENCE_S", PATIENCE_S)

@@ -5,6 +5,9 @@ import msgspec
 from galewatch.cluster.config import Machine, Site
 from galewatch.cluster.folder import write_json
 
+_RETIRED_MAX = 256
+"""Besides the entries of this machine's folder. They are kept for peers, whose folders may be older."""
+
 
 class Roster(msgspec.Struct, frozen=True):
     index: int
@@ -13,7 +16,7 @@ class Roster(msgspec.Struct, frozen=True):
     unmet: list[Machine] = []
     """Those that were added and have never answered as this cluster's. A copy may still be at the address."""
     retired: list[Machine] = []
-    """Entries of this machine's folder that the log has listed, and no longer does. `write` fills it in."""
+    """Entries that the log has listed and no longer does, the oldest first. `write` adds to them."""
 
 
 def read(site: Site) -> Roster:
@@ -25,9 +28,10 @@ def read(site: Site) -> Roster:
 
 def write(site: Site, roster: Roster) -> None:
     last = read(site)
-    known = {*last.machines, *last.retired} if last.index else set()
-    gone = known.difference(roster.machines)
-    retired = [one for one in site.cluster.machines if one in gone]
+    known = [*roster.retired, *last.retired, *last.machines] if last.index else roster.retired
+    listed, in_folder = set(roster.machines), set(site.cluster.machines)
+    gone = [one for one in dict.fromkeys(known) if one not in listed]
+    retired = [one for one in gone[:-_RETIRED_MAX] if one in in_folder] + gone[-_RETIRED_MAX:]
     write_json(site.roster, msgspec.structs.replace(roster, retired=retired))
 
 

@@ -47,9 +47,13 @@ class DialBack:
         """A machine that no list in reach names is taken at its word. It may be a successor that this
         machine has slept through, and needs for a majority. Or it may be a worker that the log forgot when
         snapshots were put back, and the only one that can tell it so."""
-        listed = [*self._site.cluster.machines, *roster.read(self._site).machines, *self.log_members()]
+        site = self._site
+        in_log = [*roster.read(site).machines, *self.log_members()]
+        # An address that a worker has moved from is left out, since the removed machine may answer there.
+        located, names = [roster.locate(site, one) for one in in_log], {one.name for one in in_log}
+        listed = [*(one for one in site.cluster.machines if one.name not in names), *located, *in_log]
         if not any(one.name == caller.name for one in listed):
-            with contextlib.closing(Fanout(self._site, Port.SUPERVISOR)) as supervisors:
+            with contextlib.closing(Fanout(site, Port.SUPERVISOR)) as supervisors:
                 members = dict.fromkeys(one for one in listed if one.holds_log)
                 told = await supervisors.ask(members, STATUS, None)
             listed = [one for status in told.values() if status.roster for one in status.roster.machines]
