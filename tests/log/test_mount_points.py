@@ -33,14 +33,15 @@ def test_segments_leave_the_datas_own_disk_for_the_roots_only_once_it_fills(play
     async def script(scene):
         scene.start_archivers(root_device=scene.folder.stat().st_dev)
         scene.set("never-mounted")
+        earlier = scene.markers()
         for _ in range(200):
             scene.stage.write()
-        await scene.until(lambda: caplog.text.count("is on the root file system") == 3 or scene.markers())
-        assert not scene.markers()
+        await scene.until(lambda: caplog.text.count("is on the root file system") == 3)
+        assert scene.markers() == earlier
         for disk in scene.stage.disks.values():
             disk.capacity //= 5
         await scene.fill(1)
-        assert scene.markers()
+        assert scene.markers() > earlier
 
     play(script)
 
@@ -49,7 +50,8 @@ def test_segments_leave_at_once_for_an_archive_that_is_mounted(play):  # noqa: F
     async def script(scene):
         scene.start_archivers(root_device=scene.folder.stat().st_dev + 1)
         scene.set("mounted")
+        earlier = scene.markers()
         await scene.fill(10)
-        assert scene.markers()
+        assert scene.markers() > earlier
 
     play(script)
