@@ -41,6 +41,8 @@ _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
 _ERA_BYTES = 4
 """Random, in each term's opening tick. Two copies of one cluster differ from their next election on."""
 _FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE
+_DATED = Kind.RECORD, Kind.TICK, Kind.MEMBERS
+"""These are not appended while the time is unknown. A stop is, since nothing may hold one up."""
 
 
 class _Read(NamedTuple):
@@ -316,6 +318,9 @@ class Leader:
             return Declined(f"the disk of {state.name} is full")
         if state.now < self._handing_over_until:
             return Declined(f"{state.name} is handing over leadership")
+        # After a pause, an entry would be dated from before it. Events wait in `Admission` instead.
+        if kind in _DATED and not state.wall_clock():
+            return Declined(f"{state.name} has yet to hear the time from a majority of the members")
         uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
         if kind != Kind.STOP and (uncommitted >= state.settings.uncommitted_bytes_max or store.backlogged):
             return OVERLOADED

@@ -68,6 +68,8 @@ class State:
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
         self._wall_clocks: dict[str, tuple[float, float]] = {}
         """For each member: when its last reading was asked for, and that reading less `now`."""
+        self._leapt_at = -math.inf
+        """When a clock of this member last leapt. A reading asked for earlier may predate a pause."""
 
     @property
     def term(self) -> int:
@@ -104,7 +106,11 @@ class State:
         before, self.now = self.now, self.clock.monotonic()
         if not 0 <= (gap_s := self.now - before) <= _GAP_S_MAX:
             self.appended_at += gap_s
-            self._wall_clocks.clear()
+            self._forget_wall_clocks()
+
+    def _forget_wall_clocks(self) -> None:
+        self._wall_clocks.clear()
+        self._leapt_at = self.now
 
     def is_majority(self, names: set[str]) -> bool:
         members = self.members
@@ -136,7 +142,7 @@ class State:
 
     def note_wall_clock(self, name: str, wall: float, asked_at: float) -> None:
         """A reply may have been held up for any time, so a reading is as old as its question."""
-        if asked_at >= self._wall_clocks.get(name, _NEVER_READ)[0]:
+        if asked_at >= max(self._leapt_at, self._wall_clocks.get(name, _NEVER_READ)[0]):
             self._wall_clocks[name] = asked_at, wall - self.now
 
     def wall_clock(self) -> float:
@@ -145,7 +151,11 @@ class State:
         Log time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
         It is 0 while no majority has been heard.
         """
-        self.note_wall_clock(self.name, self.clock.time(), self.now)
+        wall, last = self.clock.time(), self._wall_clocks.get(self.name)
+        # While a machine is suspended its monotonic clock stands still, so only its wall clock shows that.
+        if last and wall - self.now - last[1] > _GAP_S_MAX:
+            self._forget_wall_clocks()
+        self.note_wall_clock(self.name, wall, self.now)
         members = self.members
         readings = (self._wall_clocks.get(voter.name, _NEVER_READ) for voter in members.voters)
         offsets = sorted(offset for asked_at, offset in readings if self.now - asked_at < READING_LASTS_S)
