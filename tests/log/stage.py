@@ -73,6 +73,9 @@ class MemoryDisk:
     def identity(self, name):
         return self._file(name).identity
 
+    def brand(self, name):
+        pass
+
     def read(self, name, offset, length):
         return bytes(self._file(name).data[offset : offset + length])
 

@@ -1,13 +1,18 @@
 """The little that the log asks of a file system, and the real thing."""
 
+import ctypes
 import errno
 import os
 import shutil
+import sys
 from pathlib import Path
 from typing import Protocol
 
 PARTIAL = ".partial"
 UNREADABLE = ".unreadable"
+_BRAND_BYTES = range(320 << 10, 384 << 10)
+"""What a branded file takes up. It holds no power of two, so no file system's unit of space passes for it."""
+_FALLOC_FL_KEEP_SIZE = 1
 
 
 class DiskFull(OSError):
@@ -36,7 +41,11 @@ class Disk(Protocol):
         """Something that stays the same while the file is left alone, and that a copy does not share.
 
         It keeps to the file that first had the name, even if another has taken its place since.
+        It may be made of several proofs, so compare two with `is_same_file`.
         """
+
+    def brand(self, name: str) -> None:
+        """If it can, gives a small file an identity that outlasts `chown` and `chmod`. Sync the file next."""
 
     def read(self, name: str, offset: int, length: int) -> bytes: ...
 
@@ -55,6 +64,10 @@ class Disk(Protocol):
     def sync(self, name: str) -> None: ...
 
     def sync_folder(self) -> None: ...
+
+
+def is_same_file(identity: str, other: str) -> bool:
+    return not set(identity.split("|")).isdisjoint(other.split("|"))
 
 
 def read_file(disk: Disk, name: str) -> bytes:
@@ -94,7 +107,21 @@ class Folder:
 
     def identity(self, name: str) -> str:
         status = os.fstat(self._open(name))
-        return f"{status.st_ino}:{status.st_ctime_ns}"
+        untouched = f"{status.st_ino}:{status.st_ctime_ns}"
+        # A second link may be a backup, from which the file could come back with its brand.
+        if _is_branded(status) and status.st_nlink == 1:
+            return f"{untouched}|{status.st_ino}:{status.st_mtime_ns}:branded"
+        return untouched
+
+    def brand(self, name: str) -> None:
+        """The brand is room that is allocated past the file's end.
+
+        A copy lacks it. So does a file that a backup was copied over, though that keeps its inode and may get
+        its old modification time back. Where the call fails, the identity is the change time alone.
+        """
+        if sys.platform == "linux" and not _is_branded(os.fstat(descriptor := self._open(name))):
+            start, length = ctypes.c_int64(0), ctypes.c_int64(_BRAND_BYTES.start)
+            ctypes.CDLL(None).fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, start, length)
 
     def read(self, name: str, offset: int, length: int) -> bytes:
         try:
@@ -154,6 +181,10 @@ class Folder:
     def _close(self, name: str) -> None:
         if name in self._written:
             os.close(self._written.pop(name))
+
+
+def _is_branded(status: os.stat_result) -> bool:
+    return status.st_blocks * 512 in _BRAND_BYTES
 
 
 def _sync_folder(path: Path) -> None:

@@ -275,7 +275,7 @@ class Store:
             self._next.steps.append(partial(self._testify, self.promises, end))
 
     def _renew_identity(self, promises: Promises, end: LogEnd) -> None:
-        """`chown` and `chmod` change a file's identity. Only the process that holds it open knows better."""
+        """`chown` and `chmod` change an unbranded file's identity. The process that holds it knows better."""
         if self._identity is not None and (identity := self._disk.identity(IDENTITY)) != self._identity:
             self._witness.record(identity, promises.term, promises.vote is not None, end)
             self._identity = identity
@@ -284,6 +284,7 @@ class Store:
         if self._identity is None:
             if IDENTITY not in self._disk.names():
                 self._disk.write(IDENTITY, 0, records.encode(promises.cluster))
+            self._disk.brand(IDENTITY)
             self._disk.sync(IDENTITY)
             self._disk.sync_folder()
             self._identity = self._disk.identity(IDENTITY)

@@ -21,7 +21,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
-from galewatch.log.disk import PARTIAL, UNREADABLE, Disk, read_file, replace_file
+from galewatch.log.disk import PARTIAL, UNREADABLE, Disk, is_same_file, read_file, replace_file
 from galewatch.log.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
@@ -182,7 +182,7 @@ def _cross_examine(disk: Disk, names: list[str], found: Findings, testimony: Tes
     promises, tail = found.promises, found.tail
     if testimony is None:
         found.suspect("its witness file is missing or unreadable")
-    elif IDENTITY not in names or disk.identity(IDENTITY) != testimony.identity:
+    elif IDENTITY not in names or not is_same_file(disk.identity(IDENTITY), testimony.identity):
         found.suspect("its data folder is a copy of the one that it last wrote")
     elif (promises.term, promises.vote is not None) < (testimony.term, testimony.voted):
         found.suspect(f"its disk has gone back: it had promised more in term {testimony.term}")

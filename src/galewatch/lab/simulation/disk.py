@@ -116,6 +116,9 @@ class SimulatedDisk:
     def identity(self, name: str) -> str:
         return str(self._file(name).identity)
 
+    def brand(self, name: str) -> None:
+        """A simulated file has no owner or mode, so its identity needs no brand."""
+
     def read(self, name: str, offset: int, length: int) -> bytes:
         return bytes(self._file(name).cached[offset : offset + length])
 
