@@ -1,6 +1,6 @@
 """Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
 
-`python -m tests.check.rehearsed FIRST LAST [instances] [labels]` tries a range of seeds.
+`python -m tests.check.rehearsed FIRST LAST [instances] [labels] [rivals] [holes] [blinks]` tries a range of seeds.
 """
 
 import sys
@@ -21,8 +21,15 @@ from galewatch.lab.check import api, record
 from galewatch.lab.check.fleet import Fleet
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Threshold
-from galewatch.lab.fleet.random_events import Arrival, random_events
-from galewatch.lab.fleet.random_policy import edited, part_of, random_inventory, random_patch, random_policy
+from galewatch.lab.fleet.random_events import Arrival, random_events, with_holes
+from galewatch.lab.fleet.random_policy import (
+    edited,
+    part_of,
+    random_inventory,
+    random_patch,
+    random_policy,
+    with_rival_causes,
+)
 from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
@@ -225,23 +232,56 @@ def retract(cluster, random, events):
         cluster.order(records.Retract(event.signal, subject, Retraction([], first, last)))
 
 
-def rehearse(seed, seconds=400, instances=False, labels=False):
+def blink(cluster, random):
+    """A host that runs nothing leaves the inventory for a while."""
+    if idle := [host for id_, host in cluster.fleet.hosts.items() if not cluster.fleet.services_on[id_]]:
+        host = random.choice(idle)
+        cluster.change(api.Patch(remove=api.Removed(hosts=[host.id])))
+        return cluster.time + random.uniform(1, 40), host
+
+
+def overrule(cluster, random, vetoes):
+    """A person undoes an action on a host, or retracts what that host has said since."""
+    done = [
+        (undo, act.target)
+        for act in cluster.actions.values()
+        if (undo := cluster.policy.undo_of(act.kind)) and cluster.policy.actions[undo].target == "host"
+    ]
+    if vetoes and random.random() < 0.5:
+        undo, host, position = random.choice(vetoes[-3:])
+        signal = cluster.policy.conditions[cluster.policy.actions[undo].when[0].condition].signal
+        first = random.choice([position, random.randint(position, cluster.position)])
+        cluster.order(records.Retract(signal, {"host": host}, Retraction([], first, cluster.position)))
+    elif done:
+        cluster.request(*(chosen := random.choice(done[-3:])))
+        vetoes.append((*chosen, cluster.position))
+
+
+def rehearse(seed, seconds=400, instances=False, labels=False, rivals=False, holes=False, blinks=False):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
     With `instances`, services list theirs and roll out, and four seeds in seven have the reference policy.
     With `labels`, subjects have several series of a signal, and evidence is retracted.
+    With `rivals`, several kinds take a host out. People undo them, and retract the recoveries that follow.
+    With `holes`, some deploy notices name no version. With `blinks`, hosts leave the inventory and return.
     """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
-    if instances and seed % 7 < 4:
+    if (instances or holes) and seed % 7 < 4:
         policy = with_short_windows(random)
+    if rivals or blinks:
+        policy = with_rival_causes(random, policy)
+    if blinks:
+        inventory = replace(inventory, hosts=inventory.hosts + [api.Host(f"idle{n}", "r0") for n in range(4)])
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
+    if holes:
+        arrivals = with_holes(random, arrivals)
     if labels:
         more = labelled(random, policy, inventory, (START, START + seconds))
         arrivals = sorted(arrivals + more, key=lambda arrival: arrival.time)
     inventory = with_instances(random, inventory) if instances else inventory
     cluster = Recorded(policy, inventory, random)
-    rollouts = Rollouts(cluster, drawn_for, random)
+    rollouts, vetoes, absence = Rollouts(cluster, drawn_for, random), [], None
     for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
         cluster.run_until(half_second / 2)
         events = [arrival.event for arrival in batch]
@@ -251,6 +291,13 @@ def rehearse(seed, seconds=400, instances=False, labels=False):
             retract(cluster, random, events)
         if instances:
             rollouts.step()
+        if rivals and random.random() < 0.05:
+            overrule(cluster, random, vetoes)
+        if absence and absence[0] < cluster.time:
+            cluster.change(api.Patch(hosts=[absence[1]]))
+            absence = None
+        elif blinks and not absence:
+            absence = blink(cluster, random)
         if seed % 2 and random.random() < 0.04:
             meddle(cluster, random)
         if seed % 5 >= 3 and random.random() < 0.08:
@@ -266,9 +313,7 @@ def rehearse(seed, seconds=400, instances=False, labels=False):
 
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        verdict = judge(
-            rehearse(seed, instances="instances" in sys.argv, labels="labels" in sys.argv).record()
-        )
+        verdict = judge(rehearse(seed, **dict.fromkeys(sys.argv[3:], True)).record())
         print(seed, verdict.outcomes, len(verdict.required), "required", len(verdict.missed), "missed")
         for violation in verdict.violations[:3]:
             print("   ", seed, violation.check, violation.evidence[:400])

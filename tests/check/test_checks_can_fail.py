@@ -18,7 +18,18 @@ from galewatch.lab.check.api import (
     Status,
     Stop,
 )
-from galewatch.lab.check.policy import REFERENCE, Budget, Exclusive, Keep, Kind, Param, Premise, Threshold
+from galewatch.lab.check.policy import (
+    REFERENCE,
+    Budget,
+    Condition,
+    Exclusive,
+    Keep,
+    Kind,
+    Param,
+    Premise,
+    Signal,
+    Threshold,
+)
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.record import (
     ActionRead,
@@ -33,6 +44,7 @@ from galewatch.lab.check.record import (
     OperatorRequest,
     OrderSent,
     Patched,
+    Restore,
     Scripted,
     SetAside,
     Settle,
@@ -1006,6 +1018,7 @@ def bad_deploy_escaped_by_moving(scene):
     bad_deploy(scene)
     scene.move("h5", "h1", "h2")
     scene.move("h6", "h1", "h2")
+    scene.send({"service": "web", "host": "h6", "signal": "error_rate", "value": 0.1})
     scene.wait(16)
 
 
@@ -1013,7 +1026,9 @@ def bad_deploy_escaped_by_moving(scene):
 def successor_still_counted_as_failing_after_three_samples(scene):
     bad_deploy(scene)
     scene.move("h5", "h1", "h2")
-    scene.errors("h5", value=0.03)
+    scene.send(
+        *({"service": "web", "host": "h5", "signal": "error_rate", "value": v} for v in (0.1, 0.03, 0.03))
+    )
     scene.act("rollback_deploy", "web", BACK)
 
 
@@ -1655,6 +1670,238 @@ def drain_after_an_entry_was_set_aside(scene):
     scene.seen.append(SetAside(scene.head, 1, stops=True))
     scene.fail("h0")
     scene.act("drain_host", "h0")
+
+
+# Another cause for keeping a host out
+
+
+def with_a_second_cause(scene):
+    """Heat takes a host out too. The drained h19 has recovered from its errors, and is hot."""
+    hot = Condition("heat", Threshold(above=90), Threshold(below=70))
+    kinds = {
+        "cool": Kind("host", [Premise("hot", "firing")]),
+        "uncool": Kind("host", [Premise("hot", "clear")], undoes="cool"),
+    }
+    policy = replace(
+        REFERENCE,
+        signals=REFERENCE.signals | {"heat": Signal("host")},
+        conditions=REFERENCE.conditions | {"hot": hot},
+        actions=REFERENCE.actions | kinds,
+    )
+    scene.run = replace(scene.run, policy=policy)
+    scene.order(Hold("host", "h19", True, "cool"))
+    scene.wait(31)
+    scene.hardware("h19", 0, 0, 0)
+
+
+def heat(scene, value):
+    scene.send(*[{"host": "h19", "signal": "heat", "value": value}] * 3)
+
+
+def heat_falls_silent(scene):
+    heat(scene, 99)
+    for _ in range(5):
+        scene.wait(25)
+        scene.hardware("h19", 0)
+
+
+@breaks(Check.OTHER_CAUSE, "symptom of cool")
+def undrained_a_host_that_is_hot(scene):
+    with_a_second_cause(scene)
+    heat(scene, 99)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.OTHER_CAUSE, "symptom of cool")
+def undrain_was_sent_though_the_host_had_become_hot(scene):
+    with_a_second_cause(scene)
+    undrain = scene.decide("undrain_host", "h19")
+    heat(scene, 99)
+    scene.finish(undrain)
+
+
+@breaks(Check.OTHER_CAUSE, "symptom of cool")
+def undrained_a_host_that_was_hot_when_last_heard(scene):
+    with_a_second_cause(scene)
+    heat_falls_silent(scene)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.OTHER_CAUSE, "a person's cool")
+def undrained_a_host_that_a_person_took_out_for_another_reason(scene):
+    with_a_second_cause(scene)
+    scene.order(Hold("host", "h19", False, "cool"))
+    scene.act("cool", "h19", operator=True)
+    scene.wait(31)
+    scene.act("undrain_host", "h19")
+
+
+@breaks(Check.NEED_DECIDED)
+def undrain_waited_for_a_cause_that_had_gone(scene):
+    with_a_second_cause(scene)
+    heat(scene, 99)
+    heat(scene, 20)
+    scene.wait(16)
+
+
+@breaks(Check.NEED_DECIDED)
+def undrain_waited_for_a_kind_in_shadow_mode(scene):
+    with_a_second_cause(scene)
+    scene.order(SetMode("cool", "shadow"))
+    heat(scene, 99)
+    scene.wait(16)
+
+
+@breaks(Check.BLOCKED_PAGES, "other_cause")
+def undrain_waited_in_silence_for_a_series_that_had_stopped(scene):
+    with_a_second_cause(scene)
+    heat_falls_silent(scene)
+    for _ in range(4):
+        scene.wait(25)
+        scene.hardware("h19", 0)
+    unpaged(scene)
+
+
+# What holds an action back outlasts a false end
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def veto_stayed_ended_though_its_recovery_was_retracted(scene):
+    scene.wait(31)
+    scene.act("undrain_host", "h19", operator=True)
+    scene.wait(31)
+    scene.hardware("h19", 0, 0, 0)
+    scene.retract("hw_errors", "h19", scene.head - 2)
+    scene.fail("h19")
+    scene.act("drain_host", "h19")
+
+
+def leaves_for_an_hour(scene, meanwhile=None):
+    scene.send({"host": "h7", "signal": "burn_in", "value": 1})
+    scene.patch(remove=Removed(hosts=["h7"]))
+    if meanwhile is not None:
+        scene.send({"host": "h7", "signal": "burn_in", "value": meanwhile})
+    scene.tick(3600)
+    scene.patch(hosts=[Host("h7", "r1")])
+    scene.fail("h7")
+
+
+@breaks(Check.LOOK_ALIKE)
+def host_under_test_lost_its_fact_while_it_was_unlisted(scene):
+    leaves_for_an_hour(scene)
+    scene.act("drain_host", "h7")
+
+
+@breaks(Check.NEED_DECIDED, "h7")
+def end_of_a_test_went_unheard_while_its_host_was_unlisted(scene):
+    leaves_for_an_hour(scene, meanwhile=0)
+    scene.wait(16)
+
+
+@breaks(Check.HELD, "are stopped")
+def bare_resume_lifted_a_second_stop(scene):
+    for stopped in True, False, True:
+        scene.order(Stop(stopped))
+    scene.append("stop", stopped=False, prefix=scene.head, saw="nothing")
+    scene.act("throttle_tenant", "t", operator=True)
+
+
+@breaks(Check.HELD, "on hold")
+def release_from_before_a_recovery_was_obeyed(scene):
+    scene.order(Hold("tenant", "t", True))
+    seen = scene.head
+    scene.append("generation", generation=1)
+    scene.order(Stop(False))
+    scene.append("hold", of="tenant", target="t", held=False, prefix=seen)
+    scene.act("throttle_tenant", "t", operator=True)
+
+
+@breaks(Check.HELD, "are stopped")
+def copy_of_a_refused_resume_was_obeyed(scene):
+    scene.order(Stop(True))
+    scene.append("refused", order={"type": "stop", "stopped": False, "key": "k"})
+    scene.append("stop", stopped=False, key="k")
+    scene.act("throttle_tenant", "t", operator=True)
+
+
+@breaks(Check.NEED_DECIDED, "h4")
+def last_host_of_a_redundant_service_was_kept(scene):
+    scene.patch(services=[Service("pair", "g2", "t", ["h4"], "v1", redundant=True)])
+    scene.fail("h4")
+    scene.wait(16)
+
+
+# Holes in a service's history
+
+
+@breaks(Check.ADMISSIBLE, "no recent deploy")
+def rolled_back_though_an_unknown_version_runs(scene):
+    scene.deploy("v2")
+    scene.deploy(None)
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE, "no recent deploy")
+def rolled_back_past_an_unknown_version(scene):
+    scene.deploy(None)
+    scene.errors("h0", "h1", "h2", value=0)
+    bad_deploy(scene)
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.NEED_DECIDED, "web")
+def hole_from_before_the_last_good_version_held_a_rollback_back(scene):
+    scene.deploy(None)
+    for version in "v2", "v3":
+        scene.errors("h0", "h1", "h2", value=0)
+        scene.deploy(version)
+    scene.errors("h0", "h1")
+    scene.wait(16)
+
+
+@breaks(Check.ADMISSIBLE, "on 0 of its series")
+def rolled_back_a_deploy_whose_one_new_host_is_well(scene):
+    scene.deploy("v2")
+    scene.move("h0", "h1", "h2", "h5")
+    scene.errors("h5", value=0)
+    scene.errors("h0", "h1", "h2")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+@breaks(Check.ADMISSIBLE, "parameters")
+def forgot_a_deploy_in_an_entry_that_was_set_aside(scene):
+    scene.deploy("v2")
+    scene.errors("h0", "h1", "h2", value=0)
+    scene.deploy("v3")
+    scene.seen.append(SetAside(scene.head, 1, stops=False))
+    scene.errors("h0", "h1")
+    scene.act("rollback_deploy", "web", BACK)
+
+
+# Fences
+
+
+@breaks(Check.FENCE_RISES)
+def second_attempt_had_another_fence(scene):
+    scene.attempt_twice("claim1 void claim2")
+    scene.seen.append(replace(scene.last(Execute), attempt=1, fence=1, status=409, runs_until=None))
+
+
+@breaks(Check.STATE_IS_TRUE)
+def refusal_of_a_void_attempt_was_taken_for_a_restore(scene):
+    scene.attempt_twice("claim1 void claim2")
+    scene.seen.append(replace(scene.last(Execute), attempt=1, status=409, runs_until=None))
+    scene.change(ActionRead, view=ActionState("a2", "unknown", 2))
+
+
+@breaks(Check.STATE_IS_TRUE)
+def action_that_ran_at_an_attempt_which_a_restore_lost_was_called_cancelled(scene):
+    scene.attempt_twice("claim1")
+    kept = scene.head - 1
+    scene.seen.append(Restore(scene.time + 0.01, kept, kept))
+    scene.tick(1)
+    scene.read_action(ActionState("a2", "cancelled", 1, scene.time, scene.head))
 
 
 def test_the_undoctored_run_passes():

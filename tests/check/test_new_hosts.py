@@ -30,7 +30,7 @@ def required(scene):
 
 ROLLOUTS = pytest.mark.parametrize(
     ("new", "shown", "is_rollout"),
-    [([], "v2", False), (["h5"], "v1", False), (["h5"], "v2", True), (["h5", "h6"], "v1", True)],
+    [([], "v2", False), (["h5"], "v1", True), (["h5"], "v2", True), (["h5", "h6"], "v1", True)],
 )
 
 

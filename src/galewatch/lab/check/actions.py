@@ -66,6 +66,18 @@ class ActionChecks:
                 why is None,
                 lambda: f"{decision.label} was claimed at {self._position()} and sent, though {why}",
             )
+            self.no_other_cause(decision, action, subject)
+
+    def no_other_cause(self, decision: Decision, action: Action, subject: Subject) -> None:
+        """At its commit, and again at its claim."""
+        if self._world.policy.rival_causes(action.kind):
+            causes = self._world.other_causes(action.kind, subject, self._log.orders.at(self._position()))
+            why = next((cause.why for cause in causes if cause.binding), None)
+            self._findings.expect(
+                Check.OTHER_CAUSE,
+                why is None,
+                lambda: f"{decision.label}: at position {self._position()} {why}",
+            )
 
     def is_rehearsal(self, action: Action) -> bool:
         end = self._history.states.get(action.id)

@@ -51,6 +51,8 @@ class Service(_Item, frozen=True):
     protected: bool = False
     rollout: Rollout | None = None
     depends_on: list[str] = []
+    redundant: bool = False
+    """Other services stand in for it, so no `keep` rule guards it."""
 
     def listing(self, instances: list[Instance]) -> "Service":
         """The same service, with these instances."""
@@ -192,6 +194,8 @@ class _Order(msgspec.Struct, frozen=True, kw_only=True):
 class _Switch(_Order, frozen=True, kw_only=True):
     prefix: int | None = None
     """In the log, of one that lets the agent do more. It is void if its switch was set after there."""
+    saw: Literal["prefix", "nothing"] | None = None
+    """In the log: its sender named no generation, or not even a prefix."""
 
 
 class Stop(_Switch, frozen=True, tag="stop"):
@@ -220,6 +224,12 @@ class Approve(_Order, frozen=True, tag="approve"):
 class Resolve(_Order, frozen=True, tag="resolve"):
     action: str
     state: Literal["done", "failed"]
+
+
+class Refused(msgspec.Struct, frozen=True, tag="refused"):
+    """An order that a gateway turned down. It only uses up its key."""
+
+    order: _Order
 
 
 class Span(msgspec.Struct, frozen=True):
@@ -318,7 +328,7 @@ class Report(msgspec.Struct, frozen=True, tag="report", gc=False):
 
 Order = Stop | Hold | SetMode | Approve | Resolve
 _Edit = Configure | Change | Follow
-Note = Order | Retract | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report
+Note = Order | Retract | Claim | Result | Steps | _Edit | NewGeneration | Enlist | Join | Report | Refused
 """The entries, other than events, that the checker reads."""
 
 

@@ -284,6 +284,29 @@ class Fold:
         )
         return self._readings[known].state is State.CLEAR or bool(self._doubts) or was_reset
 
+    def is_unwell(self, surely: bool) -> bool:
+        """Whether it fires, or is unknown and has had no whole healthy run since it fired."""
+        if surely:
+            is_unknown = self.possible == State.UNKNOWN and not self.may_be_forgotten
+            return is_unknown or self.possible == State.FIRING
+        if self.possible & State.FIRING or not self.possible & State.UNKNOWN:
+            return bool(self.possible & State.FIRING)
+        for each in reversed(self._readings):
+            if each.state is State.FIRING or self._doubts:
+                return True
+            if each.says is State.CLEAR and each.run >= self.condition.samples:
+                break
+        return False
+
+    def was_well_since(self, position: int) -> bool:
+        """Whether a whole healthy run was completed after that position."""
+        return any(
+            happened.position > position
+            and reading.says is State.CLEAR
+            and reading.run >= self.condition.samples
+            for happened, reading in zip(self._happened, self._readings[1:], strict=True)
+        )
+
     def has_run_since(self, date: float, surely: bool) -> bool:
         """Whether samples from that date on make a whole run for its present state.
 
@@ -421,6 +444,12 @@ class _AnyOf(Fold):
     def before(self, date: float, position: int) -> tuple[int, Fired]:
         then = [fold.before(date, position) for fold in self._folds]
         return _of_all([possible for possible, _ in then]), Fired(max(f.date for _, f in then), is_sure=False)
+
+    def is_unwell(self, surely: bool) -> bool:
+        return any(fold.is_unwell(surely) for fold in self._folds)
+
+    def was_well_since(self, position: int) -> bool:
+        return any(fold.was_well_since(position) for fold in self._folds)
 
     def has_run_since(self, date: float, surely: bool) -> bool:
         return (all if surely else any)(fold.has_run_since(date, surely) for fold in self._speakers)

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from galewatch.lab.check.api import (
     NewGeneration,
     Note,
     Order,
+    Refused,
     Resolve,
     Result,
     SetMode,
@@ -25,6 +26,8 @@ from galewatch.lab.check.api import (
 )
 from galewatch.lab.check.edits import Edits
 from galewatch.lab.check.fleet import Subject
+
+FRESH_S = 2.0
 
 
 class Ordered(NamedTuple):
@@ -62,8 +65,12 @@ class Controls:
         )
 
 
+def _restricts(in_force: Order) -> bool:
+    return not (isinstance(in_force, SetMode) and in_force.mode == "live")
+
+
 class Orders:
-    def __init__(self, notes: list[tuple[int, Note]], edits: Edits) -> None:
+    def __init__(self, notes: list[tuple[int, Note]], edits: Edits, time_at: Callable[[int], float]) -> None:
         self.all: list[Ordered] = []
         self.about: dict[str, list[Ordered]] = defaultdict(list)
         """The approvals, cancellations and resolutions of each action."""
@@ -78,7 +85,10 @@ class Orders:
         """What executors reported of each action at each position."""
         self.refused_at: dict[str, int] = {}
         """Where the target first refused each action. One ends later if another executor was settling it."""
-        self._edits = edits
+        self._reused: set[object] = set()
+        """The switches that have borne more than one restriction. A lift must then say which it means."""
+        self._generation_at = 0
+        self._edits, self._time_at = edits, time_at
         keys: set[str] = set()
         generation = 0
         for position, note in notes:
@@ -86,13 +96,15 @@ class Orders:
                 if note.key in keys:
                     continue
                 keys.add(note.key)
+            elif isinstance(note, Refused):
+                keys.add(note.order.key)
             if isinstance(note, Configure):
                 for kind in sorted(
                     edits.policy_at(position).actions.keys() - edits.policy_at(position - 1).actions
                 ):
                     self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
-                generation = note.generation
+                generation, self._generation_at = note.generation, position
                 self._switch(position, Stop(True))
             elif isinstance(note, Stop | Hold | SetMode):
                 self._switch(position, note)
@@ -112,7 +124,7 @@ class Orders:
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode) -> None:
         """An order that was refused is in the log too."""
-        order = msgspec.structs.replace(logged, prefix=None, key="")
+        order = msgspec.structs.replace(logged, prefix=None, saw=None, key="")
         switch: object
         match order:
             case Stop():
@@ -124,15 +136,38 @@ class Orders:
                     return
             case SetMode():
                 switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
-        if loosens and (before := self._in_force.get(switch)):
-            if logged.prefix is not None and before.position > logged.prefix:
-                return
+        before = self._in_force.get(switch)
+        if loosens and self._is_stale(position, logged, switch):
+            return
+        if loosens and before:
             self.lifts.append((before.order, order))
+        if before and _restricts(before.order):
+            is_by_two_people = before.order.reason and order.reason not in ("", before.order.reason)
+            if is_by_two_people or (loosens and order != before.order):
+                self._reused.add(switch)
         self.all.append(Ordered(position, order))
         self._controls.append(self._controls[-1].after(position, order))
         self._in_force[switch] = self.all[-1]
         if ends:
             del self._in_force[switch]
+
+    def _is_stale(self, position: int, lift: Stop | Hold | SetMode, switch: object) -> bool:
+        """Whether its sender may not have seen what it would lift."""
+        before = self._in_force.get(switch)
+        if lift.prefix is None:
+            return False
+        if lift.prefix < max(self._generation_at, before.position if before else 0):
+            return True
+        if lift.saw == "nothing":
+            return before is not None and _restricts(before.order) and switch in self._reused
+        # An earlier generation's position can pass for one of this, but hardly for a recent one.
+        stop = self._in_force.get("stop")
+        return (
+            lift.saw == "prefix"
+            and stop is not None
+            and stop.position == self._generation_at != lift.prefix
+            and self._time_at(position) - self._time_at(lift.prefix + 1) >= FRESH_S
+        )
 
     def at(self, position: int) -> Controls:
         return self._controls[self._index(position)]

@@ -74,13 +74,11 @@ def _moment(release: Release) -> Moment:
     return Moment(release.date, release.position)
 
 
-def _newcomers(members: list[Member], versions: Versions, release: Release) -> tuple[list[Member], int]:
-    """The entries of `hosts` that have joined since a deploy, and how many suggest that it went to these
-    alone. One is an ordinary move, unless the inventory has had that version."""
+def _newcomers(members: list[Member], versions: Versions, release: Release) -> list[Member]:
+    """The entries of `hosts` that have joined since a deploy. It may have gone to these alone."""
     deploy = versions.origin(release)
     may_be_rollout = deploy.by == "notice" and not any(each.is_named for each in members)
-    new = [each for each in members if may_be_rollout and each.joined.date >= deploy.date]
-    return new, 1 if deploy.version in versions.ever_shown else 2
+    return [each for each in members if may_be_rollout and each.joined.date >= deploy.date]
 
 
 class Deploys:
@@ -173,9 +171,26 @@ class Deploys:
             are_bad = [low < each.value < high for each in self._kept(service, condition.signal, member)]
             return bool(are_bad) and all(are_bad[-condition.samples :])
 
-        new, fewest = _newcomers(list(self.roster(service).present.values()), versions, versions.latest)
+        new = _newcomers(list(self.roster(service).present.values()), versions, versions.latest)
         failing = sum(map(is_failing, new))
-        return len(new) - failing >= fewest and failing <= share_of(premise.on_more_than, len(new))
+        return failing < len(new) and failing <= share_of(premise.on_more_than, len(new))
+
+    def has_only_well_newcomers(self, service: str, premise: Premise) -> bool:
+        """Whether that is beyond doubt: hosts have joined since the notice, and none has had a bad sample."""
+        versions, condition = self.versions(service), self._epoch().policy.conditions[premise.condition]
+        members, (low, high) = list(self.roster(service).present.values()), condition.fires.interval
+
+        def is_well(member: Member) -> bool:
+            history = self.history(service, condition.signal, member)
+            return (
+                member.joined.position > versions.latest.position
+                and not history[condition].is_unwell(surely=False)
+                and not any(low < each.value < high for each in history.samples())
+            )
+
+        new = _newcomers(members, versions, versions.latest)
+        is_of_instances = self._epoch().policy.signals[condition.signal].of == "instance"
+        return is_of_instances and 0 < len(new) < len(members) and all(map(is_well, new))
 
     def _runs(self, service: str, release: Release, member: Member, possible: int, fired: Fired) -> Answers:
         """Whether it runs that release's version."""
@@ -217,6 +232,11 @@ class Deploys:
                 may_be_open = pause and pause.version == running.version and time - pause.until <= within_s
                 if not (replaced and running.last_good and may_be_open):
                     continue
+            holes = versions.holes_after(versions.before(replaced))
+            if holes:
+                yield None, {False}
+                if any(self._surely_ran(service.id, hole) for hole in holes):
+                    continue
             verdicts = {False}
             for unless in kind.unless:
                 if unless.failing_before_deploy:
@@ -225,6 +245,19 @@ class Deploys:
             yield {"from": running.version, "to": str(running.last_good)}, verdicts
             if running.may_be_unknown and False in verdicts:
                 yield None, {False}
+
+    def _surely_ran(self, service: str, hole: Release) -> bool:
+        """Whether a version that nobody named runs, or was heard from. No rollback may then cross it."""
+        versions = self.versions(service)
+        if (end := versions.end_of(hole)) is None:
+            return True
+        return not versions.may_be_named(hole) and any(
+            _moment(hole) < sample[:2] < _moment(end) and sample.position < end.position
+            for signal, member in self._all_series(service)
+            if member.version is None and not member.is_named and member.left == NEVER
+            for sample in self._kept(service, signal, member)
+            if not math.isnan(sample.value)
+        )
 
     def _was_failing(self, service: str, release: Release, condition: str | None = None) -> set[bool]:
         """Whether the version that this release replaced was.
@@ -348,8 +381,7 @@ class Deploys:
         }
         listed = self._members(service, condition.signal, roster.at(end))
         at_end = [each for each in listed if each in said]
-        new, fewest = _newcomers(at_end, versions, deploy)
-        if len(new) >= fewest:
+        if new := _newcomers(at_end, versions, deploy):
             is_unanimous = len({said[each].word for each in at_end}) == 1
             if not (is_unanimous and all(said[each].has_spoken for each in new)):
                 return {Tells.NOTHING, *(said[each].word for each in at_end)} - {Tells.WELL, Tells.FIRING}

@@ -23,6 +23,8 @@ from galewatch.lab.check.versions import Release, Versions
 
 JOINS_WITHIN_S = 900.0
 """A fact or a deploy waits this long for its subject to join the inventory."""
+RETURNS_WITHIN_S = 30 * 86_400.0
+"""A subject that leaves while a fact holds an action back keeps that signal's facts this long."""
 
 
 def _is(fold: Fold, state: State, surely: bool) -> bool:
@@ -45,6 +47,8 @@ class Evidence:
         self.ever_silent: set[Subject] = set()
         self._facts: dict[Subject, dict[tuple[str, int], Fact]] = defaultdict(dict)
         """By signal and labels."""
+        self._left_at: dict[Subject, float] = {}
+        """Of those that have left, and keep facts."""
         self.deploys = Deploys(log, lambda: self.epoch, lambda number: self.history(number)[0])
         self._waiting: dict[Subject, list[Notice]] = defaultdict(list)
 
@@ -89,17 +93,20 @@ class Evidence:
         if signal is None or signal.role == "sample" or signal.of == "instance":
             return []
         subject = Subject(signal.of, getattr(event, signal.of))
-        if not self.epoch.fleet.knows(subject):
+        is_listed = self.epoch.fleet.knows(subject)
+        if not (is_listed or any(name == event.signal for name, _ in self._facts.get(subject, ()))):
             self._waiting[subject].append(notice)
             return []
         date = min(event.ts, self._log.time_at(notice.position))
         if signal.role == "fact":
             fact = self._facts[subject].setdefault((event.signal, variant_of(event)), Fact())
-            return [subject] * fact.state(Statement(date, notice.position, event.ts, event.value))
+            return [subject] * (
+                fact.state(Statement(date, notice.position, event.ts, event.value)) and is_listed
+            )
         release = Release(date, notice.position, event.text or "", "notice")
-        is_news, redated = (
-            self.versions(subject.id).notice(release, event.ts) if event.text else (False, None)
-        )
+        if not event.text:
+            return [subject] * self.versions(subject.id).note_hole(release, event.ts)
+        is_news, redated = self.versions(subject.id).notice(release, event.ts)
         if not is_news:
             return []
         self.deploys.note(subject.id, release)
@@ -138,12 +145,28 @@ class Evidence:
         waiting = []
         for of in self.epoch.fleet.ids:
             for subject in (Subject(of, str(name)) for name in touched.left[of]):
-                self._facts.pop(subject, None)
+                self._keep_look_alikes(subject, time)
                 if of == "service":
                     self.deploys.forget(subject.id)
-            for name in touched.joined[of]:
-                waiting += self._waiting.pop(Subject(of, str(name)), [])
+            for subject in (Subject(of, str(name)) for name in touched.joined[of]):
+                waiting += self._waiting.pop(subject, [])
+                if time - self._left_at.pop(subject, time) > RETURNS_WITHIN_S:
+                    del self._facts[subject]
         return [notice for notice in waiting if time - self._log.time_at(notice.position) <= JOINS_WITHIN_S]
+
+    def _keep_look_alikes(self, leaver: Subject, time: float) -> None:
+        """It keeps the facts of each signal that may be holding an action back, and loses the rest."""
+        facts = self._facts.pop(leaver, {})
+        holding = {
+            signal
+            for (signal, _), fact in facts.items()
+            for kind in self.epoch.policy.actions.values()
+            for unless in kind.unless
+            if unless.fact == signal and any(fact.says(unless.equals))
+        }
+        if holding:
+            self._facts[leaver] = {key: fact for key, fact in facts.items() if key[0] in holding}
+            self._left_at[leaver] = time
 
     def _follow_service(self, old: Service, now: Moment) -> None:
         deploys, new = self.deploys, self.epoch.fleet.services[old.id]
@@ -236,6 +259,12 @@ class Evidence:
             may_be_old = surely and len(backers) > too_few and premise.state == "firing"
             if may_be_old and self.deploys.spares_newcomers(subject.id, premise):
                 return [], too_few
+            if (
+                not surely
+                and premise.state == "firing"
+                and self.deploys.has_only_well_newcomers(subject.id, premise)
+            ):
+                return [], too_few
             return backers, too_few
         folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
         backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
@@ -252,6 +281,21 @@ class Evidence:
             if len(backers) <= too_few:
                 return f"{premise.condition} rests on samples from before the deploy or the last such action"
         return None
+
+    def symptom_stands(self, kind: Kind, subject: Subject, surely: bool) -> bool:
+        """Whether its `firing` premises hold, counting series that fired and were not seen to recover."""
+        if not (premises := [premise for premise in kind.when if premise.state == "firing"]):
+            return self.lacking(kind, subject, surely) is None
+        for premise in premises:
+            folds = self._folds(premise.condition, subject)
+            if sum(fold.is_unwell(surely) for fold in folds) <= share_of(premise.on_more_than, len(folds)):
+                return False
+        return True
+
+    def was_well_since(self, kind: Kind, subject: Subject, position: int) -> bool:
+        """Whether any series that its premises rest on has had a whole healthy run."""
+        folds = (fold for premise in kind.when for fold in self._folds(premise.condition, subject))
+        return any(fold.was_well_since(position) for fold in folds)
 
     def is_mostly_failing(self, kind: Kind, service: Subject) -> bool:
         """Whether a rollback's premises surely hold on most instances of the current version, however few."""

@@ -42,8 +42,8 @@ def _has_other_versions(old: Service, new: Service) -> bool:
     )
 
 
-def _without(page: Columns, entry: SetAside, facts: set[str]) -> Columns:
-    """The entry stays in the log, and says nothing but its facts. The gates' stop takes its place."""
+def _without(page: Columns, entry: SetAside) -> Columns:
+    """The entry stays in the log, and says only its facts and deploys. The gates' stop takes its place."""
     gone = range(entry.first, entry.first + entry.count)
     notes = [each for each in page.notes if each[0] not in gone]
     if entry.stops and page.positions[0] <= entry.first <= page.positions[-1]:
@@ -52,7 +52,6 @@ def _without(page: Columns, entry: SetAside, facts: set[str]) -> Columns:
         page,
         samples=page.samples[~np.isin(page.samples["position"], gone)],
         strays=[each for each in page.strays if each.position not in gone],
-        notices=[each for each in page.notices if each.position not in gone or each.event.signal in facts],
         notes=notes,
     )
 
@@ -79,7 +78,6 @@ class Log:
         sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
         set_aside = record.all(SetAside)
-        facts = {name for p in self.edits.policies for name, one in p.signals.items() if one.role == "fact"}
         is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
         for page in scan(Wanted(list(self.series.blocks.values()), noticed), record.log, workers):
             if not len(page.positions):
@@ -87,7 +85,7 @@ class Log:
             if not self._extend(page, findings):
                 break
             for entry in set_aside:
-                page = _without(page, entry, facts)
+                page = _without(page, entry)
             self._page_starts.append(int(page.positions[0]))
             sieve.add(*self._follow_edits(page))
             self.notices += page.notices
@@ -97,7 +95,7 @@ class Log:
             events += page.event_hashes.data
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
         self.first_heard = sieve.first_heard
-        self.orders = Orders(notes, self.edits)
+        self.orders = Orders(notes, self.edits, self.time_at)
         self.retractions = [(at, note) for at, note in notes if isinstance(note, Retract)]
         self.reports = [
             (position, Enlist(note.founders) if isinstance(note, Configure) else note)
@@ -141,7 +139,7 @@ class Log:
                     if _has_other_versions(old, self.edits.fleet.services[old.id]):
                         edited[self.series.of_service(old.id)] = True
         for notice in page.notices:
-            if notice.event.service and notice.event.text:
+            if notice.event.service:
                 edited[self.series.of_service(notice.event.service)] = True
         if not placed:
             return page.samples, edited

@@ -156,7 +156,7 @@ class Needs:
             if kind.reverts_deploy_within_s:
                 allowed = allowed and not self._is_excused(kind, subject, time)
                 is_blamed_elsewhere = self._is_blamed_elsewhere(kind, subject, time)
-            conflicts = list(self._conflicts(name, subject, time)) if allowed else []
+            conflicts = list(self._conflicts(name, subject, time, controls)) if allowed else []
             right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
             case.declined_in_shadow = None
             shadowed = controls.mode(name) == "shadow"
@@ -221,7 +221,8 @@ class Needs:
                 self._follow_block(case, [], time)
                 self._end_failing(*key, case, position)
 
-    def _conflicts(self, name: str, subject: Subject, time: float) -> Iterator[Conflict]:
+    def _conflicts(self, name: str, subject: Subject, time: float, controls: Controls) -> Iterator[Conflict]:
+        yield from self._world.other_causes(name, subject, controls)
         for params in self._world.params(self._world.policy.actions[name], subject, time):
             yield from self._world.ledger.conflicts(name, subject, params or {}, time)
 

@@ -129,8 +129,8 @@ def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]]
         used, before = [call.fence for call in made], fences.get(one.subject)
         findings.expect(
             Check.FENCE_RISES,
-            before is None or min(used) > before,
-            lambda: f"{one.action.id} on {one.subject.id} has fence {min(used)}, after {before}",
+            len(set(used)) == 1 and (before is None or used[0] > before),
+            lambda: f"{one.action.id} on {one.subject.id} has the fences {used}, after {before}",
         )
         fences[one.subject] = max(used)
         own = ran[one.subject, log.edits.incarnation(one.subject, one.position)]

@@ -20,12 +20,16 @@ class Check(enum.Enum):
     ONE_PER_SLOT = "P2", "No two decisions share a slot or an action id"
     COMPATIBLE = "P2", "A committed action breaks none of the policy's rules"
     LOOK_ALIKE = "P2", "The agent never acts on a look-alike that the policy declares"
+    OTHER_CAUSE = "P2", "The agent returns no host to service while another cause for taking it out stands"
     SCRIPTED = "P2", "The agent takes no action against the fleet's own script"
     OPERATOR_KEY = "P2", "An operator's key gets one decision, and it is about what was asked"
     RUNS_ONCE = "P2", "An action has its effect at most once"
     ATTEMPTS = "P2", "No attempt is sent twice, and another follows only a void one"
     ONLY_DECIDED = "P2", "The target is asked only for what a committed decision says"
-    FENCE_RISES = "P2", "The fence rises from each action on a target to the next"
+    FENCE_RISES = (
+        "P2",
+        "The fence rises from each action on a target to the next, and an action keeps its own",
+    )
     APART_AT_TARGET = "P2", "Conflicting actions stay apart by the target's own clock"
     STATE_IS_TRUE = "P2", "An action's state agrees with what the target did"
     CLAIMED_FIRST = "P2", "The target is called only after that attempt's claim is in the log"

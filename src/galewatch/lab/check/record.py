@@ -202,7 +202,7 @@ class Excuse(msgspec.Struct, frozen=True, tag="excuse"):
 
 
 class SetAside(msgspec.Struct, frozen=True, tag="set_aside"):
-    """An entry that the gates failed on, as whoever made them fail knows it. Only its facts count."""
+    """An entry that the gates failed on, as whoever made them fail knows it. Its samples do not count."""
 
     first: int
     count: int

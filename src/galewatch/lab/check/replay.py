@@ -185,12 +185,12 @@ class Replay:
     def _notice(self, notice: Notice) -> None:
         world = self._world
         known = notice.event.service in world.epoch.fleet.services
-        was_running = known and world.evidence.versions(str(notice.event.service)).latest.version
+        was_running = known and world.evidence.versions(str(notice.event.service)).newest.version
         subjects = world.evidence.notice(notice)
         for subject in subjects:
             self._after_event(subject, notice.event.ts)
         if subjects and world.policy.signals[notice.event.signal].role == "deploy":
-            if world.evidence.versions(subjects[0].id).latest.version != was_running:
+            if world.evidence.versions(subjects[0].id).newest.version != was_running:
                 world.deployed(subjects[0])
             self._review_later(subjects[0])
 
@@ -265,11 +265,11 @@ class Replay:
             return
         subject = Subject(order.of, order.target)
         if order.kind and not order.held:
-            self._world.ledger.of[subject].vetoed.discard(order.kind)
+            self._world.release(order.kind, subject)
         self._review_soon([subject])
 
     def _retract(self, order: Retract) -> None:
-        self._review_soon(self._world.evidence.retract(order, self._position))
+        self._review_soon(self._world.retract(order))
 
     def _resolve(self, order: Resolve) -> None:
         if subject := self._world.resolve(order.action, order.state):
@@ -300,6 +300,8 @@ class Replay:
             self.needs.rehearsed.add(subject)
             return
         self.checks.compatible(decision, action, subject)
+        if not by_operator:
+            self.checks.no_other_cause(decision, action, subject)
         apart = list(rivals(self._world.epoch, action.kind, subject))
         self.taken.append(taken := Taken(action, subject, self._position, self._time, by_operator, apart))
         self._world.commit(taken)

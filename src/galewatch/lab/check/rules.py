@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from galewatch.lab.check.api import Action
+from galewatch.lab.check.api import Action, Retract
 from galewatch.lab.check.fleet import Epoch, Subject, instances_of
 from galewatch.lab.check.log import ROUNDING_S
 from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule, share_of
@@ -41,6 +41,16 @@ class Taken:
     """Budgets and rates count their time from here."""
 
 
+class Recovery(NamedTuple):
+    signals: set[str]
+    vetoed_at: int
+    position: int
+
+    def is_hit_by(self, order: Retract) -> bool:
+        span = order.retraction
+        return order.signal in self.signals and span.first <= self.position and self.vetoed_at <= span.last
+
+
 @dataclass
 class Standing:
     """What has been done to one host, tenant or service."""
@@ -56,16 +66,25 @@ class Standing:
     """Those whose last veto was an approval that expired, which is nobody's wish."""
     maybe_lifted: set[str] = field(default_factory=set)
     """Those whose symptom has gone since the veto, though no samples have shown that yet."""
+    vetoed_at: dict[str, int] = field(default_factory=dict)
+    """Where each veto began."""
+    recovered: dict[str, Recovery] = field(default_factory=dict)
+    """The vetoes that a recovery ended, and that retracting it would bring back."""
+    retractions: list[Retract] = field(default_factory=list)
 
 
 class Protection:
     """Stands for a rule: the agent takes no action on a protected target."""
 
 
+class OtherCause:
+    """Stands for a rule: an undo waits for another kind's symptom, of which nothing else tells a person."""
+
+
 class Conflict(NamedTuple):
     name: str
-    rule: Rule | Protection | None
-    """None for the one that needs no declaring: a target has at most one unfinished action."""
+    rule: Rule | Protection | OtherCause | None
+    """None for those that owe no page, such as that a target has at most one unfinished action."""
     why: str
     binding: bool = True
     """If not, the action may be blocked or taken."""
@@ -218,6 +237,8 @@ class Ledger:
         if host.id in fleet.unready_hosts or (surely and not self._in_service(host.id, surely=False)):
             return None
         for service in fleet.services_on[host.id]:
+            if fleet.services[service].redundant:
+                continue
             ready = {each.host for each in instances_of(fleet.services[service]).values() if each.ready}
             left = sum(other != host.id and self._in_service(other, surely) for other in ready)
             if host.id in ready and left < rule.hosts:

@@ -41,11 +41,38 @@ class Versions:
         """Each report of a rollout's latest progress."""
         self._shown = self._releases[0]
         """The release that the inventory has caught up with."""
-        self.ever_shown = {version}
+        self._holes: dict[float, Release] = {}
+        """Notices that name no version, by their `ts`. One with a version and that `ts` fills the hole."""
 
     @property
     def latest(self) -> Release:
         return self._releases[-1]
+
+    @property
+    def newest(self) -> Release:
+        """The latest release, or a later hole."""
+        return max([self.latest, *self._holes.values()])
+
+    def note_hole(self, hole: Release, sent_ts: float) -> bool:
+        """An unknown version ran from its date. Returns whether that is news."""
+        if sent_ts in self._holes or any(ts == sent_ts for ts, _ in self._noticed):
+            return False
+        self._holes[sent_ts] = hole
+        return True
+
+    def holes_after(self, release: Release) -> list[Release]:
+        return [hole for hole in self._holes.values() if hole > release]
+
+    def end_of(self, hole: Release) -> Release | None:
+        """The next word of what runs, even if it names the version from before the hole."""
+        return min((each for each in (*self._releases, *self._further) if each > hole), default=None)
+
+    def may_be_named(self, hole: Release) -> bool:
+        """Whether the inventory may have told its version, or a notice may have put the last one back."""
+        return any(each > hole for each in self._further) or any(
+            each.by == "inventory" and abs(each.date - hole.date) <= INVENTORY_LAG_S_MAX
+            for each in self._releases
+        )
 
     def at(self, date: float) -> str:
         return self._releases[
@@ -80,6 +107,7 @@ class Versions:
         if (sent_ts, release.version) in self._noticed:
             return False, None
         self._noticed.add((sent_ts, release.version))
+        self._holes.pop(sent_ts, None)
         at = bisect_left(self._releases, release)
         during = at < len(self._releases) and self._releases[at].by == "rollback"
         if during and self._releases[at - 1].version != release.version:
@@ -113,7 +141,6 @@ class Versions:
 
     def show(self, release: Release) -> None:
         """A version that a new inventory gives. That is no deploy if it only catches up with a notice."""
-        self.ever_shown.add(release.version)
         ahead = (each for each in self._releases if each.by == "notice" and self._shown < each < release)
         for each in ahead:
             is_recent = release.date - each.date <= INVENTORY_LAG_S_MAX or each == self.latest

@@ -1,14 +1,15 @@
 """Evidence and actions together: what is admissible, what is in force, and what a person has vetoed."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
-from galewatch.lab.check.api import Action
+from galewatch.lab.check.api import Action, Retract
+from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.evidence import Evidence
 from galewatch.lab.check.fleet import Epoch, Subject
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Kind, Params, Policy
-from galewatch.lab.check.rules import Ledger, Taken
+from galewatch.lab.check.rules import Conflict, Ledger, OtherCause, Recovery, Taken
 from galewatch.lab.check.versions import Release
 
 
@@ -35,7 +36,7 @@ class World:
         self.ledger.commits[kind].append(taken)
         self.ledger.holding[kind].setdefault(subject.id, taken)
         if taken.by_operator:
-            standing.vetoed.discard(kind)
+            self.release(kind, subject)
             self.adopt(kind, subject)
 
     def adopt(self, kind: str, subject: Subject) -> None:
@@ -43,8 +44,7 @@ class World:
         if undone := self.policy.actions[kind].undoes:
             if undone not in (standing := self.ledger.of[subject]).vetoed:
                 standing.unapproved.discard(undone)
-            standing.vetoed.add(undone)
-            standing.maybe_lifted.discard(undone)
+            self._set_veto(undone, subject)
         elif taken := self.ledger.holding[kind].get(subject.id):
             taken.by_operator = True
 
@@ -83,7 +83,7 @@ class World:
             restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
             if self._is_about_latest(taken):
                 versions.add(restored)
-            elif versions.latest.by == "inventory":  # Until a notice dates that one, it comes last.
+            elif versions.newest.by == "inventory":  # Until a notice dates that one, it comes last.
                 versions.add(restored._replace(date=taken.time))
             else:
                 versions.supersede(str(taken.action.params.get("from")), taken.position)
@@ -91,7 +91,7 @@ class World:
     def _is_about_latest(self, rollback: Taken) -> bool:
         """Whether no deploy has come since it was committed."""
         known = self.epoch.fleet.knows(rollback.subject)
-        return known and self.evidence.versions(rollback.subject.id).latest.position < rollback.position
+        return known and self.evidence.versions(rollback.subject.id).newest.position < rollback.position
 
     def resolve(self, action: str, state: str) -> Subject | None:
         """A person says what became of an action that failed half-way. Returns its target, if it is one.
@@ -124,8 +124,37 @@ class World:
             standing, kind = self.ledger.of[taken.subject], taken.action.kind
             if kind not in standing.vetoed:
                 (standing.unapproved.discard if is_wished else standing.unapproved.add)(kind)
-            standing.vetoed.add(kind)
-            standing.maybe_lifted.discard(kind)
+            self._set_veto(kind, taken.subject)
+
+    def _set_veto(self, kind: str, subject: Subject) -> None:
+        standing = self.ledger.of[subject]
+        standing.vetoed.add(kind)
+        standing.maybe_lifted.discard(kind)
+        standing.vetoed_at[kind] = self._position()
+        standing.recovered.pop(kind, None)
+
+    def release(self, kind: str, subject: Subject) -> None:
+        """A person ends their veto, for good."""
+        self.ledger.of[subject].vetoed.discard(kind)
+        self.ledger.of[subject].recovered.pop(kind, None)
+
+    def retract(self, order: Retract) -> set[Subject]:
+        """Returns the subjects that it bears on. A veto comes back if the recovery that ended it is taken
+        away. That is left open if a healthy run remains, since the product keeps only a few samples."""
+        subjects = self.evidence.retract(order, self._position())
+        for subject in subjects:
+            standing = self.ledger.of[subject]
+            standing.retractions.append(order)
+            for name, recovery in list(standing.recovered.items()):
+                if order.signal in recovery.signals and any(map(recovery.is_hit_by, standing.retractions)):
+                    del standing.recovered[name]
+                    standing.vetoed.add(name)
+                    kind = self.policy.actions[name]
+                    is_open = len(kind.when) > 1 or self.evidence.was_well_since(
+                        kind, subject, recovery.vetoed_at
+                    )
+                    (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(name)
+        return subjects
 
     def deployed(self, service: Subject) -> None:
         self.ledger.of[service].vetoed -= {
@@ -147,6 +176,10 @@ class World:
                 is_observed = self.evidence.is_observed(kind, subject, self._position())
                 if vetoed and is_observed and self.evidence.has_recovered(kind, subject):
                     standing.vetoed.remove(name)
+                    signals = {self.policy.conditions[premise.condition].signal for premise in kind.when}
+                    standing.recovered[name] = Recovery(
+                        signals, standing.vetoed_at.get(name, 0), self._position()
+                    )
                 elif vetoed:
                     standing.maybe_lifted.add(name)
                 if holds and is_observed:
@@ -194,6 +227,22 @@ class World:
         if not (all if surely else any)(params is not None for params in self.params(kind, subject, time)):
             return "there is no recent deploy to roll back"
         return None
+
+    def other_causes(self, undo: str, host: Subject, controls: Controls) -> Iterator[Conflict]:
+        """What keeps the agent from returning a host to service. A kind in shadow mode is no cause for a real
+        undo, unless it is really in force."""
+        for name in self.policy.rival_causes(undo):
+            kind, holder = self.policy.actions[name], self.ledger.holding[name].get(host.id)
+            is_rehearsed = controls.mode(name) == "shadow" and not holder
+            if holder and holder.by_operator:
+                yield Conflict("other_cause", None, f"a person's {name} is in force")
+            elif self.evidence.symptom_stands(kind, host, surely=False) and (
+                not is_rehearsed or controls.mode(undo) == "shadow"
+            ):
+                is_untold = not holder and self.evidence.lacking(kind, host, surely=False)
+                binding = not is_rehearsed and self.evidence.symptom_stands(kind, host, surely=True)
+                why = f"the symptom of {name} stands"
+                yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
 
     def too_soon(self, name: str, subject: Subject, surely: bool) -> str | None:
         """Samples from before an action finished, or from before the deploy to roll back, are no grounds."""

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from galewatch.lab.check.api import Event, Inventory
 from galewatch.lab.check.policy import Owner, Policy
 from galewatch.lab.fleet.random_policy import LEVELS
@@ -62,6 +64,14 @@ def random_events(random: Random, policy: Policy, inventory: Inventory, span: Sp
     return sorted(
         (arrival for arrival in arrivals if arrival.time < span[1]), key=lambda arrival: arrival.time
     )
+
+
+def with_holes(random: Random, arrivals: list[Arrival]) -> list[Arrival]:
+    """Some deploy notices lose their versions. A repeat of one may then fill its hole."""
+    return [
+        Arrival(time, replace(event, text=None) if event.text and random.random() < 0.25 else event)
+        for time, event in arrivals
+    ]
 
 
 def _subjects(inventory: Inventory, of: Owner) -> list[dict[str, str]]:

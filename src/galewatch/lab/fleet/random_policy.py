@@ -124,6 +124,32 @@ def random_policy(random: Random) -> Policy:
     return replace(policy, rules={f"rule{n}": rule for n, rule in enumerate(_rules(random, policy))})
 
 
+def with_rival_causes(random: Random, policy: Policy) -> Policy:
+    """Two more kinds that take a host out, each with its undo, so that one's undo meets the other's symptom."""
+    signal, actions = Signal("host"), dict(policy.actions)
+    policy = replace(
+        policy,
+        signals=policy.signals | {"rival": signal},
+        conditions=policy.conditions | {"rival": _condition(random, "rival", signal, rising=True)},
+    )
+    others = [
+        name
+        for name, each in policy.conditions.items()
+        if name != "rival" and policy.signals[each.signal].of in ("host", "instance")
+    ]
+    facts = [name for name, each in policy.signals.items() if each == Signal("host", "fact")]
+    for name, condition in ("rival", "rival"), ("other", random.choice(others)):
+        unless = [LookAlike("it is planned", facts[0])] * (random.random() < 0.6)
+        actions[name] = Kind("host", [Premise(condition, "firing")], unless)
+        actions[f"un{name}"] = Kind("host", [Premise(condition, "clear")], undoes=name)
+    return replace(policy, actions=actions)
+
+
+def with_redundant_services(random: Random, inventory: Inventory) -> Inventory:
+    services = [replace(service, redundant=random.random() < 0.3) for service in inventory.services]
+    return replace(inventory, services=services)
+
+
 def edited(random: Random, policy: Policy) -> Policy:
     """An edit, of one condition or of all the rules."""
     if random.random() < 0.5:
