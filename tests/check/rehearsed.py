@@ -1,6 +1,6 @@
 """Runs the real gate and replicas in process on a random policy, and writes down what a client would see.
 
-`python -m tests.check.rehearsed FIRST LAST [instances] [labels] [rivals] [holes] [blinks]` tries a range of seeds.
+`python -m tests.check.rehearsed FIRST LAST [OPTION...]` tries a range of seeds, with options of `rehearse`.
 """
 
 import sys
@@ -238,6 +238,7 @@ def blink(cluster, random):
         host = random.choice(idle)
         cluster.change(api.Patch(remove=api.Removed(hosts=[host.id])))
         return cluster.time + random.uniform(1, 40), host
+    return None
 
 
 def overrule(cluster, random, vetoes):

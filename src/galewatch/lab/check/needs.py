@@ -148,6 +148,10 @@ class Needs:
                 self.awaiting_samples.add(subject)
             elif case.episode and kind.reverts_deploy_within_s and world.is_in_doubt(kind, subject, time):
                 self.awaiting_samples.add(subject)
+            if kind.reverts_deploy_within_s and any(
+                world.evidence.deploys.spares_newcomers(subject.id, premise) for premise in kind.when
+            ):
+                self.awaiting_samples.add(subject)  # A new host's first bad sample changes no state.
             look_alike = bool(admissible or case.met) and world.look_alike(name, subject, time, surely=False)
             if admissible:
                 self.admissible.add(subject)

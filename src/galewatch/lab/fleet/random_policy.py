@@ -125,7 +125,7 @@ def random_policy(random: Random) -> Policy:
 
 
 def with_rival_causes(random: Random, policy: Policy) -> Policy:
-    """Two more kinds that take a host out, each with its undo, so that one's undo meets the other's symptom."""
+    """Two more kinds that take a host out, each with its undo, which may meet the other's symptom."""
     signal, actions = Signal("host"), dict(policy.actions)
     policy = replace(
         policy,
