@@ -2,6 +2,8 @@
 
 MAY_BE_FORGOTTEN = "it may have been forgotten"
 """In the message of a `gap` that does not show the batch to be new."""
+NOT_FOUND = "not_found"
+"""The code of a `Refusal` that HTTP gives as 404."""
 
 
 class InvalidInput(Exception):
@@ -19,6 +21,7 @@ class Malformed(Exception):
 class Refusal(InvalidInput):
     """An order that is well formed, and that every gate refuses alike for what came before it."""
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, prefix: int | None = None) -> None:
+        """`prefix` is the one with which the order would lift what is in force now."""
         super().__init__(message)
-        self.code = code
+        self.code, self.prefix = code, prefix

@@ -37,7 +37,7 @@ class Answers:
 
     def once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
         """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
-        memory = self._memory
+        memory, order = self._memory, order.order if isinstance(order, records.Refused) else order
         try:
             answer = self._answer(order, obey)
         except Refusal as error:
@@ -53,11 +53,12 @@ class Answers:
         receipts = memory.patch_receipts if is_patch else memory.receipts
         fingerprint = str(content_hash(_as_sent(order)))
         name, content = _name_and_content(order) or (fingerprint, 0)
-        if receipt := receipts.get(name):
+        refused_as = _fingerprint_if_refused(order)
+        if receipt := receipts.get(refused_as or name) or receipts.get(name):
             if receipt.content != content:
                 raise _name_is_taken(order, receipt.answer)
             return receipt.answer
-        for known_as in fingerprint, *(str(content_hash(one)) for one in _as_0_5_0_kept(order)):
+        for known_as in fingerprint, *(str(content_hash(one)) for one in _as_once_kept(order)):
             if receipt := receipts.get(known_as):
                 return receipt.answer
         # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
@@ -66,7 +67,9 @@ class Answers:
             raise Refusal(refused.code, refused.message)
         answer = self._obeyed(obey)
         if answer.error:
-            name, content = fingerprint, 0
+            name, content = refused_as or fingerprint, 0
+        elif isinstance(order, records.Intent):
+            return answer  # The gateway may yet refuse it.
         elif producer is not None:
             self._count(producer, seq)
         remember(receipts, name, Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX)
@@ -120,24 +123,36 @@ def _as_sent(order: records.Order) -> object:
     """Leaves out what a gateway filled in, which may differ from one copy to the next."""
     match order:
         case records.Hold(is_guess=True):
-            return replace(order, prefix=None, of="host", is_guess=False)
+            return replace(order, prefix=None, saw="generation", of="host", is_guess=False)
         case records.Switch():
-            return replace(order, prefix=None)
+            return replace(order, prefix=None, saw="generation")
+        case records.Setting() if order.digest:
+            return replace(order, value=None)
         case records.Configure() | records.Retract():
             return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
     return order
 
 
-def _as_0_5_0_kept(order: records.Order) -> list[records.Order]:
-    """Its receipts are hashes, so they cannot be converted. They cover what its gateways had filled in."""
+def _fingerprint_if_refused(order: records.Order) -> str | None:
+    """A lift that is refused for want of a prefix may be sent again with one, under the same key."""
+    is_bare = isinstance(order, records.Switch) and order.saw == "nothing"
+    return str(content_hash(("bare", _as_sent(order)))) if is_bare else None
+
+
+def _as_once_kept(order: records.Order) -> list[records.Order]:
+    """Earlier releases' receipts are hashes, so they cannot be converted. They cover what gateways filled
+    in."""
     match order:
         case records.Hold(is_guess=True):
-            return [replace(order, prefix=None, of=of, is_guess=False) for of in ("service", "tenant")]
-        case records.Setting(name="reasoner", value=str(text)):
-            return [replace(order, value=text.replace(',"calls":"eager"', ""))]
+            guess = replace(order, prefix=None, saw="generation", is_guess=False)
+            return [replace(guess, of=of) for of in ("service", "tenant")]
+        case records.Setting(value=str(text)):
+            return [
+                replace(order, value=one, digest="") for one in (text, text.replace(',"calls":"eager"', ""))
+            ]
     return []
 
 
 def _refusal(error: InvalidInput) -> Answer:
-    code = error.code if isinstance(error, Refusal) else "invalid"
-    return Answer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX])
+    code, prefix = (error.code, error.prefix) if isinstance(error, Refusal) else ("invalid", None)
+    return Answer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX], prefix=prefix)

@@ -1,4 +1,8 @@
-"""What operators have set: the stop switch, holds, each kind's mode, and the cluster's settings."""
+"""What operators have set: the stop switch, holds, each kind's mode, and the cluster's settings.
+
+The stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what its
+sender saw, as a prefix of the log, and is refused if the switch was set after that.
+"""
 
 from collections.abc import Iterable
 from typing import get_args
@@ -9,7 +13,7 @@ import msgspec
 from galewatch.actuators import kubernetes
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.clock import Moment
+from galewatch.gate.clock import LAG_S_MAX, Clock, Moment
 from galewatch.gate.records import (
     Follow,
     Hold,
@@ -23,18 +27,9 @@ from galewatch.gate.records import (
 )
 from galewatch.policy.schema import Target
 
-DELAY_S_MAX = 60.0
-"""How long a request with no prefix is taken to be on its way at most."""
-
-
-class Lifted(msgspec.Struct, frozen=True):
-    """A person's order for which a late request to lift it may still come."""
-
-    author: str
-    reason: str
-    until: float
-    doubt_until: float = 0.0
-    """Set once a different order has followed, which such a request would lift in its place."""
+REUSED_MAX = 4096
+"""Once so many switches have been reused, all are taken to have been."""
+_FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
 
 
 class EndedVeto(msgspec.Struct, frozen=True):
@@ -51,6 +46,8 @@ class Controls(msgspec.Struct):
     generation: int = 0
     generation_after: int = 0
     """How many decisions there were when the generation began."""
+    generation_at: int = 0
+    """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
     untagged_generation: int = 0
     """The one whose series numbers carry no tag: the first, or that in which 0.5.0 gave them out."""
     inherited_series: tuple[int, ...] | None = None
@@ -73,10 +70,9 @@ class Controls(msgspec.Struct):
     policies_at: tuple[int, ...] = ()
     """Where the latest policies were accepted, so that a decision can be read under its own."""
     founded_with: dict[SettingName, str] = {}
-    renewed: dict[str, None] = {}
-    """The stop, holds and modes that one person's order set on top of a different one."""
-    lifted: dict[str, Lifted] = {}
-    """By the names in `set_at`."""
+    reused: dict[str, None] = {}
+    """The switches on which an order has been lifted, or replaced by a different one, by their names in
+    `set_at`. A request to lift one of these may have been meant for that earlier order."""
     vetoed_at: dict[str, float] = {}
     """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
     ended_vetoes: dict[str, EndedVeto] = {}
@@ -118,18 +114,11 @@ class Controls(msgspec.Struct):
         return [of for of in get_args(Target) if any(self.hold_on(of, target, k) for k in (None, *kinds))]
 
     def set_stop(self, order: Stop, position: int) -> None:
-        if self.unseen_stop and order.prefix is not None and not order.stopped:
-            raise Refusal("stale", "the gates stopped all actions meanwhile: look, and order again")
-        self._admit("stop", order, order.stopped, position)
-        self._note_renewal("stop", self.stop, order if order.stopped else None)
+        self._switch("stop", self.stop, order if order.stopped else None, position)
         self.stop = order if order.stopped else None
 
     def hold(self, order: Hold, position: int) -> None:
-        if not order.held and order.name not in self.holds:
-            what = f"{order.kind} for " if order.kind else ""
-            raise InvalidInput(f"there is no hold on {what}{order.of} {order.target!r}")
-        self._admit(order.name, order, order.held, position)
-        self._note_renewal(order.name, self.holds.get(order.name), order if order.held else None)
+        self._switch(order.name, self.holds.get(order.name), order if order.held else None, position)
         self.vetoed_at.pop(order.name, None)
         self.ended_vetoes.pop(order.name, None)
         if order.held:
@@ -139,45 +128,69 @@ class Controls(msgspec.Struct):
             self.merged.pop(order.name, None)
 
     def set_mode(self, order: SetMode, position: int) -> None:
-        self._admit(mode_name(order.kind), order, True, position)
-        old, new = (
-            one if one and one.mode != "live" else None for one in (self.modes.get(order.kind), order)
-        )
-        self._note_renewal(mode_name(order.kind), old, new)
-        self.modes[order.kind] = order
+        old = self._restraint(order)
+        is_lift = isinstance(old, SetMode) and _FREEDOM[order.mode] > _FREEDOM[old.mode]
+        self._switch(mode_name(order.kind), old, None if is_lift else order, position)
+        self.modes[order.kind], self.set_at[mode_name(order.kind)] = order, position
 
-    def note_lift(self, name: str, old: Switch | None, time: float) -> None:
-        for other in [other for other, one in self.lifted.items() if one.until <= time]:
-            del self.lifted[other]
-        if old and old.author != AGENT:
-            doubt_until = self.lifted[name].doubt_until if name in self.lifted else 0.0
-            self.lifted[name] = Lifted(old.author, old.reason, time + DELAY_S_MAX, doubt_until)
-
-    def note_successor(self, name: str, new: Switch) -> None:
-        old = self.lifted.get(name)
-        if old and new.author != AGENT and (old.author, old.reason) != (new.author, new.reason):
-            self.lifted[name] = msgspec.structs.replace(old, doubt_until=old.until)
-
-    def needs_prefix(self, name: str, time: float) -> bool:
-        """Whether a request to lift this may have been meant for a different order than the one in force."""
-        return name in self.renewed or (name in self.lifted and time < self.lifted[name].doubt_until)
-
-    def _note_renewal(self, name: str, old: Switch | None, new: Switch | None) -> None:
-        if not (old and new) or new.author == AGENT:
-            self.renewed.pop(name, None)
-        elif old.author != AGENT and (old.author, old.reason) != (new.author, new.reason):
-            self.renewed[name] = None
-
-    def _admit(self, name: str, order: Switch, stays: bool, position: int) -> None:
-        """Refuses an order that was overtaken on its way."""
-        if order.prefix is not None and order.prefix < self.set_at.get(name, 0):
-            cause = f"someone set this after position {order.prefix}"
-            cause = cause if order.prefix else "this may have been meant for an earlier order"
-            raise Refusal("stale", f"{cause}: look, and order again with the head as your `prefix`")
-        if stays:
+    def _switch(self, name: str, old: Switch | None, new: Switch | None, position: int) -> None:
+        """`new` is None if the old order is lifted."""
+        if old and (new is None or _are_different_wishes(old, new)) and len(self.reused) < REUSED_MAX:
+            self.reused[name] = None
+        if new:
             self.set_at[name] = position
         else:
             self.set_at.pop(name, None)
+
+    def prefix_of(self, name: str) -> int:
+        """The earliest prefix that shows a switch as it now stands."""
+        return max(self.set_at.get(name, 0), self.generation_at)
+
+    def check_prefix(self, order: Stop | Hold | SetMode, clock: Clock) -> None:
+        """Refuses an order that would lift something which its sender may not have seen."""
+        if order.prefix is None:
+            return
+        if isinstance(order, Stop) and self.unseen_stop:
+            raise Refusal("stale", "the gates stopped all actions meanwhile: look, and order again")
+        if cause := self._doubt_about(order, order.prefix, clock):
+            needed, old = self.prefix_of(_name_of(order)), self._restraint(order)
+            whose = f" {old.author}'s order ({old.reason or 'no reason given'}) is in force." if old else ""
+            raise Refusal(
+                "stale", f"{cause}.{whose} If you mean it, order again with `prefix` {needed}", needed
+            )
+
+    def _doubt_about(self, order: Stop | Hold | SetMode, prefix: int, clock: Clock) -> str | None:
+        name = _name_of(order)
+        if prefix < self.generation_at:
+            return f"the cluster was recovered or restored after position {prefix}"
+        if prefix < self.prefix_of(name):
+            return f"someone set this after position {prefix}"
+        is_reused = name in self.reused or len(self.reused) >= REUSED_MAX
+        if order.saw == "nothing" and is_reused and self._restraint(order):
+            return "with no prefix, this may have been meant for an earlier order"
+        # A recovered log grows past the positions that it lost, so a number alone may be of either history.
+        awaits_resume = self.stop is not None and self.prefix_of("stop") == self.generation_at
+        is_old = prefix != self.prefix_of(name) and clock.age_s(prefix) > LAG_S_MAX
+        if order.saw == "prefix" and awaits_resume and is_old:
+            return f"the cluster was recovered or restored, and prefix {prefix} may be from before that"
+        return None
+
+    def _restraint(self, order: Stop | Hold | SetMode) -> Switch | None:
+        """The order in force on the same switch, if it holds the agent back."""
+        if isinstance(order, SetMode):
+            old = self.modes.get(order.kind)
+            return old if old and old.mode != "live" else None
+        return self.stop if isinstance(order, Stop) else self.holds.get(order.name)
+
+
+def _name_of(order: Stop | Hold | SetMode) -> str:
+    if isinstance(order, SetMode):
+        return mode_name(order.kind)
+    return "stop" if isinstance(order, Stop) else order.name
+
+
+def _are_different_wishes(old: Switch, new: Switch) -> bool:
+    return AGENT not in (old.author, new.author) and (old.author, old.reason) != (new.author, new.reason)
 
 
 def mode_name(kind: str) -> str:

@@ -31,10 +31,14 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The policy or inventory was in force already."""
     version: int = 0
     """At which it was."""
+    prefix: int | None = None
+    """As in `Refusal`."""
 
     def raise_if_refused(self) -> None:
+        if self.error == "invalid":
+            raise InvalidInput(self.message)
         if self.error:
-            raise InvalidInput(self.message) if self.error == "invalid" else Refusal(self.error, self.message)
+            raise Refusal(self.error, self.message, self.prefix)
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -217,6 +217,9 @@ class Request(Order, frozen=True):
 class Switch(Order, frozen=True, kw_only=True):
     prefix: int | None = None
     """Given if it lets the agent do more. It is refused if the same switch was set after this position."""
+    saw: Literal["generation", "prefix", "nothing"] = "generation"
+    """How much its sender named: a prefix and its generation, a prefix alone, or neither. With neither,
+    `prefix` is the head at which a gateway took the request."""
 
 
 class Stop(Switch, frozen=True):
@@ -279,6 +282,8 @@ class Setting(Order, frozen=True):
     name: SettingName
     value: str | None
     """It holds no secret. None unsets it."""
+    digest: str = ""
+    """Stands for the value as it was sent, which cannot be guessed from it. A refused value is not logged."""
 
 
 class Follow(Order, frozen=True):
@@ -311,8 +316,28 @@ class NewGeneration(Order, frozen=True, tag="generation"):
     """The log's ledger does that."""
 
 
-Control = Stop | Hold | SetMode | Approve | Resolve | Setting | Follow | SourceRead | NewGeneration
-AnyOrder = Configure | Change | Enlist | Retract | Request | Control
+class Intent(Order, frozen=True):
+    """An order that a gateway is about to carry out itself. The gate says only whether a copy was refused."""
+
+    what: str
+
+
+_Plain = Stop | Hold | SetMode | Approve | Resolve | Setting | Intent
+GateOrder = Configure | Change | Enlist | Retract | Request | _Plain
+"""What people order through a gateway, and the gate answers."""
+
+
+class Refused(Order, frozen=True):
+    """A gateway has found fault with an order. That is its answer from now on, unless a copy has one
+    already."""
+
+    order: GateOrder
+    code: str
+    message: str
+
+
+Control = _Plain | Follow | SourceRead | NewGeneration | Refused
+AnyOrder = GateOrder | Control
 Record = Join | Report | Claim | Result | Steps | Reverted | Paged | Warn | Grant | Revoke | AnyOrder
 
 

@@ -71,6 +71,8 @@ def _from_0_6_0(state: Plain) -> None:
 
 def _from_0_7_0(state: Plain) -> None:
     drop_working_state(state)
+    controls = state["memory"]["controls"]
+    controls["reused"] = dict.fromkeys([*controls.pop("renewed", ()), *controls.pop("lifted", ())])
 
 
 def name_actuators(state: Plain) -> None:

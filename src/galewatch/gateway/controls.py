@@ -11,43 +11,36 @@ import asyncio
 import base64
 import contextlib
 import hmac
-import logging
-import secrets
-import time
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
-import xxhash
 from aiohttp import web
 from msgspec import Meta
 from msgspec.structs import replace
 
 from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
+from galewatch.client.client import GENERATION_HEADER
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
-from galewatch.errors import InvalidInput, Refusal, Unavailable
+from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.controls import mode_name
-from galewatch.gate.memory import Answer
 from galewatch.gateway import settings
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_action
 from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, read_json
+from galewatch.gateway.orders import IDEMPOTENCY_KEY as IDEMPOTENCY_KEY
+from galewatch.gateway.orders import KEY_MAX, check_sender_waits, refuse, report
+from galewatch.gateway.orders import key_of as key_of
+from galewatch.gateway.orders import key_with_content as key_with_content
+from galewatch.gateway.orders import obey as obey
+from galewatch.gateway.scan import entry_at
 from galewatch.gateway.stopped import stopped_at
-from galewatch.log.basis import Basis
 from galewatch.log.entries import Kind
 from galewatch.log.orders import content_hash
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
 from galewatch.wire.fanout import Fanout
 
-log = logging.getLogger(__name__)
-
 APPROVAL_S_MAX = 7 * 86_400
-IDEMPOTENCY_KEY = "Idempotency-Key"
-KEY_MAX = 200
-UNREPORTED = "digest", "patch", "policy", "policy_text"
-HANG_UP_S = 0.005
-"""A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
 
 T = TypeVar("T")
 KindName = Annotated[str, Meta(min_length=1, max_length=200)]
@@ -125,7 +118,7 @@ class ControlsView(msgspec.Struct):
     """Without one, every kind is in shadow mode."""
     stop: records.Stop | None
     holds: list[records.Hold]
-    """Each, like the stop, has its own position as `prefix`. An order with that prefix lifts no newer one."""
+    """Each, like the stop, has the `prefix` with which an order lifts it and no newer one."""
     modes: dict[str, KindMode]
     follower: str | None
     """The machine that follows the inventory's source."""
@@ -137,8 +130,8 @@ class ControlsView(msgspec.Struct):
             mode, order = controls.mode(kind), controls.modes.get(kind)
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None)
-        stop = controls.stop and replace(controls.stop, prefix=controls.set_at.get("stop", 0))
-        holds = [replace(hold, prefix=controls.set_at.get(name, 0)) for name, hold in controls.holds.items()]
+        stop = controls.stop and replace(controls.stop, prefix=controls.prefix_of("stop"))
+        holds = [replace(hold, prefix=controls.prefix_of(name)) for name, hold in controls.holds.items()]
         follower = controls.follower.machine if controls.follower else None
         return cls(bool(controls.setting("actuator")), stop, holds, modes, follower)
 
@@ -147,41 +140,6 @@ async def settings_at_head(backend: Backend) -> api.Settings:
     """The gateway's own copy may be a moment old. This one is linearizable."""
     await backend.names.reach_settings(await backend.head_index())
     return backend.settings
-
-
-def key_of(request: web.Request, given: str = "") -> str:
-    """An order that comes with no key gets one, so that this machine can send it to the log again."""
-    key = given or request.headers.get(IDEMPOTENCY_KEY) or secrets.token_hex(16)
-    if len(key) > KEY_MAX or not key.isprintable():
-        raise InvalidInput(f"an order's key must be at most {KEY_MAX} printable characters")
-    return key
-
-
-def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
-    """For a record that the gateway works out from the body, so that two copies of it may differ."""
-    return f"{key_of(request, given)} {xxhash.xxh3_64_hexdigest(body)}"
-
-
-async def obey(
-    request: web.Request, order: records.AnyOrder, patience_s: float = 2, basis: Basis | None = None
-) -> Answer:
-    """Logs an order that has its key, and gives the gate's answer."""
-    await check_sender_waits(request)
-    answer = await request.app[BACKEND].order(order, resend=True, patience_s=patience_s, basis=basis)
-    report(order)
-    return answer
-
-
-async def check_sender_waits(request: web.Request) -> None:
-    await asyncio.sleep(HANG_UP_S)
-    if request.transport is None or request.transport.is_closing():
-        raise Unavailable("the order's sender has gone")
-
-
-def report(order: records.Order) -> None:
-    fields = msgspec.to_builtins(order, builtin_types=[bytes])
-    shown = {name: value for name, value in fields.items() if name not in UNREPORTED}
-    log.info("%s ordered %s", order.author, fields["type"], extra={"order": shown})
 
 
 def _signed(request: web.Request, given: Reasoned) -> dict[str, Any]:
@@ -198,25 +156,15 @@ async def _read(request: web.Request, shape: type[T], empty: T | None = None) ->
     return empty if empty is not None and not request.body_exists else await read_json(request, shape)
 
 
-def _prefix(request: web.Request, given: SwitchOrder) -> int:
-    """For an order that lets the agent do more. The gate refuses it if its switch was set after this.
+def _seen(request: web.Request, given: SwitchOrder) -> dict[str, Any]:
+    """For an order that lets the agent do more: what its sender saw, by which the gate judges it.
 
-    `obey` then finds the sender still waiting, so whatever that orders next comes after the head.
-    """
-    head = head_of(request).position
-    return head if given.prefix is None else min(head, given.prefix)
-
-
-async def _prefix_to_lift(request: web.Request, given: SwitchOrder, name: str) -> int:
-    """If one order has followed a different one, a request with no prefix may have known only the first.
-
-    The gate still judges it, since it may be a repeat that has its answer.
+    With no prefix that is the head. `obey` then finds the sender still waiting, so whatever that orders next
+    comes later in the log.
     """
     if given.prefix is None:
-        controls = (await settings_at_head(request.app[BACKEND])).controls
-        if controls.needs_prefix(name, time.time()):
-            return 0
-    return _prefix(request, given)
+        return {"prefix": head_of(request).position, "saw": "nothing"}
+    return {"prefix": given.prefix, "saw": "generation" if GENERATION_HEADER in request.headers else "prefix"}
 
 
 # The stop switch, holds and modes
@@ -242,8 +190,7 @@ async def post_stop(request: web.Request) -> web.Response:
 @routes.post("/v1/resume")
 async def post_resume(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
-    prefix = await _prefix_to_lift(request, given, "stop")
-    await obey(request, records.Stop(False, prefix=prefix, **_signed(request, given)))
+    await obey(request, records.Stop(False, **_seen(request, given), **_signed(request, given)))
     return json_response({"stopped": False})
 
 
@@ -252,9 +199,8 @@ async def post_resume(request: web.Request) -> web.Response:
 async def post_hold(request: web.Request) -> web.Response:
     hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
     of = hold.of or await _likely_type(hold.target, request.app[BACKEND])
-    name, signed = records.hold_name(of, hold.target, hold.kind), _signed(request, hold)
-    prefix = None if held else await _prefix_to_lift(request, hold, name)
-    order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, prefix=prefix, **signed)
+    signed = _signed(request, hold) | ({} if held else _seen(request, hold))
+    order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, **signed)
     return json_response({"of": (await obey(request, order)).of or of, "target": hold.target, "held": held})
 
 
@@ -269,12 +215,12 @@ async def _likely_type(target: str, backend: Backend) -> Target:
 @routes.post("/v1/mode")
 async def post_mode(request: web.Request) -> web.Response:
     given = await _read(request, ModeOrder)
-    prefix = None if given.mode == "shadow" else await _prefix_to_lift(request, given, mode_name(given.kind))
-    order = records.SetMode(given.kind, given.mode, given.expires_s, prefix=prefix, **_signed(request, given))
+    signed = _signed(request, given) | ({} if given.mode == "shadow" else _seen(request, given))
+    order = records.SetMode(given.kind, given.mode, given.expires_s, **signed)
     # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
     controls = (await settings_at_head(request.app[BACKEND])).controls
     in_force = controls.modes.get(given.kind)
-    if prefix is None or in_force is None or replace(in_force, key=order.key) != order:
+    if order.prefix is None or in_force is None or replace(in_force, key=order.key) != order:
         await obey(request, order)
     mode = given.mode if controls.setting("actuator") else "shadow"
     return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author))
@@ -286,16 +232,14 @@ async def post_mode(request: web.Request) -> web.Response:
 @routes.post("/v1/actions/{id}/approve")
 @routes.post("/v1/actions/{id}/cancel")
 async def post_approval(request: web.Request) -> web.Response:
-    given, backend = await _read(request, Reasoned, Reasoned()), request.app[BACKEND]
-    action = (await read_action(backend, request.match_info["id"])).id
+    given, action = await _read(request, Reasoned, Reasoned()), request.match_info["id"]
     is_approved = request.path.endswith("/approve")
     return await _obey_on_action(request, records.Approve(action, is_approved, **_signed(request, given)))
 
 
 @routes.post("/v1/actions/{id}/resolve")
 async def post_resolution(request: web.Request) -> web.Response:
-    given, backend = await _read(request, Resolution), request.app[BACKEND]
-    action = (await read_action(backend, request.match_info["id"])).id
+    given, action = await _read(request, Resolution), request.match_info["id"]
     return await _obey_on_action(request, records.Resolve(action, given.state, **_signed(request, given)))
 
 
@@ -303,8 +247,14 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
     """Whoever is too late needs to know whether it ran."""
     backend = request.app[BACKEND]
     try:
+        await read_action(backend, order.action)
+    except web.HTTPNotFound as error:  # The id may be one that an action is yet to get.
+        await refuse(request, order, Refusal(NOT_FOUND, error.text or ""))
+    try:
         await obey(request, order)
     except Refusal as error:
+        if error.code != "conflict":
+            raise
         state = (await read_action(backend, order.action)).state
         raise Refusal(error.code, f"{error}. Its state is {state}{_WHETHER_IT_RAN.get(state, '')}") from None
     return json_response(await read_action(backend, order.action))
@@ -326,16 +276,25 @@ async def get_settings(request: web.Request) -> web.Response:
 @routes.post("/v1/settings")
 async def post_setting(request: web.Request) -> web.Response:
     given, backend = await _read(request, SettingOrder), request.app[BACKEND]
-    signed, value = _signed(request, given), given.value
-    if value is not None:
+    order = records.Setting(given.name, None, **_signed(request, given))
+    if given.value is not None:
         known = await settings_at_head(backend)
         # The same on every machine that gets this order, and of no use in guessing the password.
-        tag = _derived(request, signed["key"], value).hex()[:12]
-        value, taken = await asyncio.to_thread(settings.check, given.name, value, known.policy, tag)
+        order = replace(order, digest=_derived(request, order.key, given.value).hex()[:12])
+        try:
+            value, taken = await asyncio.to_thread(
+                settings.check, given.name, given.value, known.policy, order.digest
+            )
+        except InvalidInput as error:
+            position = (await refuse(request, order, error)).position  # An earlier copy took effect.
+            first = records.unpack_record((await entry_at(backend, position)).payload)
+            assert isinstance(first, records.Setting)
+            return json_response(SettingView(first.value, first.author, first.reason))
         if taken:
             await _hand_out(backend, known.machines, taken)
-    await obey(request, records.Setting(given.name, value, **signed))
-    return json_response(SettingView(value, signed["author"], given.reason))
+        order = replace(order, value=value)
+    await obey(request, order)
+    return json_response(SettingView(order.value, order.author, order.reason))
 
 
 async def _hand_out(backend: Backend, machines: list[Machine], taken: Credentials) -> None:

@@ -25,6 +25,7 @@ from galewatch.gateway.http import (
     query_number,
     read_json,
 )
+from galewatch.gateway.orders import obey
 from galewatch.policy.schema import Params
 
 DECISIONS_LIMIT_MAX = 100_000
@@ -156,7 +157,7 @@ class OwnAction(msgspec.Struct, forbid_unknown_fields=True):
 async def post_action(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
     own = await read_json(request, OwnAction)
-    answer = await backend.order(records.Request(**msgspec.structs.asdict(own), author=author), resend=True)
+    answer = await obey(request, records.Request(**msgspec.structs.asdict(own), author=author))
     return json_response(msgspec.Raw(await read_decision(backend, answer.decision or 0)))
 
 

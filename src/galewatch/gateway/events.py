@@ -148,7 +148,8 @@ async def post_series(request: web.Request) -> web.Response:
 async def get_head(request: web.Request) -> web.Response:
     """Unlike the head in a machine's status, this one is linearizable."""
     authorize(request, "read")
-    return json_response({"position": head_of(request).position})
+    head = head_of(request)
+    return json_response({"position": head.position, "generation": head.latest.generation})
 
 
 class _EventLine(msgspec.Struct, gc=False):

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.errors import InvalidInput, Refusal, Unavailable
+from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate.records import Role
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.bodies import read_body as read_body
@@ -120,7 +120,8 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
     try:
         return await handler(request)
     except Refusal as error:
-        return _error(409, error.code, str(error))
+        more = {} if error.prefix is None else {"prefix": error.prefix}
+        return _error(404 if error.code == NOT_FOUND else 409, error.code, str(error), None, **more)
     except InvalidInput as error:
         return _error(400, "invalid", str(error))
     except RecursionError:
@@ -138,12 +139,14 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return _error(500, "internal", f"a fault in Galewatch, which this machine has logged: {error!r}")
 
 
-def _error(status: int, code: str, message: str, headers: dict[str, str] | None = None) -> web.Response:
+def _error(
+    status: int, code: str, message: str, headers: dict[str, str] | None = None, **more: int
+) -> web.Response:
     if len(message) > MESSAGE_CHARACTERS_MAX:
         half = MESSAGE_CHARACTERS_MAX // 2
         message = f"{message[:half]} ... {message[-half:]}"
     # The standard encoder, since a message may quote input that is not valid Unicode.
-    return web.json_response({"error": code, "message": message}, status=status, headers=headers)
+    return web.json_response({"error": code, "message": message, **more}, status=status, headers=headers)
 
 
 def takes_turns(handler: Handler) -> Handler:

@@ -14,8 +14,9 @@ from galewatch.cluster.folder import check_machines, parse_machine
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.controls import key_of, obey, settings_at_head
+from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, takes_turns
+from galewatch.gateway.orders import carried_out_here, key_of, obey, refuse
 from galewatch.wire import machine as supervisor_api
 from galewatch.wire.fanout import Fanout
 
@@ -76,21 +77,29 @@ async def add_machine(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
     addition = await read_json(request, Addition)
     new, machines = parse_machine(addition.machine, addition.zone, holds_log=False), await _enlisted(backend)
-    if machines.get(new.name) != new:
-        _check_newcomer(backend, new, list(machines.values()))
-    await obey(request, records.Enlist([new], author=author, key=key_of(request)))
+    order = records.Enlist([new], author=author, key=key_of(request))
+    try:
+        if machines.get(new.name) != new:
+            _check_newcomer(backend, new, list(machines.values()))
+    except InvalidInput as error:
+        await refuse(request, order, error)
+    else:
+        await obey(request, order)
     return json_response(new)
 
 
 @routes.delete("/v1/machines/{name}")
 async def remove_machine(request: web.Request) -> web.Response:
     author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
+    order = records.Enlist(without=[name], author=author, key=key_of(request))
     if (machine := (await _enlisted(backend)).get(name)) and machine.holds_log:
-        raise Refusal("conflict", f"{name} holds the log, so it can be replaced but not removed")
-    if any(one.name == name for one in (await backend.log.membership()).machines):
+        cause = f"{name} holds the log, so it can be replaced but not removed"
+        await refuse(request, order, Refusal("conflict", cause))
+    elif any(one.name == name for one in (await backend.log.membership()).machines):
         cause = f"{name} is replacing a log member: run `machine replace` again, with it or another machine"
-        raise Refusal("conflict", cause)
-    await obey(request, records.Enlist(without=[name], author=author, key=key_of(request)))
+        await refuse(request, order, Refusal("conflict", cause))
+    else:
+        await obey(request, order)
     await _wait_until_unlisted(backend, name)
     return json_response({"removed": name})
 
@@ -98,8 +107,15 @@ async def remove_machine(request: web.Request) -> web.Response:
 @routes.post("/v1/machines/{name}/successor")
 async def replace_machine(request: web.Request) -> web.Response:
     """Takes the replacement of a log member a step further. Send it until `replaced` is true."""
-    author, backend, name = authorize(request, "operate"), request.app[BACKEND], request.match_info["name"]
-    address, machines = (await read_json(request, Successor)).machine, await _enlisted(backend)
+    author, name = authorize(request, "operate"), request.match_info["name"]
+    address = (await read_json(request, Successor)).machine
+    async with carried_out_here(request, author, f"replace {name} by {address}"):
+        return await _replace_member(request, author, name, address)
+
+
+async def _replace_member(request: web.Request, author: str, name: str, address: str) -> web.Response:
+    backend = request.app[BACKEND]
+    machines = await _enlisted(backend)
     old = machines.pop(name, None)
     new = parse_machine(address, old.zone if old else 0, holds_log=True)
     if old is None:

@@ -40,6 +40,8 @@ class Problem(msgspec.Struct):
 
     error: str
     message: str
+    prefix: int | None = None
+    """If a lift is stale: the prefix with which it would lift the order that is in force now."""
 
 
 @dataclass(frozen=True)

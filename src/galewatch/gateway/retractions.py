@@ -16,9 +16,10 @@ from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Retract, unpack_record
 from galewatch.gate.retractions import RETRACTIONS_MAX
 from galewatch.gateway.backend import Backend
-from galewatch.gateway.controls import Reasoned, key_with_content, obey
+from galewatch.gateway.controls import Reasoned
 from galewatch.gateway.decisions import read_decision
 from galewatch.gateway.http import BACKEND, authorize, json_response, read_json, takes_turns
+from galewatch.gateway.orders import key_with_content, obey, refuse
 from galewatch.gateway.scan import PARTS, Sought, entry_at, scan
 from galewatch.gateway.why import read_proposal
 from galewatch.policy.catalog import Key
@@ -48,18 +49,24 @@ async def post_retraction(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
     wanted, head = await read_json(request, Wanted), await backend.log.barrier()
     last = wanted.last or head.position
-    if not wanted.first <= last <= head.position:
-        raise InvalidInput(
-            f"{wanted.first} to {last} is not a range of the log, which ends at {head.position}"
-        )
     subject = {of: name for of in PARTS if (name := getattr(wanted, of)) is not None}
-    if wanted.last is None:
-        await _refuse_possible_repeat(backend, wanted, subject)
-    span = Retraction([], wanted.first, last, (await entry_at(backend, last)).time)
-    key = key_with_content(request, msgspec.json.encode(wanted), wanted.key)
-    answer = await obey(
-        request, Retract(wanted.signal, subject, span, author=author, reason=wanted.reason, key=key)
+    span, key = (
+        Retraction([], wanted.first, last),
+        key_with_content(request, msgspec.json.encode(wanted), wanted.key),
     )
+    order = Retract(wanted.signal, subject, span, author=author, reason=wanted.reason, key=key)
+    try:
+        if not wanted.first <= last <= head.position:
+            raise InvalidInput(
+                f"{wanted.first} to {last} is not a range of the log, which ends at {head.position}"
+            )
+        if wanted.last is None:
+            await _refuse_possible_repeat(backend, wanted, subject)
+    except InvalidInput as error:
+        answer = await refuse(request, order, error)
+    else:
+        span = replace(span, last_time=(await entry_at(backend, last)).time)
+        answer = await obey(request, replace(order, retraction=span))
     return json_response(await _account(backend, answer.position))
 
 

@@ -12,14 +12,13 @@ from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import OTHER_CAUSE, SOURCE_QUEUE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.controls import check_tenants, mode_name
+from galewatch.gate.controls import check_tenants
 from galewatch.gate.memory import Answer, Memory
 from galewatch.gate.pages import Cause, Pages
 from galewatch.policy.schema import Target
 from galewatch.policy.world import World, target_key
 
 STOP_SOURCE = "stop"
-_FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
 
 
 class Orders:
@@ -32,17 +31,17 @@ class Orders:
     def obey(self, order: records.Control) -> Answer | None:
         controls = self._controls
         match order:
+            case records.Refused():
+                return Answer(error=order.code, message=order.message)
             case records.Stop():
+                controls.check_prefix(order, self._clock)
                 self._stop(order)
             case records.Hold():
                 return self._hold(order)
             case records.SetMode():
                 self._check_kind(order.kind)
-                old = controls.modes.get(order.kind)
+                controls.check_prefix(order, self._clock)
                 controls.set_mode(order, self._clock.position)
-                loosens = old is not None and _FREEDOM[order.mode] > _FREEDOM[old.mode]
-                if loosens or order.mode != "live":
-                    self._note(mode_name(order.kind), old, order, lifts=loosens)
                 self._follow_modes({order.kind})
             case records.Setting():
                 self._check_setting(order)
@@ -83,16 +82,8 @@ class Orders:
         elif order.name == "inventory":
             check_tenants(setting("actuator"), order.value)
 
-    def _note(self, name: str, old: records.Switch | None, order: records.Switch, *, lifts: bool) -> None:
-        if lifts:
-            self._controls.note_lift(name, old, self._clock.time)
-        else:
-            self._controls.note_successor(name, order)
-
     def _stop(self, order: records.Stop) -> None:
-        old = self._controls.stop
         self._controls.set_stop(order, self._clock.position)
-        self._note("stop", old, order, lifts=not order.stopped)
         self._targets.changed.update(act.key for act in self._targets.live.values())
         if order.stopped:
             self._cases.due |= self._cases.open
@@ -114,9 +105,11 @@ class Orders:
             self._check_kind(order.kind)
             if (of := self._world.policy.actions[order.kind].target) != order.of:
                 raise InvalidInput(f"{order.kind} is taken on a {of}, and {order.target} is a {order.of}")
-        old = self._controls.holds.get(order.name)
+        if not order.held and order.name not in self._controls.holds:
+            what = f"{order.kind} for " if order.kind else ""
+            raise InvalidInput(f"there is no hold on {what}{order.of} {order.target!r}")
+        self._controls.check_prefix(order, self._clock)
         self._controls.hold(order, self._clock.position)
-        self._note(order.name, old, order, lifts=not order.held)
         self._targets.changed.add(target_key(order.of, order.target))
         return Answer(of=order.of)
 
@@ -205,6 +198,7 @@ class Orders:
         if order.generation <= controls.generation:
             return
         controls.generation, controls.generation_after = order.generation, self._memory.totals.decisions
+        controls.generation_at = self._clock.position
         if controls.inherited_series is None:
             controls.inherited_series = self._world.catalog.ever_named()
         if order.machines:

@@ -16,15 +16,17 @@ export class Refused extends Error {
   }
 }
 
-async function request(path, options) {
-  const headers = { Authorization: `Bearer ${encodeURI(token.get())}`, "Content-Type": "application/json" };
+async function request(path, options, more = {}) {
+  const headers = { Authorization: `Bearer ${encodeURI(token.get())}`, "Content-Type": "application/json", ...more };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS), ...options });
   if (!response.ok) throw new Refused(response.status, await response.json().catch(() => ({ message: `HTTP ${response.status}` })));
   return response;
 }
 
 export const get = async (path) => (await request(path)).json();
-export const post = (path, body) => request(path, { method: "POST", body: JSON.stringify(body) });
+// An order names the generation that the page shows, so that it cannot apply to a cluster recovered since.
+export const post = (path, body, generation) =>
+  request(path, { method: "POST", body: JSON.stringify(body) }, generation === null ? {} : { "Galewatch-Generation": generation });
 
 export async function getLines(path) {
   const text = await (await request(path)).text();

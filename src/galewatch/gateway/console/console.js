@@ -41,7 +41,7 @@ function order(title, path, body = {}, shortfall = () => "") {
     byId("confirm-send").disabled = true;
     let cause;
     try {
-      cause = shortfall(await (await post(path, { ...body, reason: byId("reason").value })).json());
+      cause = shortfall(await (await post(path, { ...body, reason: byId("reason").value }, generation)).json());
     } catch (error) {
       const doubt = error.status < 500 ? "" : ". It may or may not have taken effect.";
       cause = error.code === "stale" ? OVERTAKEN : error.message + doubt;

@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.client.access import Access
+from galewatch.client.client import GENERATION_HEADER
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Decision, Host, Inventory, Patch, Service, Tenant, batch_digest
 from galewatch.lab.check.client import TIMEOUT_S, RecordingClient
@@ -293,12 +294,20 @@ class Clients:
 
     # The operator
 
-    async def order(self, method: str, path: str, body: object = None, may_refuse: bool = False) -> Any:
+    async def order(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        may_refuse: bool = False,
+        generation: int | None = None,
+    ) -> Any:
         """Makes a request that is safe to repeat, until it is answered."""
+        headers = {} if generation is None else {GENERATION_HEADER: str(generation)}
         while True:
             url = f"{self._access.urls[self._choose_host()]}/v1/{path}"
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                async with self._session.request(method, url, json=body) as response:
+                async with self._session.request(method, url, json=body, headers=headers) as response:
                     if response.status == 200 or (may_refuse and response.status == 400):
                         return await response.json()
                     if response.status != 503:

@@ -204,7 +204,10 @@ class Disasters:
         await asyncio.sleep(self._timeline.between(2, 10))
         if stage.faults.calls_begun > calls or not (await stage.clients.order("GET", "controls"))["stop"]:
             raise Broken("the agent went on after a disaster, though nobody had resumed it")
-        await stage.clients.order("POST", "resume", {})
+        head = await stage.clients.order("GET", "head")
+        await stage.clients.order(
+            "POST", "resume", {"prefix": head["position"]}, generation=head["generation"]
+        )
 
     # An entry that gates fail on
 
