@@ -311,3 +311,11 @@ def test_a_stop_needs_no_gate(cluster):
 def test_every_field_of_an_order_is_bounded(cluster, path, body, field):
     status, answer = cluster.ask("POST", path, body)
     assert (status, field in json.loads(answer)["message"], len(answer) < 300) == (400, True, True)
+
+
+def test_revoke_names_the_machines_that_may_not_know_yet(cluster):
+    own, _ = (ok(cluster, "token", "create", name, "--role", "operate").strip() for name in ("own", "other"))
+    with cluster.paused("gateway", "n5"):
+        assert "Not confirmed by n5." in ok(cluster, "token", "revoke", "other")
+    cluster.wait_ready()
+    assert "Not confirmed" not in ok(cluster, "token", "revoke", "own", "--token", own)

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from galewatch.cluster import roster
+from galewatch.cluster.certificates import make_authority, make_identity
 from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.ports import free_ports
@@ -32,6 +33,14 @@ def sites(tmp_path, monkeypatch):
     return [Site(tmp_path, cluster, one, tmp_path, f"at {one.port}") for one in (n1, n2, copy)]
 
 
+async def is_listening(machine):
+    with contextlib.suppress(ConnectionRefusedError):
+        _, writer = await asyncio.open_connection(machine.host, machine.port + Port.SUPERVISOR)
+        writer.close()
+        return True
+    return False
+
+
 @contextlib.asynccontextmanager
 async def serving(site, listed=None, log_members=()):
     server = Server(site)
@@ -39,11 +48,8 @@ async def serving(site, listed=None, log_members=()):
     server.on(STATUS, lambda _: asyncio.sleep(0, MachineStatus(roster=listed)))
     server.on(PING, lambda _: asyncio.sleep(0))
     task = asyncio.create_task(server.serve(Port.SUPERVISOR))
-    # Under another name, or this one process would take the probe's answer for that of a dial back.
-    nameless = msgspec.structs.replace(site.machine, name="")
-    with contextlib.closing(Link(dataclasses.replace(site, instance=""), nameless, Port.SUPERVISOR)) as probe:
-        while await probe.greet() is None and not task.done():
-            await asyncio.sleep(0.01)
+    while not (task.done() or await is_listening(site.machine)):
+        await asyncio.sleep(0.01)
     try:
         yield
     finally:
@@ -182,5 +188,25 @@ def test_another_generation_is_refused_and_told_which_it_met(sites):
             assert (welcome.generation, welcome.refusal) == (7, "it is in generation 7, not 0")
             with pytest.raises(Unavailable, match="generation 0, not 7"):
                 await ping(server, old)
+
+    asyncio.run(run())
+
+
+def test_with_tls_a_copy_on_another_host_is_refused_though_nobody_lists_its_name(sites):
+    server, real, copy = sites
+    cluster = msgspec.structs.replace(server.cluster, machines=[server.machine], tls=True)
+    server, real, copy = (dataclasses.replace(site, cluster=cluster) for site in sites)
+    authority = make_authority("test")
+    server.authority.write_bytes(authority[0])
+    server.identity.parent.mkdir()
+    for site in server, real:
+        site.identity.write_bytes(make_identity(site.machine, *authority))
+    copy = dataclasses.replace(copy, machine=msgspec.structs.replace(copy.machine, host="127.0.0.2"))
+
+    async def run():
+        async with serving(server), serving(real), serving(copy):
+            with pytest.raises(Unavailable, match="cannot reach n2's supervisor"):
+                await ping(copy, server)
+            await ping(real, server)
 
     asyncio.run(run())

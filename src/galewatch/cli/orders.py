@@ -19,6 +19,9 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
 
+CONFIRM_S = 3.0
+"""How long `token revoke` waits for each machine to show that it knows."""
+
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
 Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
 Ending = enum.StrEnum("Ending", ["done", "failed"])
@@ -252,3 +255,16 @@ def revoke_token(
     """Revoke a token on every machine. The one in client.json is named admin."""
     ask(cluster, token, "POST", "/v1/tokens/revoke", {"name": name, "reason": reason})
     say(f"The token {name} is revoked.")
+
+    async def unconfirmed() -> list[str]:
+        async with connect(cluster, token, CONFIRM_S) as client:
+            machines = list(client.access.urls)
+            confirmed = await asyncio.gather(*map(client.has_current_tokens, machines))
+            return [machine for machine, has in zip(machines, confirmed, strict=True) if not has]
+
+    if machines := asyncio.run(unconfirmed()):
+        say(
+            f"Not confirmed by {', '.join(machines)}. A machine that is cut off gives that token its metrics"
+            " and status, and nothing else, until it is back.",
+            style="yellow",
+        )

@@ -128,6 +128,17 @@ class Client:
             raise Unavailable(f"{machine}: no answer") from None
         return status
 
+    async def has_current_tokens(self, machine: str) -> bool:
+        """Whether that machine shows in time that it knows of every token granted or revoked so far."""
+        try:
+            async with asyncio.timeout(self._patience_s):
+                await self._try(machine, "GET", "/v1/tokens", as_json(object))
+        except Rejected as error:
+            return error.code == "unauthorized"  # It judges a token only once it has caught up.
+        except (Unavailable, TimeoutError):
+            return False
+        return True
+
     async def log(self, start: int = 1, limit: int = 1000) -> list[Json]:
         query = {"from": start, "limit": limit}
         return list(await self.request("GET", "/v1/log", query=query, expect_s=limit / 1e5, read=as_lines))
