@@ -57,7 +57,8 @@ def later_target(told, port=0):
         def do_POST(self):
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
             server.calls.append((self.path, body))
-            about = earlier.get(body["id"]) if (self.path, body["attempt"]) == ("/settle", 1) else None
+            sent = [(one["id"], one["attempt"]) for path, one in server.calls if path == "/execute"]
+            about = None if (body["id"], body["attempt"]) in sent else earlier.get(body["id"])
             answer = json.dumps({"state": "void" if about == "h80" else "done"}).encode()
             self.send_response(404 if about == "h60" else 200)
             self.send_header("Content-Length", str(len(answer)))

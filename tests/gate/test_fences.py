@@ -2,6 +2,7 @@
 
 import pytest
 
+from galewatch.actuators.fence import given_at
 from galewatch.gate import records
 from galewatch.gate.arbiter import fences
 from galewatch.gate.gate import Gate
@@ -82,7 +83,7 @@ def test_a_log_that_is_put_back_gives_a_lower_fence_until_a_generation_begins(ri
     rig.wait(1000)
     act = claimed(rig)
     assert lost < act.fence < 2**63
-    assert fences.given_at(act.fence) == int(rig.time)
+    assert given_at(act.fence) == int(rig.time)
     refuse(rig, act)
     assert act.state == "failed"
 

@@ -6,7 +6,9 @@ They only cause trouble. The simulator's usual checks judge the run.
 
 import asyncio
 import json
+import shutil
 import sys
+import time
 from contextlib import nullcontext, suppress
 from itertools import permutations
 from unittest import mock
@@ -15,7 +17,7 @@ from unittest.mock import AsyncMock
 from galewatch.cluster.config import ZONES
 from galewatch.discovery.follower import Follower
 from galewatch.errors import InvalidInput
-from galewatch.lab.check.record import OperatorRequest
+from galewatch.lab.check.record import OperatorRequest, Restore
 from galewatch.lab.fleet.target import MockTarget
 from galewatch.lab.simulation.changes import Changes
 from galewatch.lab.simulation.clients import INVENTORY, Clients
@@ -25,6 +27,7 @@ from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.run import Scope, simulate
 from galewatch.lab.simulation.stage import PROGRESS_S
 from galewatch.lab.simulation.system_faults import TARGET_PORTS, address
+from galewatch.lab.simulation.timeline import Broken
 
 
 async def _until(stage, condition, patience_s=PROGRESS_S):
@@ -230,6 +233,51 @@ async def backup_misses_an_attempt(stage, nemesis):
     await asyncio.sleep(20)
 
 
+async def snapshots_are_put_back(stage, nemesis):
+    """Every machine goes back to before a drain, which is then ordered again. Only the target remembers."""
+    disasters, start, ran = Disasters(stage, nemesis), MockTarget._start, []
+
+    def copy_data(host, *, back):
+        folders = stage.data(host), stage.folder / "snapshots" / host.name
+        source, copy = folders[::-1] if back else folders
+        shutil.rmtree(copy, ignore_errors=True)
+        if source.exists():
+            shutil.copytree(source, copy)
+
+    async def drain_and_wait():
+        await nemesis.await_recovery()
+        await _order_drains(stage, "h12")
+        await asyncio.sleep(8)
+
+    def start_and_count(target, order, quirk, now):
+        status, runs_until = start(target, order, quirk, now)
+        ran.extend([order.id] * bool(runs_until))
+        return status, runs_until
+
+    def is_all_committed():
+        return stage.audit.head.index == max(host.member.store.tail.last.index for host in stage.log_hosts)
+
+    await _until(stage, is_all_committed)
+    kept, images = stage.audit.head, {host: (host.disk.image(), host.witness.image()) for host in stage.hosts}
+    for host in stage.hosts:
+        copy_data(host, back=False)
+    with mock.patch.object(MockTarget, "_start", start_and_count):
+        await drain_and_wait()
+        disasters._halt()
+        for host, (disk, witness) in images.items():
+            host.disk.restore(disk)
+            host.witness.restore(witness)
+            copy_data(host, back=True)
+        loss = Restore(time.time(), kept.last, kept.last)
+        stage._losses = lambda: [loss]
+        stage.start_over(kept.index)
+        await drain_and_wait()
+    if len(ran) != 1 or not (await stage.clients.order("GET", "controls"))["stop"]:
+        raise Broken(f"a log that was put back went on, and the target ran {ran}")
+    await disasters._stay_stopped_and_resume()
+    await asyncio.sleep(20)
+
+
 def _alone(drill):
     """One of the changes or disasters that a run would otherwise have to draw."""
 
@@ -293,9 +341,10 @@ STORMS = {
     twins_outrun_executors: Scope.SYSTEM,
     backup_falls_behind: Scope.SYSTEM,
     backup_misses_an_attempt: Scope.SYSTEM,
+    snapshots_are_put_back: Scope.SYSTEM,
     follower_wakes_late: Scope.DISCOVERY,
 }
-QUIET = {backup_falls_behind, backup_misses_an_attempt, one_gate_alone_decides}
+QUIET = {snapshots_are_put_back, backup_falls_behind, backup_misses_an_attempt, one_gate_alone_decides}
 """The clients make no trouble of their own, so that the storm alone says what is decided."""
 
 
@@ -311,7 +360,12 @@ def simulate_aimed(aimed, seed):
         await aimed(stage, nemesis)
 
     quiet = mock.patch.multiple(Clients, _produce=_one_sample, _operate=AsyncMock(), _churn=AsyncMock())
-    with mock.patch.object(Nemesis, "storm", storm), quiet if aimed in QUIET else nullcontext():
+    no_quirks = mock.patch("galewatch.lab.simulation.system_stage.Quirk", [])
+    with (
+        mock.patch.object(Nemesis, "storm", storm),
+        quiet if aimed in QUIET else nullcontext(),
+        no_quirks if aimed is snapshots_are_put_back else nullcontext(),
+    ):
         return simulate(STORMS[aimed], seed)
 
 

@@ -296,6 +296,13 @@ BUGS = [
         {"attempt < ATTEMPTS_MAX)": "False)"},
     ),
     Bug(
+        "let a later fence of the same rank be higher",
+        "snapshots_are_put_back",
+        "a log that was put back went on",
+        "actuators/fence.py",
+        {"max(0, _HALF - 1 - int(time))": "int(time)", "_HALF - 1 - fence % _HALF": "fence % _HALF"},
+    ),
+    Bug(
         "recover only the sealed part of a log",
         "majority_is_lost",
         "recover lost what a disk held",

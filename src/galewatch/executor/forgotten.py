@@ -9,10 +9,10 @@ import contextlib
 import msgspec
 
 from galewatch.actuators.base import Withheld
+from galewatch.actuators.fence import given_at
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gate.actions import Act, number_of
-from galewatch.gate.arbiter.fences import given_at
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
 

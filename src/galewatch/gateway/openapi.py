@@ -24,6 +24,7 @@ from galewatch.gateway.http import JSON_BYTES_MAX, Handler, authorize, json_resp
 from galewatch.gateway.intake import BODY_BYTES_MAX
 from galewatch.gateway.overview import LIST_LIMIT_MAX, OverviewView
 from galewatch.gateway.status import Status
+from galewatch.gateway.stopped import Stopped
 from galewatch.gateway.telemetry import JSON, PROTOBUF
 from galewatch.ingest import limits
 from galewatch.policy.inventory import INVENTORY_BYTES_MAX, Inventory, Patch
@@ -137,7 +138,7 @@ OPERATIONS = {
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")
     ),
     "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
-    "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
+    "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder, Stopped),
     "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),
     "POST /v1/hold": _order("Keep every action, or one kind, off a target", controls.HoldOrder),
     "POST /v1/release": _order("Lift a hold or a veto", controls.HoldOrder),

@@ -12,6 +12,7 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 """
 
 import contextlib
+import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -28,6 +29,7 @@ from galewatch.actuators.base import (
     any_action,
     unconditionally,
 )
+from galewatch.actuators.fence import given_at
 from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
 from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
@@ -103,7 +105,7 @@ class Kubernetes:
             reply = Reply(Outcome.LOST)
         except Unreachable as error:
             reply = Reply(Outcome.LOST if api and api.may_have_written else Outcome.UNSENT, str(error))
-        return Reply(reply.outcome, reply.note[:NOTE_CHARS_MAX])
+        return dataclasses.replace(reply, note=reply.note[:NOTE_CHARS_MAX])
 
 
 async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
@@ -192,6 +194,8 @@ async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
     if mark is None or mark.precedes(attempt):
         return await _record(change, target, Reply(Outcome.VOID))
     if not mark.is_of(attempt.id):
+        if given_at(mark.fence) < given_at(attempt.fence):
+            return Reply(Outcome.VOID)  # The mark is of an action that the log lost, and fences this one off.
         raise Declined(f"a later action has replaced its mark with {mark}")
     if mark.attempt != attempt.attempt:
         return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.

@@ -1,29 +1,21 @@
 """Gives each action the fence by which its target refuses a call that is late, or from a log that went back.
 
-A fence is a *rank* in its upper half, and the log's time, inverted, in its lower half. The rank counts the
-actions that have been claimed on the target, so fences rise from each to the next.
+A fence's rank counts the actions that have been claimed on the target, so fences rise from each to the next.
 
 A log that is put back from snapshots gives out a rank again, at a later time and so with a lower fence. The
 target refuses that, which is the only way for the log to learn that it has forgotten an action. A new
 cluster or generation starts its ranks from the clock, and so above all that a target has had from before.
 """
 
+from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
 from galewatch.gate.actions import Act
 from galewatch.gate.memory import Memory, remember
 
-_HALF = 1 << 32
-RANK_MIN = 1 << 11
-"""Up to 0.7.0 a fence was a Unix time in milliseconds, which stays below this rank until the year 2248."""
 RANKS_SINCE = 1_700_000_000
 """Counted from here, a Unix second is a rank that fits a signed 64-bit fence."""
 RANK_BY_CLOCK_MAX = (1 << 31) - (1 << 24)
 TARGETS_MAX = 100_000
 """Beyond this, the longest idle is forgotten, and every rank is kept above what it had."""
-
-
-def given_at(fence: int) -> int:
-    """The Unix second at which this release or an earlier one gave out a fence."""
-    return _HALF - 1 - fence % _HALF if fence // _HALF > RANK_MIN else fence // 1000
 
 
 def _rank_at(second: int) -> int:
@@ -38,11 +30,11 @@ class Fences:
 
     def begin(self) -> None:
         """At the cluster's founding. Its targets may remember the fences of one that it replaces."""
-        self._totals.fence = max(self._totals.fence, _rank_at(int(self._clock.time)) * _HALF)
+        self._totals.fence = max(self._totals.fence, fence_of(_rank_at(int(self._clock.time)), 0))
 
     def next_for(self, target: str) -> int:
         """It uses up no rank. Only `take` does, so an action that is never sent lifts no later one."""
-        return (self._last_rank(target) + 1) * _HALF + max(0, _HALF - 1 - int(self._clock.time))
+        return fence_of(self._last_rank(target) + 1, self._clock.time)
 
     def take(self, act: Act) -> int:
         """The final fence of an action whose first attempt is being claimed.
@@ -50,12 +42,12 @@ class Fences:
         If the log has been away since the commit, a lost history may have sent the action under its fence.
         """
         totals, fence = self._totals, act.fence
-        if fence // _HALF <= self._last_rank(act.target) or given_at(fence) <= totals.away_from:
+        if rank_of(fence) <= self._last_rank(act.target) or given_at(fence) <= totals.away_from:
             fence = self.next_for(act.target)
         totals.ranks.pop(act.target, None)
         if len(totals.ranks) >= TARGETS_MAX:
-            totals.fence = max(totals.fence, next(iter(totals.ranks.values())) * _HALF)
-        remember(totals.ranks, act.target, fence // _HALF, TARGETS_MAX)
+            totals.fence = max(totals.fence, fence_of(next(iter(totals.ranks.values())), 0))
+        remember(totals.ranks, act.target, rank_of(fence), TARGETS_MAX)
         return fence
 
     def give_back(self, act: Act) -> None:
@@ -72,8 +64,8 @@ class Fences:
         return self._is_newest(act) and self._totals.away_from > self._controls.generation
 
     def _is_newest(self, act: Act) -> bool:
-        return self._totals.ranks.get(act.target) == act.fence // _HALF
+        return self._totals.ranks.get(act.target) == rank_of(act.fence)
 
     def _last_rank(self, target: str) -> int:
         totals = self._totals  # A generation's number is the second at which it began.
-        return max(totals.ranks.get(target, 0), _rank_at(self._controls.generation), totals.fence // _HALF)
+        return max(totals.ranks.get(target, 0), _rank_at(self._controls.generation), rank_of(totals.fence))
