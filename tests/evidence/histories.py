@@ -3,7 +3,7 @@
 `story` writes what really happened, and `right_answer` reads only that. `outcome` gives the same events, each
 after its own delay, to the real fold and the real `plan`. For more seeds than the tests take:
 
-    python -m tests.evidence.histories FIRST LAST LONGEST_LAG_S [PROCESSES]
+    python -m tests.evidence.histories FIRST LAST LONGEST_LAG_S [PROCESSES] [holes]
 """
 
 import math
@@ -20,7 +20,7 @@ import numpy as np
 
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Standing, plan
-from galewatch.evidence.releases import Rollback, current_release
+from galewatch.evidence.releases import UNKNOWN, Rollback, current_release
 from galewatch.evidence.retraction import Retraction, retract
 from galewatch.evidence.samples import Samples
 from galewatch.evidence.variants import Origin, variant
@@ -168,6 +168,18 @@ def _scrape(told, turn, host, offset, noise, r):
         told.events.append((stint.end + 0.01, "sample", sender, ("alert", turn, host, stint.end + 0.01, 0.0)))
 
 
+def with_a_hole(told, r):
+    """One deploy's notices name no version."""
+    blank = r.choice([one for one in told.stints[1:] if one.kind != "restored"])
+    told.events = [
+        (ts, kind, sender, (what[0], None))
+        if kind in ("notice", "repeat") and what[1] == blank.version and blank.start <= ts
+        else (ts, kind, sender, what)
+        for ts, kind, sender, what in told.events
+    ]
+    return told
+
+
 def arrivals(told, lags, r):
     """Patches keep their order, as do one sender's samples. Also the time when all orders have come: nobody
     can know of a deploy or a retraction that is still to be told."""
@@ -287,16 +299,17 @@ class Fold:
         if planned and symptoms and planned.is_shown_by(symptoms) and not planned.look_alike:
             return (planned.params["from"], planned.params["to"]), False
         release = current_release(found.notices, self.rollbacks, WINDOW_S)
-        is_its = release.version == found.notices[-1].version == self.told.stints[-1].version
-        return None, is_its and found.failing_since() <= release.fresh_from + WINDOW_S
+        is_its = release.version == found.notices[-1].version in (self.told.stints[-1].version, UNKNOWN)
+        dated = max(release.noticed, release.progress) if release.is_unnamed else release.fresh_from
+        return None, is_its and found.failing_since() <= dated + WINDOW_S
 
 
-def outcome(seed, lags=ALL_LAGS):
+def outcome(seed, lags=ALL_LAGS, has_hole=False):
     """right, wrong, silent (no rollback and no page), paged (in place of a rollback), or late (after a page).
 
     Where a version had only two samples, both bad, a page is right too.
     """
-    told = story(seed)
+    told = with_a_hole(story(seed), random.Random(seed)) if has_hole else story(seed)
     arrived, told_at = arrivals(told, lags, random.Random(f"{seed} {lags}"))
     fold, final, right = Fold(told), told.stints[-1], right_answer(told.stints)
     may_page = right is None or any(one.kind == "brief" for one in told.stints)
@@ -321,9 +334,9 @@ def outcome(seed, lags=ALL_LAGS):
 
 
 if __name__ == "__main__":
-    first, last, lag_s, *processes = map(int, sys.argv[1:])
+    first, last, lag_s, *processes = (int(one) for one in sys.argv[1:] if one != "holes")
     seeds, found = range(first, last), Counter()
-    run = partial(outcome, lags=tuple(one for one in ALL_LAGS if one <= lag_s))
+    run = partial(outcome, lags=tuple(one for one in ALL_LAGS if one <= lag_s), has_hole="holes" in sys.argv)
     with Pool(*processes) as pool:
         for seed, its in zip(seeds, pool.imap(run, seeds, 20), strict=True):
             found[its] += 1

@@ -24,8 +24,8 @@ def test_a_revert_that_only_the_inventory_showed_outlasts_the_upgrade(deploys):
     observed = {"notices": {series: old}, "time": START + 100}
     notices_from_0_6_0(observed, stage.world)
     history = msgspec.convert(observed["notices"][series], History)
-    shown = msgspec.convert(observed["ledgers"][series], Ledger).shown
-    history, _ = arranged((*history, Notice("v9", START + 110, 9, START + 110)), shown)
+    ledger = msgspec.convert(observed["ledgers"][series], Ledger)
+    history, _ = arranged((*history, Notice("v9", START + 110, 9, START + 110)), ledger)
     assert [one.version for one in history] == [*(one["version"] for one in old), "v9"]
 
 

@@ -1,5 +1,7 @@
 """A service that lists only hosts, which change after a deploy. The old ones may or may not run it."""
 
+from itertools import product
+
 import pytest
 
 from tests.gate.pods import Web
@@ -22,7 +24,7 @@ def on_v2():
     return web
 
 
-ROLLOUTS = pytest.mark.parametrize(("new", "version"), [([5], "v2"), ([5, 6], "v2"), ([5, 6], "v1")])
+ROLLOUTS = pytest.mark.parametrize(("new", "version"), list(product([[5], [5, 6]], ["v1", "v2"])))
 
 
 @ROLLOUTS
@@ -46,6 +48,13 @@ def test_errors_that_reach_the_new_hosts_are_rolled_back_at_once(new, version):
     web.scrape(bad=OLD, times=2)
     runs_on(web, old + new, version)
     web.scrape(bad=old + new, times=1)
+    assert web.proposed == ("v2", "v1")
+
+
+def test_errors_before_any_host_has_changed_are_those_of_a_deploy_in_place():
+    """A hotfix whose rollout has yet to begin gives the same log. The manual states that limit."""
+    web = on_v2()
+    web.scrape(bad=OLD)
     assert web.proposed == ("v2", "v1")
 
 

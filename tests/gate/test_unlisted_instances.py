@@ -131,3 +131,18 @@ def test_one_that_fired_before_it_was_listed_is_well_only_after_a_healthy_run(se
     listed_at = rng.randint(3, 6)
     assert standing(values, listed_at)[0] is not Standing.WELL
     assert standing([*values, False, False], listed_at)[0] is Standing.WELL
+
+
+@pytest.mark.parametrize("listed_at", [1, 2])
+@pytest.mark.parametrize("run", ["xxx", "xxxx"])
+def test_one_whose_only_bad_run_the_listing_cuts_in_two_is_well_only_after_a_healthy_run(run, listed_at):
+    values = [one == "x" for one in run + ".x.x..x..x.x..x.."]
+    assert standing(values, listed_at)[0] is not Standing.WELL
+    assert standing([*values, False], listed_at)[0] is Standing.WELL
+
+
+def test_one_whose_only_bad_run_gave_way_to_later_samples_is_well_only_after_a_healthy_run(monkeypatch):
+    monkeypatch.setattr(unlisted, "SAMPLES_MAX", 6)
+    values = [one == "x" for one in "xxx.x.x..x..x.x..x.."]
+    assert standing(values, 12)[0] is not Standing.WELL
+    assert standing([*values, False], 12)[0] is Standing.WELL

@@ -1,4 +1,4 @@
-"""A deploy notice that names no version counts for nothing, so a person must hear of it."""
+"""A deploy notice that names no version leaves a hole in the history, so a person must hear of it."""
 
 import asyncio
 import json

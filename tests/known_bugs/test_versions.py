@@ -2,11 +2,9 @@
 
 import pytest
 
-from galewatch.evidence.traces import Standing
 from tests.discovery.test_partial_targets import Following, apps
 from tests.discovery.test_successors_and_namesakes import ids, pods
 from tests.evidence.histories import outcome
-from tests.gate.test_unlisted_instances import standing
 
 
 def known(reason):
@@ -37,8 +35,3 @@ def test_375_successors_that_never_answer_a_scrape_are_not_ready(monkeypatch):
 @pytest.mark.parametrize("seed", [818322, 846750])
 def test_157_a_rollback_passes_over_a_version_whose_failure_has_blurred(seed):
     assert outcome(seed) == "right"
-
-
-@known("157: the listing cuts its only bad run in two, and the second half is merged with later samples")
-def test_157_an_instance_that_fired_as_it_was_listed_is_not_well_without_a_healthy_run():
-    assert standing([one == "x" for one in "xxxx.x.x..x..x.x..x.."], listed_at=2)[0] is not Standing.WELL

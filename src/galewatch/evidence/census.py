@@ -21,6 +21,7 @@ import numpy as np
 
 from galewatch.evidence.conditions import Reading, State
 from galewatch.evidence.releases import (
+    UNKNOWN,
     Notice,
     bounded,
     changes,
@@ -131,7 +132,9 @@ class Census:
         self._is_fresh, world = False, self._seen.world
         if self._is_of_rollback:
             before, self.notices = self.notices, self._seen.notices(self._target)
-            if self._keeping_versions and _versions(before) != _versions(self.notices):
+            if (before[-1].version == UNKNOWN) != (self.version == UNKNOWN):
+                changed = changed | self.instances.keys()
+            elif self._keeping_versions and _versions(before) != _versions(self.notices):
                 changed = changed | self._keeping_versions
         for series in changed:
             self._keeping_versions.discard(series)
@@ -185,6 +188,8 @@ class Census:
             self._agreeing.pop(version, None)
 
     def _version_of(self, series: int, reading: Reading) -> tuple[str | None, bool]:
+        if self.version == UNKNOWN:  # Any instance may run it, and their failure should page.
+            return None, False
         listed, is_named = listing(series, self._seen.world)
         if listed is not None:
             return listed, False

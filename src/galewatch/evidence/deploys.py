@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from galewatch.evidence import repeats, timeline
 from galewatch.evidence.census import NARROW_SERIES_MAX, listing
 from galewatch.evidence.histories import rollback_symptoms
+from galewatch.evidence.holes import Hole, with_hole
 from galewatch.evidence.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger
 from galewatch.evidence.releases import (
     History,
@@ -75,6 +76,25 @@ class Deploys:
                 ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._seen.time)
             self.derive(series, old, history, ledger, position)
 
+    def hole(self, series: int, new: Hole, position: int) -> None:
+        """Takes the news that an unknown version ran, when the log is at `position`."""
+        old = self._histories.of(self._world.subject_name(series, "service"))
+        ledger = self._histories.ledgers.get(series, BLANK)
+        self.derive(series, old, old, replace(ledger, holes=with_hole(ledger.holes, new)), position)
+
+    def append_hole(self, numbers: list[int], new: Hole) -> None:
+        """For an entry that is set aside, whose hole is newer than all else. No timeline is derived: that may
+        be what failed, and for the whole fleet it would stall the gate."""
+        histories, entry = self._histories, new.entry
+        for series in numbers:
+            ledger = histories.ledgers.get(series, BLANK)
+            ledger = replace(ledger, holes=with_hole(ledger.holes, new))
+            # A service with no timeline has nothing to roll back. Its first deploy brings the hole in.
+            if history := histories.by_series.get(series):
+                ledger = ledger.due_by(self._seen.time)
+                self._store(series, (*history, entry), new.position)
+            histories.put(series, ledger)
+
     def _echoes_in_place(self, service: str, notice: Notice) -> list[Echo]:
         """Entries of `hosts` keep their series through a deploy, unless telemetry names their pods."""
         topology = self._world.topology
@@ -107,13 +127,12 @@ class Deploys:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""
         service, topology = self._world.subject_name(series, "service"), self._world.topology
         census = topology.census(slot := topology.targets["service"][service])
-        history, shown = timeline.arranged(history, ledger.shown)
-        ledger = replace(ledger, shown=shown)
+        history, ledger = timeline.arranged(history, ledger)
         listed = census if topology.lists_instances(slot) else None
         history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self.window_s))
         is_unjudged = any(_is_stale(first, one) for first, one in _periods(history))
         self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
-        if history == old and (series in self._histories.by_series or not shown):
+        if history == old and (series in self._histories.by_series or not ledger.shown):
             return
         self._histories.by_series[series] = history
         self._seen.note(series, position)

@@ -2,11 +2,13 @@
 
 import math
 from collections.abc import Container
+from itertools import groupby
 
 import msgspec
 
 from galewatch.evidence.facts import Facts, unheard
-from galewatch.evidence.variants import UNLABELLED, Origin, family_of, labels_of, origin_of
+from galewatch.evidence.holes import Hole
+from galewatch.evidence.variants import MARKS, UNLABELLED, Origin, family_of, labels_of, origin_of
 from galewatch.policy.aliases import without_port
 from galewatch.policy.catalog import Key
 from galewatch.policy.world import World
@@ -40,6 +42,14 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return min(self.sent_ts, self.time)
 
     @property
+    def is_notice(self) -> bool:
+        """Of a deploy. A marker with no version is none. The mark of an early event hides any other mark, but
+        only a scraped series has markers."""
+        mark = self.variant & MARKS
+        may_be_marker = mark and (mark != MARKS or origin_of(self.variant) != Origin.PLAIN)
+        return bool(self.version or not (may_be_marker and math.isnan(self.value)))
+
+    @property
     def stated_ts(self) -> float:
         """Of a fact. A notification says how its alert stands now, whenever that began."""
         return self.time if origin_of(self.variant) == Origin.ALERT else self.ts
@@ -54,11 +64,11 @@ class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The last look-alike of one family for which there was no room. It may be of any subject."""
+    """The last look-alike of one family, or deploy notice, that was not kept. It may be of any subject."""
 
     signal: str
     family: int | None
-    """None for all past `FAMILIES_MAX`."""
+    """None for all past `FAMILIES_MAX`, and for a deploy notice."""
     position: int
     time: float
 
@@ -104,6 +114,32 @@ class WaitingRoom:
         if len(room) > SUBJECTS_MAX:
             for one in _held(_fresh(room.pop(next(iter(room))), event.time), holding):
                 self._drop(key[0], one)
+
+    def add_notice(self, key: Key, event: Early) -> None:
+        """Of the repeats of one version it keeps the first and the last. So `EVENTS_MAX` notices hold as many
+        versions as a timeline does, and an older one would be forgotten there too."""
+        if not event.is_notice or any(len(name or "") > NAME_CHARACTERS_MAX for name in key):
+            return
+        earlier = old.events if (old := self._find(key, takes=True)) else ()
+        events = sorted({one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.ts)
+        runs = [list(its) for _, its in groupby(events, lambda one: one.version)]
+        kept = [one for run in runs for one in run[:1] + run[1:][-1:]]
+        room = self._rooms.setdefault((key[0], False), {})
+        room[key] = Awaited(key, tuple(kept[-EVENTS_MAX:]))
+        self._expire(event.time)
+        if len(room) > SUBJECTS_MAX:
+            last = max(room.pop(next(iter(room))).events, key=lambda one: one.position)
+            self.lose_notice(key[0], last.position, last.time)
+
+    def lose_notice(self, signal: str, position: int, time: float) -> None:
+        """It may have been of any service that is about to join."""
+        if not (old := self._dropped.get((signal, None))) or old.position < position:
+            self._dropped[signal, None] = Dropped(signal, None, position, time)
+
+    def lost_notice(self, signal: str, time: float) -> Hole | None:
+        """The hole with which a service joins."""
+        lost = self._dropped.get((signal, None))
+        return Hole(lost.time, lost.position) if lost and time - lost.time <= EARLY_S_MAX else None
 
     def admit(self, key: Key, world: World, time: float) -> list[Early]:
         """What was said of a subject that has now joined, under any of its names. What was filed under an

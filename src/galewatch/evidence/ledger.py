@@ -1,7 +1,7 @@
 """What the inventory has said of one service's versions and instances, each thing with its date.
 
-Nothing in it depends on a deploy's notice, which may come before or after any of it. `timeline.py` and
-`verdicts.py` draw the conclusions.
+Nothing of that depends on a deploy's notice, which may come before or after any of it. The ledger also keeps
+the service's holes. `timeline.py` and `verdicts.py` draw the conclusions.
 """
 
 import math
@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from galewatch.evidence.holes import Hole
 from galewatch.evidence.releases import ANY_CONDITION, Waits
 from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.traces import Trace
@@ -134,11 +135,8 @@ class Ledger(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """By slot: `Stay.early`, for those of `joined` that have any."""
     echoes: tuple[Echo, ...] = ()
     """As `lingering`, for instances with no listed version."""
-
-    def fewest_in_a_rollout(self, version: str) -> int:
-        """How many new entries of `hosts` suggest that a version is being rolled out by replacing them. One
-        alone is an ordinary move, unless the inventory follows the deploy."""
-        return 1 if any(one.version == version for one in self.shown) else 2
+    holes: tuple[Hole, ...] = ()
+    """In order of `ts`."""
 
     def with_echoes(self, echoes: list[Echo], time: float) -> "Ledger":
         """One that has returned is kept until no run can still begin before its end."""

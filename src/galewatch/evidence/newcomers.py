@@ -27,15 +27,13 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
     ledger = histories.ledgers.get(histories.series_of(service) or 0, BLANK)
     if not (ledger.joined and (deploys := changes(without_echoes(found.notices)))):
         return False
-    start, fewest = deploys[-1].ts, ledger.fewest_in_a_rollout(deploys[-1].version)
+    start = deploys[-1].ts
     end = start + (found.action.reverts_deploy_within_s or 0)
     joined = {slot: since for slot, since in ledger.joined.items() if start <= since <= end}
-    return len(joined) >= fewest and any(
-        _are_spared(found, census, joined, fewest, symptoms.dated) for census in found.censuses
-    )
+    return bool(joined) and any(_are_spared(found, one, joined, symptoms.dated) for one in found.censuses)
 
 
-def _are_spared(found: Premises, census: Census, joined: dict[int, float], fewest: int, dated: float) -> bool:
+def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated: float) -> bool:
     """One that has sent nothing counts as spared if it was there when the others' bad runs began."""
     world, premise = found.seen.world, census.premise
     signal = world.policy.conditions[premise.condition].signal
@@ -54,7 +52,7 @@ def _are_spared(found: Premises, census: Census, joined: dict[int, float], fewes
             failing += 1
         else:
             spared += bool(own) or joined[slot] < dated
-    return spared >= fewest and failing <= share_of(premise.on_more_than, failing + spared)
+    return spared > 0 and failing <= share_of(premise.on_more_than, failing + spared)
 
 
 def _is_bad(stretches: Sequence[Stretch], samples: int) -> bool:

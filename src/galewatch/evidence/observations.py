@@ -25,8 +25,9 @@ from galewatch.evidence.deploys import Deploys
 from galewatch.evidence.early import Awaited, Dropped, Early, WaitingRoom
 from galewatch.evidence.facts import Facts, Statement
 from galewatch.evidence.histories import Histories
+from galewatch.evidence.holes import Hole
 from galewatch.evidence.ledger import BLANK, Ledger
-from galewatch.evidence.releases import Notice
+from galewatch.evidence.releases import UNKNOWN, Notice
 from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
@@ -313,8 +314,9 @@ class Observations:
 
         return fold_before
 
-    def salvage_facts(self, entry: Entry) -> bool:
-        """Of an entry that is set aside, since a fact may never be stated again. Returns whether it had any.
+    def salvage(self, entry: Entry) -> bool:
+        """Takes the facts and deploy notices of an entry that is set aside, since they may never be stated
+        again. Returns whether the evidence may have changed.
 
         What the gates failed on may fail again here, and must not keep them from passing the entry.
         """
@@ -322,19 +324,34 @@ class Observations:
             resolver = Resolver(Samples.read([entry]))
             resolver.resolve_before(_BEYOND_ALL, self.world)
             samples = resolver.samples
-            rows = samples.facts_among(self.world)
+            rows = samples.statements_among(self.world)
         except Exception:
-            return False
+            with contextlib.suppress(Exception):
+                self._lose_notice(None, Hole(entry.time, entry.first))
+            return True
         for at in rows:
             try:
                 self._hear(samples, at, entry.time)
             except Exception:
                 with contextlib.suppress(Exception):
-                    self._doubt(samples.series.item(at), samples.value.item(at), samples.positions.item(at))
+                    self._doubt(samples, at, entry.time)
         return bool(rows)
 
-    def _doubt(self, series: int, value: float, position: int) -> None:
-        if self.world.present[series] and value in self._holding.get(self.world.signal_of(series), ()):
+    def _lose_notice(self, series: int | None, hole: Hole) -> None:
+        """Of one series of deploys, or with None of any."""
+        if not (signal := self.world.deploy_signal):
+            return
+        if series is None or not self.world.present[series]:
+            self._waiting.lose_notice(signal, hole.position, hole.ts)
+        numbers = self.world.series[signal] if series is None else np.array([series])
+        self.deploys.append_hole(numbers[self.world.present[numbers]].tolist(), hole)
+
+    def _doubt(self, samples: Samples, at: int, time: float) -> None:
+        series, value, position = samples.series.item(at), samples.value.item(at), samples.positions.item(at)
+        signal = samples.strays[position][0] if series == STRAY else self.world.signal_of(series)
+        if signal == self.world.deploy_signal:
+            self._lose_notice(series, Hole(time, position, samples.ts.item(at)))
+        elif self.world.present[series] and value in self._holding.get(self.world.signal_of(series), ()):
             self.set_facts(series, facts.unkept(self.facts.get(series, ()), position), position)
 
     def _awaits_its_turn(self, series: int) -> bool:
@@ -369,7 +386,9 @@ class Observations:
             return None
         if declared.role == "fact" and (renamed := renames.series_by_alias(key, world)) != STRAY:
             self._state(renamed, event, position)
-        elif declared.role != "sample":
+        elif declared.role == "deploy":
+            self._waiting.add_notice(needed_names(key, declared.of), event)
+        elif declared.role == "fact":
             self._waiting.add(needed_names(key, declared.of), event, self._holding.get(key[0], ()))
         elif origin_of(variant) == Origin.ALERT and math.isnan(value):
             self._unjudge(key[0], time, position)
@@ -389,7 +408,10 @@ class Observations:
         """Takes a fact or a deploy when the log is at `position`."""
         policy, signal = self.world.policy, self.world.signal_of(series) or ""
         declared = policy.signals[signal]
-        if declared.role == "deploy" and event.version:
+        if declared.role == "deploy" and event.version in (None, UNKNOWN):
+            if event.is_notice:
+                self.deploys.hole(series, Hole(event.ts, event.position, event.sent_ts), position)
+        elif declared.role == "deploy" and event.version:
             notice = Notice(event.version, event.ts, event.position, event.sent_ts)
             if not repeats.take_if_idle(series, notice, position, self):
                 review_at = self.histories.ledgers.get(series, BLANK).review_at
@@ -452,10 +474,14 @@ class Observations:
             self._forget(signal, slots, position)
         for signal, slots in self._by_signal(touched.joined) if self._waiting else ():
             numbers = world.series[signal][[] if signal in tables.by_signal else slots]
-            doubts = self._waiting.doubts(signal, time)
+            is_deploy = signal == world.deploy_signal
+            doubts = () if is_deploy else self._waiting.doubts(signal, time)
+            hole = self._waiting.lost_notice(signal, time) if is_deploy else None
             for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
                 if doubts and series not in self.facts:
                     self.set_facts(series, doubts, position)
+                if hole:
+                    self.deploys.hole(series, hole, position)
                 for event in self._waiting.admit(key, world, time) if key else ():
                     self._state(series, event, position)
 

@@ -19,6 +19,8 @@ from galewatch.policy.schema import Action, share_of
 VERSION_CHARACTERS_MAX = 1024
 INVENTORY_LAG_S_MAX = 900.0
 """If the inventory names a version later than this after it was replaced, that is no mere catching up."""
+UNKNOWN = "(an unknown version)"
+"""In place of a version, for a hole in the timeline. See `holes.py`."""
 _TOO_LONG = "(too long) "
 
 Shares = Mapping[str, tuple[float, ...]]
@@ -117,6 +119,8 @@ class Notice(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """If later repeats were merged into it, these two are of the last."""
     known_at: int = 2**62
     """Where one of those, or the inventory, named its version, if that was before its own position."""
+    is_unnamed: bool = False
+    """It stands for a notice whose version is not known. It is a hole, unless the inventory has filled it."""
 
     before: Verdict | None = None
     """On the service just before it. None until that has been judged."""
@@ -181,7 +185,8 @@ class Release(msgspec.Struct, frozen=True, gc=False):
     """The version that it would go back to, if the evidence could tell whether that was good."""
     noticed: float = -math.inf
     """If the inventory brought it, and the last deploy with a date was of the same version: that date. Either
-    the inventory was wrong in between, or a person went to and fro."""
+    the inventory was wrong in between, or a person went to and fro. Or the date of an unnamed notice."""
+    is_unnamed: bool = False
 
     @property
     def fresh_from(self) -> float:
@@ -197,6 +202,7 @@ def current_release(
 ) -> Release:
     """`within_s` is how long after its own deploy a version's failure is held against it, unless that is by
     one of the standards in `unheeded`."""
+    notices = _without_empty_holes(notices)
     walk = _Walk(notices[0], within_s, unheeded)
     for event in _with_rollbacks(notices[1:], rollbacks) if rollbacks else notices[1:]:
         if isinstance(event, Rollback):
@@ -204,10 +210,24 @@ def current_release(
         else:
             walk.deploy(event)
     release = walk.release
+    if UNKNOWN in release.skipped:
+        release = replace(release, skipped=tuple(one for one in release.skipped if one != UNKNOWN))
     # A source of the inventory that knows no version gives an empty one.
     if release.in_doubt or release.last_good == "" or (release.last_good or "").startswith(_TOO_LONG):
         return replace(release, last_good=None)
     return release
+
+
+def _without_empty_holes(notices: Sequence[Notice]) -> Sequence[Notice]:
+    """No unknown version ran in a hole of which no sample speaks, so the next notice replaced a known one."""
+    kept = [notices[0]]
+    for notice in notices[1:]:
+        verdict = notice.before
+        is_empty = verdict and verdict.heard is False and not (verdict.failing or verdict.doubted)
+        while is_empty and notice.sent_ts is not None and len(kept) > 1 and kept[-1].version == UNKNOWN:
+            notice = replace(notice, before=kept.pop().before)
+        kept.append(notice)
+    return kept
 
 
 def _with_rollbacks(notices: Sequence[Notice], rollbacks: Sequence[Rollback]) -> list[Notice | Rollback]:
@@ -281,8 +301,14 @@ class _Walk:
             self._came = notice.ts
             if notice.sent_ts is not None:
                 self._dated = new
+            elif notice.is_unnamed:
+                new = replace(new, noticed=notice.ts, is_unnamed=True)
+            elif old.is_unnamed and notice.ts <= old.noticed + INVENTORY_LAG_S_MAX:  # It may be that deploy.
+                new = replace(new, noticed=old.noticed, is_unnamed=True)
             elif notice.version == self._dated.version:
                 new = replace(new, noticed=self._dated.ts)
+        elif notice.version == UNKNOWN:  # It may be another version than the hole before it.
+            new = replace(old, position=notice.position, progress=notice.ts)
         else:
             position = old.position if rollback else min(old.position, notice.first_known)
             new = replace(old, position=position, progress=max(old.progress, notice.progress))
@@ -310,6 +336,8 @@ class _Walk:
         old, verdict = self.release, notice.before or Verdict("", 0, 0, heard=None)
         ts, skipped = -math.inf if notice.sent_ts is None else notice.ts, (*old.skipped, old.version)
         new = Release(notice.version, ts, notice.first_known, progress=notice.progress)
+        if old.version == UNKNOWN:
+            return replace(new, last_good=UNKNOWN, in_doubt=UNKNOWN)
         heard = old.version in self._heard or verdict.heard
         failing, fresh_until = self._conditions(verdict, verdict.failing), old.fresh_from + self._within_s
         is_fresh = old.last_good is not None and notice.ts <= fresh_until
@@ -325,6 +353,8 @@ class _Walk:
             self._ready.discard(old.version)
         elif heard:
             self._heard.add(old.version)
+        if notice.version == UNKNOWN:
+            return new
         if notice.version == old.last_good:  # A person's rollback.
             return replace(new, skipped=skipped)
         if (failing and is_fresh) or has_crashed or heard is False or not was_ready:

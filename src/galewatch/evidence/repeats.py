@@ -39,7 +39,7 @@ def take_if_idle(series: int, new: Notice, position: int, seen: Observations) ->
         crashed_at=last.crashed_at,
         counts_from=last.counts_from,
     )
-    seen.histories.by_series[series] = timeline.arranged((*history, repeat), ledger.shown)[0]
+    seen.histories.by_series[series] = timeline.arranged((*history, repeat), ledger)[0]
     seen.note(series, position)
     return True
 
@@ -55,6 +55,8 @@ def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Observations) 
     service, topology = seen.world.subject_name(series, "service"), seen.world.topology
     slot, rollout = topology.targets["service"][service], ledger.rollouts.get(last.version, NO_ROLLOUT)
     if min(rollout.unready_since, rollout.cut_short_since) < math.inf:
+        return False
+    if ledger.holes and ledger.holes[-1].ts >= last.ts:
         return False
     if ledger.shown and ledger.shown[-1].time >= last.ts:
         return False

@@ -174,14 +174,14 @@ class Samples:
         resolver.samples.annotate(world.deploys_among(resolver.samples.series).tolist(), world.policy.signals)
         return resolver.samples
 
-    def facts_among(self, world: World) -> list[int]:
-        """The rows that state a fact, also of a subject that has no series. The run must be resolved."""
-        signals = {name for name, signal in world.policy.signals.items() if signal.role == "fact"}
+    def statements_among(self, world: World) -> list[int]:
+        """The rows of facts and deploys, also of a subject that has no series. The run must be resolved."""
+        signals = {name for name, signal in world.policy.signals.items() if signal.role != "sample"}
         self.annotate(np.flatnonzero(self.series == STRAY).tolist(), signals)
         numbers = [one for one in np.unique(self.series).tolist() if world.signal_of(one) in signals]
         strays = [position for position, key in self.strays.items() if key[0] in signals]
-        is_fact = np.isin(self.series, numbers) | ((self.series == STRAY) & np.isin(self.positions, strays))
-        rows: list[int] = np.flatnonzero(is_fact).tolist()
+        is_stated = np.isin(self.series, numbers) | ((self.series == STRAY) & np.isin(self.positions, strays))
+        rows: list[int] = np.flatnonzero(is_stated).tolist()
         return rows
 
     def select(self, rows: Integers | NDArray[np.bool_] | slice) -> "Samples":

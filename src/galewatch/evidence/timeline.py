@@ -11,6 +11,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from galewatch.evidence import holes
 from galewatch.evidence.ledger import NO_ROLLOUT, Ledger, Shown
 from galewatch.evidence.releases import INVENTORY_LAG_S_MAX, History, Notice, Verdict, bounded, longest
 from galewatch.evidence.traces import LATE_S
@@ -38,8 +39,11 @@ def with_notice(history: History, new: Notice) -> History:
     return (*history[: place - 1], replace(before, until=-math.inf), new, again, *history[place:])
 
 
-def arranged(history: History, shown: Sequence[Shown]) -> tuple[History, tuple[Shown, ...]]:
-    """The history with the deploys that only the inventory tells of, and the changes that still matter."""
+def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
+    """The history with its holes and the deploys that only the inventory tells of. And the ledger with only
+    the changes and holes that still matter."""
+    shown: Sequence[Shown] = ledger.shown
+    open_holes = holes.still_open(ledger.holes, history)
     dated = [history[0], *(one for one in history[1:] if one.sent_ts is not None)]
     undated = {one.position: one for one in history if one.sent_ts is None}
     found, explained = list(dated), _explanations(dated, shown)
@@ -57,16 +61,19 @@ def arranged(history: History, shown: Sequence[Shown]) -> tuple[History, tuple[S
             place = min(latest, sum(one.ts <= change.time for one in dated))
             ts = min(change.time, dated[place].ts) if place < len(dated) else change.time
             known = undated.get(change.position) or Notice(change.version, ts, change.position)
-            added.append((place, known if known.ts == ts else replace(known, ts=ts)))
+            added.append((place, replace(known, ts=ts, is_unnamed=False)))
     for place, notice in added:
         found.insert(max(place, 1), notice)
+    found = holes.placed(found, open_holes, undated)
     starts = [at for at, one in enumerate(found) if not at or one.version != found[at - 1].version]
     if len(starts) > STINTS_MAX:
         found = found[starts[-STINTS_MAX] :]
         kept = {one.position for one in found[1:]}
         places = (dated[explained[at]] if at in explained else one for at, one in enumerate(shown))
         shown = [one for one, its in zip(shown, places, strict=True) if its.position in kept]
-    return _with_fewer_repeats(found), tuple(shown[-2 * STINTS_MAX :])
+    return _with_fewer_repeats(found), replace(
+        ledger, shown=tuple(shown[-2 * STINTS_MAX :]), holes=open_holes
+    )
 
 
 def _with_final_verdict(notice: Notice, verdict: Verdict | None) -> Notice:

@@ -143,8 +143,8 @@ def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
         if state == one.state == one.leads:
             break
     else:
-        if state == FIRING:
-            rest = _unknown_until_a_run(rest, rule)
+        if state in (FIRING, FORGOTTEN) or run:  # The merged samples may have completed a bad run.
+            rest = unknown_until_a_run(rest, rule)
     stretches += [replace(one, first=max(one.first, math.nextafter(first.heard, math.inf))) for one in rest]
     return replace(
         then,
@@ -156,7 +156,7 @@ def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
     )
 
 
-def _unknown_until_a_run(stretches: list[Stretch], rule: Rule) -> list[Stretch]:
+def unknown_until_a_run(stretches: Sequence[Stretch], rule: Rule) -> list[Stretch]:
     """A machine that began blank is clear with no healthy run, so its merged stretches show no recovery."""
     run, known = 0, len(stretches)
     for at, one in enumerate(stretches):

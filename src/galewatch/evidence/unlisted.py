@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.early import NAME_CHARACTERS_MAX, SUBJECTS_MAX
 from galewatch.evidence.ledger import KEPT_S
-from galewatch.evidence.traces import LATE_S, Trace, traces_in, unread
+from galewatch.evidence.traces import LATE_S, Trace, traces_in, unknown_until_a_run, unread
 from galewatch.evidence.variants import MARKS, Origin, origin_of
 from galewatch.native.table import VARIANTS_MAX, Table
 from galewatch.policy.catalog import STRAY
@@ -68,11 +68,17 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
             if variant in rows or len(rows) < VARIANTS_MAX:
                 rows[variant] = table.with_late_sample(rows[variant], variant, ts, value, position)
                 heard[variant] = max(ts, heard[variant])
-        return [
+        found = [
             replace(trace, heard=heard[variant])
             for variant, row in rows.items()
             for traces in traces_in(table, np.frombuffer(row, table.row_type)).values()
             for trace in traces
+        ]
+        if self.count < SAMPLES_MAX:
+            return found
+        # The samples that gave way may have made it fire.
+        return [
+            replace(one, stretches=tuple(unknown_until_a_run(one.stretches, table.rule))) for one in found
         ]
 
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions import Moment
 from galewatch.evidence.ledger import KEPT_S, Ledger, Stay
-from galewatch.evidence.releases import Headcount, Notice, Proof, Shares, Verdict, bounded, failures
+from galewatch.evidence.releases import UNKNOWN, Headcount, Notice, Proof, Shares, Verdict, bounded, failures
 from galewatch.evidence.traces import (
     DROPPED,
     LATE_S,
@@ -92,6 +92,10 @@ def _last_heard(stay: Stay) -> float:
     return max((trace.heard for trace in all_traces(stay)), default=-math.inf)
 
 
+def _reported_until(stay: Stay, end: float) -> bool:
+    return any(one.heard + 2 * (one.interval_s or USUAL_SCRAPE_S) >= end for one in all_traces(stay))
+
+
 class Testimony(NamedTuple):
     """Of one instance, on one condition."""
 
@@ -151,9 +155,26 @@ class Judge:
         """On the time from the notice that began a stint until a later one, which follows `earlier`."""
         bad_to = self._known_bad(first, notice, earlier)
         found = self._verdict_by(self._speakers(first, notice), first, notice, bad_to)
-        if len(newcomers := self._newcomers(first, notice)) < self._ledger.fewest_in_a_rollout(first.version):
+        if first.version == UNKNOWN:
+            return self._of_hole(found, notice, earlier)
+        if not (newcomers := self._newcomers(first, notice)):
             return found
         return _where_they_agree(found, self._verdict_by(newcomers, first, notice, bad_to))
+
+    def _of_hole(self, found: Verdict, notice: Notice, earlier: Sequence[Notice]) -> Verdict:
+        """A hole is empty, and so not `heard`, only if its listed instances still ran the version before.
+        Those that fell silent may have given way to others that the inventory never listed."""
+        known = next((one.version for one in reversed(earlier) if one.version != UNKNOWN), None)
+        listed = [one for one in self._stays if one.version and one.left > found.start]
+        if found.heard is not False or not listed:
+            return found
+        its = [one for one in listed if one.version == known and one.since < found.end]
+        if any(one.version not in (known, notice.version) and one.since < found.end for one in listed):
+            return replace(found, heard=True)
+        if 2 * sum(_reported_until(one, min(found.end, one.left)) for one in its) > len(its):
+            return found
+        settles_at = found.end + LATE_S
+        return replace(found, heard=None, settles_at=settles_at if settles_at > self._time else -math.inf)
 
     def _newcomers(self, first: Notice, notice: Notice) -> list[Stay]:
         """The entries of `hosts` that came with a deploy, and not with the next. See `newcomers.py`."""
@@ -223,7 +244,8 @@ class Judge:
             )
         )
         heard: bool | None = is_heard or not self.reported < first.ts
-        if not heard and (may_be_heard or first.sent_ts is None):  # An undated stint may have begun sooner.
+        may_be_older = first.sent_ts is None and first.version != UNKNOWN  # The inventory gives no date.
+        if not heard and (may_be_heard or may_be_older):
             heard = None
         return Verdict(
             first.version,

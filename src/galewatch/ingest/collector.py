@@ -31,9 +31,9 @@ _TOO_MUCH_TO_READ = f"is past {limits.UNUSUAL_LABEL_BYTES_MAX >> 20} MiB of long
 def no_version(service: str) -> tuple[str, str]:
     """The key and the text of the notice."""
     return "no version", (
-        f"A deploy notice for the service {service[:100]!r} names no version, so that deploy is never rolled"
-        " back or gone back to. Send it again, with the version as an event's `text` or a log record's body."
-        " This pages once an hour at most, so other services may have sent such notices too"
+        f"A deploy notice for the service {service[:100]!r} names no version, so no rollback goes from, to or"
+        " past that deploy. Send it again with the same time, and the version as an event's `text` or a log"
+        " record's body. This pages once an hour at most, so other services may have sent such notices too"
     )
 
 

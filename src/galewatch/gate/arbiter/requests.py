@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import Plan, declared_params
-from galewatch.evidence.releases import Release, current_release
+from galewatch.evidence.releases import UNKNOWN, Release, current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import Block, Rules
@@ -128,7 +128,7 @@ class Requests:
 
     def _makes_no_sense(self, need: Need, params: Params, release: Release | None) -> Block | None:
         undoes = self._world.policy.actions[need.kind].undoes
-        if release and params["from"] != release.version:
+        if release and release.version not in (params["from"], UNKNOWN):
             return Block("version", f"{need.target} runs {release.version}, not {params['from']}")
         if self._was_rolled_back(need, release):
             return Block("version", f"{need.target} was rolled back, and that is never rolled back")

@@ -12,7 +12,7 @@ import math
 import msgspec
 
 from galewatch.evidence.premises import window
-from galewatch.evidence.releases import Release, current_release
+from galewatch.evidence.releases import UNKNOWN, Release, current_release
 from galewatch.gate.arbiter.cases import Case
 from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.rules import Rules
@@ -112,6 +112,8 @@ class Unremedied:
             return "not ready", "most of its instances are no longer ready, and they show no errors"
         if level.failing_since == NEVER and level.notices[-1].cut_short_since < NEVER:
             return "cut short", "its instances send bad samples, and are replaced before those make a run"
+        if release.is_unnamed:
+            return "cannot tell", "its notice named no version, or was lost"
         if release.noticed > -math.inf:
             return (
                 "cannot tell",
@@ -119,6 +121,8 @@ class Unremedied:
             )
         if level.may_be_old:
             return "cannot tell", "the hosts that came with it show no errors, and the others may not run it"
+        if release.in_doubt == UNKNOWN:
+            return "cannot tell", "an earlier deploy's notice named no version, or was lost"
         if release.in_doubt:
             return "cannot tell", f"the samples do not show whether {release.in_doubt} was good to go back to"
         if release.last_good is None:

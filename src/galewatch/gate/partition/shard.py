@@ -190,7 +190,7 @@ class Shard:
     def salvage_facts(self, entry: Entry) -> bool:
         """As after a patch, the needs that they bear on are only looked at in the next step."""
         self._is_patching = True
-        had_any = self.seen.salvage_facts(entry)
+        had_any = self.seen.salvage(entry)
         self._is_patching = False
         return had_any
 
