@@ -1,6 +1,6 @@
-# 109. Snapshots of five whole machines that are put back lose a stop and repeat a rollback
+# Bug 109: snapshots of five whole machines that are put back lose a stop and repeat a rollback
 
-Found by a model-run tester of suspected losses, after the manual had admitted it. **Fixed where a worker or an archive answers, and for a Kubernetes object that a lost action touched. With only a webhook, no fix exists.**
+Found by a model-run tester of suspected losses, after the manual had admitted it. **Fixed where a worker or an archive answers, and for a Kubernetes object that a lost action touched. With only a webhook, a fence now prevents the repeat, and a lost stop stays lost until then.**
 
 **Why no member can tell.** Take two histories. In one, the machines lose power at T1 and start at T2. In the other they are snapshotted at T1, run on, and are put back at T2.
 Every bit that a member can read at T2 is the same in both, and the first must go on with no person. So only something outside can tell.
@@ -20,15 +20,13 @@ each listed worker for its own (`log/start_check.py`). Until it has compared the
 and not in the executors, because a worker's executor does not restart with the members.
 
 **Kubernetes.** An object bears the id and fence of the last action on it. Before editing over them, the executor looks that id up (`executor/forgotten.py`). If it is this cluster's,
-dates from this generation and is not in the log, a generation begins and the edit is withheld. Comparing fences alone was rejected: they follow log time, so the first new decision passes the lost ones.
+dates from this generation and is not in the log, a generation begins and the edit is withheld. Comparing fences alone was rejected in 0.7.0, where they followed log time. It now backs this up.
 
 **A generation in the future.** A worker that had seen one, numbered by a fast clock, took each new generation for older, and asked for another every 0.5 s.
 The request now names the number to exceed.
 
-**Why a webhook cannot tell.** `settle` answers `void` both for an attempt that it never heard of and for one that it voided before, so only an executed id leaves a trace that can be read.
-To read it the cluster must name the lost id, from the snapshot alone. But the run that was lost began from that same snapshot. It would have asked about that id too, and so voided it, and never executed it.
-Sending a foreseeable id or an old fence with `execute` is issuing the action twice, and breaks the promise that neither is reused. Stopping after every power cut breaks the promise to go on with no person.
-The page does not prevent the repeat. So the tester's case, which has only a webhook, still fails, though no longer in silence.
+**A webhook.** Up to 0.7.0 this entry argued that no fix exists, since `settle` answers only about an id, and the lost ids went with the log. That overlooked the
+other thing that a webhook keeps: its highest fence. A model-run reviewer saw that a restored log can send a lower one on purpose. See [fences that fall](fences-that-fall.md).
 
 **What else is left.** An archive or worker that is silent for 5 s is passed over, since three members must act without them. A worker that is newer than the snapshots is not asked, and calls by itself.
 The archive's sighting, and a restarted worker's, can be a minute old, unless there has been a stop or an election. Snapshots that include memory restart no process, so only the lookouts and the labels see them.
@@ -36,7 +34,7 @@ Kubernetes objects are not searched at a start, so an action on an untouched one
 
 **Tests.** `tests/system/test_snapshots.py`, which also checks that a power cut begins no generation, `tests/log/test_start_check.py`, `tests/actuators/kubernetes/test_forgotten_actions.py`
 and `test_a_log_that_was_away_pages_and_stops_nothing`. The hold, the labels and the future generation each have a test on real processes that failed with that fix taken out.
-The rest is in `tests/known_bugs/test_operations.py`.
+The webhook's part has `tests/gate/test_fences.py`, a test in `test_snapshots.py`, and the simulator's `snapshots_are_put_back`.
 
 **Cost.** Each worker, and the leader if there is an archive, makes two barriers and four small reads a second. The archive gets one small write a minute. Every power cut pages once, and so can a majority's restart if one of them then leads, or a step of three clocks by over 5 s.
 With a dead worker or archive, a leader that has just started holds actions for about 5 s, or 10 s if a sighted entry cannot be read either. An action on a Kubernetes object that bears an earlier one
