@@ -104,14 +104,35 @@ def test_a_vote_waits_for_a_quiet_dependency_and_the_call_does_not(db_fails):
     assert db_fails or max(question.began for question in shop.asked) < shop.time - 6
 
 
-def test_a_finding_is_never_reused_to_act_and_stops_being_waited_for_if_calls_disagree():
+def test_a_yes_that_its_own_survey_contradicts_is_not_cast_and_no_need_waits_for_such_calls():
     shop = Shop()
     think = shop._reasoner.think
     shop._reasoner.think = lambda question: think(question.__class__(**vars(question) | {"suspects": ()}))
     shop.deploy(*USERS[:8])
-    shop.run(12, failing=["db", *USERS])
+    shop.run(20, failing=["db", *USERS])
+    assert {question.need.target for question in shop.asked} == set(USERS[:8]) and not shop.rolled_back()
+    assert {d.subject for d in shop.decisions if d.outcome == "escalated"} == set(USERS[:8])
+    shop.run(15, failing=USERS[:2])
     calls = [(voter.replica, voter.call) for d in shop.decisions if d.action for voter in d.supporters]
-    assert len(shop.rolled_back()) == 8 and len(set(calls)) == len(calls)
+    assert sorted(shop.rolled_back()) == USERS[:2] and len(set(calls)) == len(calls)
+
+
+def test_while_much_fails_for_no_known_reason_a_person_is_paged_and_the_rollback_waits():
+    shop = Shop()
+    shop.deploy("other0")
+    shop.run(30, failing=OTHERS[:16])
+    assert not shop.rolled_back() and any(page.key.startswith("escalated") for page in shop.pages)
+    shop.run(15, failing=OTHERS[:1])
+    assert shop.rolled_back() == ["other0"]
+
+
+@pytest.mark.parametrize(("first", "is_spared"), [(["user1", *OTHERS[:3]], True), (OTHERS[:4], False)])
+def test_an_outages_first_victim_is_spared_if_failures_are_rising_and_one_is_near_it(first, is_spared):
+    shop = Shop()
+    shop.deploy("user0")
+    shop.run(6, failing=["user0", *first])
+    shop.run(10, failing=["db", *USERS])
+    assert shop.rolled_back() == ([] if is_spared else ["user0"])
 
 
 @pytest.mark.parametrize(("calls", "made"), [("eager", 5), ("moderate", 3), ("thrifty", 2)])

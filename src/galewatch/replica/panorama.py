@@ -29,6 +29,7 @@ CHANCES = np.array([0.6, 0.2, 0.08, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01])
 """What share of the fleet may be failing with no deploy, and how likely each is before any evidence."""
 _IS_MOST = SHARES > 0.5
 SPREADING_SHARE, SPREADING_MIN, SPREADS_WITHIN_S = 0.08, 4, 8.0
+RISING_SHARE = 0.02
 FLEET_RARITY = 8.0
 """An outage of everything is so much rarer than one of a given dependency or place."""
 INDEPENDENTS_SLACK = 100.0
@@ -182,6 +183,9 @@ class Look:
         unexplained = set(services[fails & self._is_unexplained].tolist())
         self.is_spreading = self.background >= SPREADING_SHARE and len(unexplained) >= SPREADING_MIN
         """Much fails for no known reason. It may be an outage half begun, and it hides any smaller one."""
+        fresh = sum(ts > witnesses.time - SPREADS_WITHIN_S for ts in self.failing.values())
+        self.is_rising = fresh >= max(SPREADING_MIN, RISING_SHARE * total)
+        """Several services that were not deployed have only just begun to fail, explained or not."""
         claim = f"of {total} services across the fleet that were not just deployed, {failing} are failing"
         itself = Witness("", self.odds_of_most / FLEET_RARITY)
         self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)

@@ -37,3 +37,8 @@ class Stance:
     bearing: Hashable = None
     """That of the survey behind its call and its proposal."""
     sampled_at: list[int] = field(default_factory=list)
+
+    @property
+    def abstains(self) -> bool:
+        """The reasoner said yes to a rollback, although the replica's own survey names another cause."""
+        return bool(self.proposal and self.proposal.act and self.bearing is not None)

@@ -7,7 +7,8 @@ Invariants:
   changed up to that position has been withdrawn, in that report or an earlier one.
 
 A replica reasons about a rollback at once, but holds its vote whenever guilt is not knowable, and withdraws
-it if its survey of other causes comes to say something else.
+it if its survey of other causes comes to say something else. A yes that its own survey contradicts is never
+cast.
 
 Replicas reason ahead of the slot when they can (`foresight.py`), and only as many as it takes (`turns.py`).
 """
@@ -372,7 +373,7 @@ class Stances:
                 self.urgent |= stance.is_told
                 self._withdraw(stance.seat)
                 self.beliefs.stirred.add(stance.seat.need)
-        elif survey.awaits_s and stance.is_told:
+        elif (survey.awaits_s and stance.is_told) or stance.abstains:
             self._hold_back(stance)
         elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
             stance.is_held, stance.is_told, self._outbox.proposals[stance.seat] = False, True, stance.proposal

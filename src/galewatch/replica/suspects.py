@@ -180,7 +180,9 @@ class _Inquiry:
             suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
         if cause := weigh(suspects):
             suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
-        elif self._fleet.is_spreading:
+        elif self._fleet.is_spreading:  # For as long as that lasts, so the slot escalates and pages.
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S, time + DOUBTED_FOR_S)
+        elif self._fleet.is_rising and any(map(_has_failing_witness, suspects)):
             self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
         return Survey(
             tuple(suspects),
@@ -439,6 +441,10 @@ class _Inquiry:
         claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
         claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"
         return Suspect(cause, claim, background, tuple(witnesses)), due
+
+
+def _has_failing_witness(suspect: Suspect) -> bool:
+    return any(one.ratio >= FAILING and not one.is_deployed for one in suspect.witnesses)
 
 
 def _state(reading: Reading, onset: Onset) -> str:
