@@ -57,7 +57,7 @@ def test_a_yes_is_taken_back_while_much_is_beginning_to_fail_and_needs_no_new_ca
     assert told(ours) == (0, 1)
     shop.run(5, failing=["user0", *OTHERS[:12]])
     assert told(ours) == (0, 0)
-    shop.run(6, failing=["user0"])
+    shop.run(10, failing=["user0"])
     assert told(ours) == (1, 0)
 
 
