@@ -73,6 +73,23 @@ def write_request(*series, start=1):
     return snappy(request.SerializeToString())
 
 
+def field(number, content):
+    """A protobuf field of bytes, which must be short."""
+    return bytes([number << 3 | 2, len(content) & 127 | 128, len(content) >> 7]) + content
+
+
+def write_request_2(*series, start=1, more=b""):
+    """The same in remote write 2.0. Each series gets the fields in `more` too."""
+    symbols, encoded = {"": 0}, b""
+    for name, labels, values in series:
+        texts = [text for pair in {"__name__": name, **labels}.items() for text in pair]
+        places = bytes(symbols.setdefault(text, len(symbols)) for text in texts)
+        samples = [{"timestamp": round(1000 * (start + at)), "value": one} for at, one in enumerate(values)]
+        its = remote_write.WriteRequest(timeseries=[{"samples": samples}]).timeseries[0].SerializeToString()
+        encoded += field(5, field(1, places) + its + more)
+    return snappy(b"".join(field(4, text.encode()) for text in symbols) + encoded)
+
+
 def attributes(**values):
     return [{"key": key, "value": {"stringValue": value}} for key, value in values.items()]
 

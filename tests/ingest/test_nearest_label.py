@@ -72,6 +72,14 @@ def scraped(reader, signal, sender, own):
     )
 
 
+def scraped_with_up(reader, signal, sender, own):
+    """Only its target's `up` shows that a `tenant` beside an `exported_namespace` is the scraper's."""
+    if "tenant" in sender and signal == "quota_used":
+        sender = {"job": "probe", "instance": "10.8.0.1:80"} | sender
+        reader.read("up", dict(sender), Origin.SCRAPE)
+    return scraped(reader, signal, sender, own)
+
+
 def point(reader, signal, sender, own):
     points = [{"timeUnixNano": 1, "asInt": 1, "attributes": attributes(**own)}]
     body = encode(metrics({"name": signal, "gauge": {"dataPoints": points}}, **sender))
@@ -79,12 +87,14 @@ def point(reader, signal, sender, own):
 
 
 def record(reader, signal, sender, own):
-    records = [{"eventName": signal, "body": {"intValue": 1}, "attributes": attributes(**own)}]
+    records = [
+        {"timeUnixNano": 1, "eventName": signal, "body": {"intValue": 1}, "attributes": attributes(**own)}
+    ]
     logs = {"resource": {"attributes": attributes(**sender)}, "scopeLogs": [{"logRecords": records}]}
     return Decoded(otlp.decode_logs(encode({"resourceLogs": [logs]}), reader, as_json=True, now=1)).events[0]
 
 
-@pytest.mark.parametrize("route", [scraped, point, record])
+@pytest.mark.parametrize("route", [scraped_with_up, point, record])
 @pytest.mark.parametrize(("signal", "own", "expected"), SERIES)
 def test_a_senders_labels_never_change_the_subject(reader, route, signal, own, expected):
     rng = random.Random(0)

@@ -132,7 +132,8 @@ def test_long_shared_labels_are_read_a_bounded_number_of_times_and_cost_no_other
     monkeypatch.setattr(series, "variant", counted)
     about = {"event.name": "hw_errors", "host": "h1"}
     heavy = attributes(**about, note="x" * (3 << 20))
-    body = logs((heavy, [{}] * 500), (attributes(**about), [line("sound")]))
+    dated = {"timeUnixNano": 1}
+    body = logs((heavy, [dated] * 500), (attributes(**about), [line("sound") | dated]))
     decoded = decode_logs(body, POLICY, as_json=True, now=1)
     assert sum(read) <= 256 << 20
     assert texts(decoded)[-1] == "sound" and len(decoded.events) + decoded.rejected == 501

@@ -30,13 +30,14 @@ from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRI
 from galewatch.ingest.remote_write import WriteRequest
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import running_cluster, samples, small_inventory
-from tests.ingest.decoding import write_request
+from tests.ingest.decoding import write_request, write_request_2
 from tests.monitoring import prometheus
 from tests.programs import eventually
 
 PROTOBUF, JSON = {"Content-Type": "application/x-protobuf"}, {"Content-Type": "application/json"}
 SNAPPY, GZIP = {"Content-Encoding": "snappy"}, {"Content-Encoding": "gzip"}
 VERSION_2 = {"Content-Type": "application/x-protobuf;proto=io.prometheus.write.v2.Request"}
+VERSION_3 = {"Content-Type": 'application/x-protobuf; Proto="io.prometheus.write.v3.Request"'}
 
 
 @pytest.fixture(scope="module")
@@ -269,7 +270,21 @@ def test_a_collectors_default_batch_is_stored_but_for_its_one_wrong_record(clust
     ("path", "body", "headers", "status", "cause"),
     [
         ("/v1/events", lambda: b"", {"Content-Encoding": "br"}, 415, "zstd"),
-        ("/api/v1/write", lambda: snappy(b""), VERSION_2 | SNAPPY, 415, "remote write 1.0"),
+        (
+            "/api/v1/write",
+            lambda: write_request(("up", {}, [1])),
+            VERSION_3 | SNAPPY,
+            415,
+            "v3.Request' is unknown",
+        ),
+        (
+            "/api/v1/write",
+            lambda: write_request(("up", {}, [1])),
+            VERSION_2 | SNAPPY,
+            415,
+            "is not a io.prom",
+        ),
+        ("/api/v1/write", lambda: write_request_2(("up", {}, [1])), PROTOBUF | SNAPPY, 415, "is not a prom"),
         ("/api/v1/write", lambda: snappy(bytes(REMOTE_WRITE_BYTES_MAX + 1)), PROTOBUF | SNAPPY, 413, "limit"),
         ("/v1/metrics", lambda: gzip.compress(bytes(OTLP_BYTES_MAX + 1)), PROTOBUF | GZIP, 413, "limit"),
         ("/v1/metrics", lambda: b"\xff", PROTOBUF, 400, "not OTLP"),

@@ -10,11 +10,11 @@ import msgspec
 from msgspec import field
 
 from galewatch.errors import InvalidInput
+from galewatch.ingest.disputes import NODE_EXPORTER_PORT
 from galewatch.ingest.subjects import NOTHING_KNOWN, first
 from galewatch.policy.schema import Labels
 
 PATH = "/api/v1/targets"
-NODE_EXPORTER_PORT = ":9100"
 
 _PROBE_JOB = re.compile("blackbox|probe")
 _PROBE_URL = re.compile("[?&]target=")

@@ -5,6 +5,7 @@ sample is stored again, and the gate counts it once.
 """
 
 import asyncio
+import re
 import time
 from collections.abc import Callable
 from functools import partial
@@ -18,7 +19,7 @@ from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 from opentelemetry.proto.collector.logs.v1.logs_service_pb2 import ExportLogsServiceResponse
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.bodies import encoding_of, media_type_of, read_body
 from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, authorize_sender, current_names
@@ -27,13 +28,15 @@ from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
 from galewatch.ingest.otlp import decode_logs, decode_metrics
 from galewatch.ingest.recording_rules import RuleDetector
-from galewatch.ingest.remote_write import decode_remote_write
+from galewatch.ingest.remote_write import MESSAGES, VERSION_1, Unsupported, decode_remote_write
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Batch
 
 PROTOBUF, JSON = "application/x-protobuf", "application/json"
 _ENCODINGS_OF_WRITES = "snappy", "x-snappy-framed", "zstd"
 """Under any other, or none, the body is still in the snappy that remote write requires."""
+_PROTO = re.compile(r';\s*proto\s*=\s*"?([^;"]*)', re.IGNORECASE)
+_WRITTEN = "X-Prometheus-Remote-Write-{}-Written"
 DECODE_IN_LINE_BYTES_MAX = 256 << 10
 """A larger body is decoded on a thread, so that it holds up no other request for long."""
 
@@ -46,15 +49,32 @@ _readers = WeakKeyDictionary[Backend, SeriesReader]()
 @routes.post("/api/v1/write")
 async def post_remote_write(request: web.Request) -> web.StreamResponse:
     sender = authorize_sender(request)
-    # Version 2 would parse as an empty request of version 1, and its samples would vanish.
-    if "io.prometheus.write.v2" in request.headers.get("Content-Type", ""):
-        raise web.HTTPUnsupportedMediaType(text="send remote write 1.0: prometheus.WriteRequest")
+    named = _PROTO.search(request.headers.get("Content-Type", ""))
+    proto = named[1].strip() if named else VERSION_1
     snappy, agent = encoding_of(request) not in _ENCODINGS_OF_WRITES, request.headers.get("User-Agent", "")
-    decode = partial(decode_remote_write, rules=_rules, snappy=snappy, agent=agent)
-    collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode)
-    if collected.rejected:
-        raise InvalidInput(collected.complaint)
-    return web.Response(status=204)
+    decode = partial(decode_remote_write, rules=_rules, snappy=snappy, agent=agent, proto=proto)
+    try:
+        collected = await _take(request, sender, REMOTE_WRITE_BYTES_MAX, decode)
+    except Unsupported as error:
+        cause = (
+            f"{error}. Send the Content-Type {PROTOBUF};proto= with {' or '.join(MESSAGES)}, as the body is"
+        )
+        await request.app[BACKEND].warn(
+            "refused_remote_write",
+            f"Remote write from {request.remote} is refused, and its sender drops those samples: {cause}",
+        )
+        raise web.HTTPUnsupportedMediaType(text=cause) from None
+
+    async def answer(_: web.Request) -> web.Response:
+        if collected.rejected:
+            raise InvalidInput(collected.complaint)
+        return web.Response(status=204)
+
+    # A 2.0 sender takes an answer without these counts, even a 400, to mean that nothing was stored.
+    response = await as_json_errors(request, answer)
+    for what, count in ("Samples", len(collected.series)), ("Histograms", 0), ("Exemplars", 0):
+        response.headers[_WRITTEN.format(what)] = str(count)
+    return response
 
 
 @routes.post("/v1/metrics")
@@ -104,8 +124,8 @@ async def _otlp(
 
 
 def _reader_of(backend: Backend) -> SeriesReader:
-    known = backend.settings.policy, backend.names.directory
-    if backend not in _readers or not _readers[backend].suits(*known):
+    known = backend.settings.policy, backend.names.directory, dict[str, float]()
+    if backend not in _readers or not _readers[backend].follow(*known):
         _readers[backend] = SeriesReader(*known)
     return _readers[backend]
 
@@ -119,7 +139,10 @@ async def _take(
     """Stores those of a request's records that are sound, as one batch."""
     backend, intake = request.app[BACKEND], request.app[INTAKE]
     intake.admit(sender)
-    body = await read_body(request, limit)
+    try:
+        body = await read_body(request, limit)
+    except web.HTTPRequestTimeout as error:  # These senders would drop the request after a 408.
+        raise Unavailable(error.text) from None
     await current_names(request)
     reader = _reader_of(backend)
     with intake.room_for(sender, len(body)):

@@ -47,7 +47,9 @@ class Example(msgspec.Struct, omit_defaults=True):
         names = {"service": self.service, "host": self.host, "tenant": self.tenant}
         subject = " on ".join(f"{of} {name!r}" for of, name in names.items() if name)
         subject = f"instance {self.instance!r} of {subject}" if self.instance else subject
-        return f"{self.signal} of {subject}" if subject else f"{self.signal} with no label for its subject"
+        if not subject:
+            return f"{self.signal} with no label for its subject, or with labels that disagree"
+        return f"{self.signal} of {subject}"
 
 
 class UnmatchedView(msgspec.Struct):

@@ -16,8 +16,9 @@ from galewatch.evidence.event import FINER_THAN_SECONDS, Event
 from galewatch.evidence.frame import Rows
 from galewatch.evidence.index import SeriesIndex
 from galewatch.evidence.variants import ENDED, MARKS, Origin
-from galewatch.ingest import limits
+from galewatch.ingest import limits, provenance
 from galewatch.ingest.directory import Directory
+from galewatch.ingest.disputes import Dispute
 from galewatch.ingest.series import PLACED, WRONG, Series, SeriesReader, Traits, traits_of, wrong
 from galewatch.native.library import Floats, Integers
 
@@ -48,6 +49,7 @@ class Collected:
     variants: Integers
     """With their marks."""
     kinships: Integers
+    """With their `provenance`."""
     size: int
     """About how many bytes the events take."""
     rejected: int
@@ -74,6 +76,8 @@ class Collector:
     def __init__(self, source: str, reader: SeriesReader) -> None:
         self._source, self._reader = source, reader
         self.notices: dict[str, str] = {}
+        self._disputes: dict[tuple[int, str], Dispute] = {}
+        """By target and signal."""
         self._added: list[tuple[Series, float, float]] = []
         self._copied_bytes = self._unusual_bytes = self._rejected = 0
         self._first_rejection = ""
@@ -87,6 +91,7 @@ class Collector:
         is_total: bool = False,
         of_point: tuple[str, ...] = (),
         scope: bytes = b"",
+        known: int = 0,
     ) -> Series:
         """A running total gets another name. One that rests at 11 would be over 10 for ever."""
         # Counting characters reads none of them.
@@ -101,13 +106,29 @@ class Collector:
                 " reads it. Send a gauge, a recording rule's rate, or an OTLP delta counter"
             )
             name += ":total"
-        series = self._reader.read(name, labels, origin, text, not is_noticed, of_point, scope)
+        known |= provenance.TOTAL if is_total else 0
+        series = self._reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known)
+        if dispute := series.dispute:
+            # What is not scraped may never come again, so it cannot wait for its target's `up`.
+            is_scraped = origin in (Origin.SCRAPE, Origin.RULE)
+            self._disputes[dispute.target if is_scraped else 0, series.signal] = dispute
         # Each has its own copy of what records share, so this limit cannot wait for `collect`.
         if series.labels:
             if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:
                 return wrong(name, _PAST_THE_ROOM)
             self._copied_bytes += length
         return series
+
+    def refuses_undated(self, name: str, value: float | None) -> bool:
+        """For a record with no time. If it is refused, it is counted and a person is paged."""
+        if self._reader.takes_undated(name, value):
+            return False
+        self.reject(name, "has no time")
+        self.notices["undated_records"] = (
+            f"A log record of {name[:100]!r} has no time, so it is left out: a copy that was sent again would"
+            " pass for another reading. Give each record a `timeUnixNano` or an `observedTimeUnixNano`"
+        )
+        return True
 
     def add(self, series: Series, ts: float, value: float | None) -> None:
         self._added.append((series, ts, np.nan if value is None else value))
@@ -135,6 +156,8 @@ class Collector:
             cause = (series[row].text or "") if is_wrong[row] else cause
             self.reject(series[row].signal, cause, int((~is_kept).sum()))
             series = list(compress(series, is_kept.tolist()))
+        lasting = self._reader.referee.lasting(target for target, _ in self._disputes)
+        self.notices.update(one.notice(at[1]) for at, one in self._disputes.items() if at[0] in lasting)
         left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
         return Collected(
             self._source,
@@ -142,7 +165,7 @@ class Collector:
             ts[is_kept],
             value[is_kept],
             variants[is_kept],
-            traits["kinship"][is_kept].astype(np.int64),
+            traits["kinship"][is_kept],
             int(sizes.sum(where=is_kept)) + len(series) * BYTES_AN_EVENT,
             self._rejected,
             "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),
@@ -157,8 +180,9 @@ class Collector:
         self._check_count(self._rejected)
 
     def check_readable(self, sound: int = 0) -> None:
-        """Raises if records were rejected and none was read. An empty success is too easily overlooked."""
-        if self._rejected and not (sound or self._added):
+        """Raises if records were rejected, none was read and nobody is paged. An empty success is too easily
+        overlooked."""
+        if self._rejected and not (sound or self._added or self.notices):
             raise InvalidInput(f"no record can be read. The first: {self._first_rejection}")
 
     def _check_count(self, count: int) -> None:

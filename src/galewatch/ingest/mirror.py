@@ -5,8 +5,10 @@ attributes, `WhichOneof` and `HasField`. As OTLP asks, unknown fields are ignore
 and a number may be quoted.
 """
 
+import contextlib
 import functools
 from collections.abc import Callable
+from decimal import Decimal
 from typing import Annotated, Any, ClassVar, ForwardRef
 
 import msgspec
@@ -71,6 +73,19 @@ def decoder(message: type[Message]) -> msgspec.json.Decoder[Any]:
 def convert(message: Any, node: Any) -> Any:
     """The mirror of plain JSON."""
     return msgspec.convert(node, _mirrors[_mirror(message)], strict=False, dec_hook=_refuse)
+
+
+def spell_out_integers(message: Any, node: Any) -> None:
+    """Protobuf's JSON allows an integer to be written as `1.8e+18`, which msgspec takes only up to 2^53."""
+    for field in message.fields if isinstance(node, dict) else ():
+        inner = node.get(field.json_name)
+        if field.message_type and inner:
+            for item in inner if isinstance(inner, list) else [inner]:
+                spell_out_integers(field.message_type, item)
+        elif field.cpp_type in (Field.CPPTYPE_INT64, Field.CPPTYPE_UINT64) and isinstance(inner, float | str):
+            with contextlib.suppress(ArithmeticError, ValueError):
+                if abs(number := Decimal(str(inner))) < 2**64 and number == int(number):
+                    node[field.json_name] = int(number)
 
 
 def sift(message: Any, node: Any, reject: Callable[[str, int], None]) -> int:

@@ -11,13 +11,14 @@ import numpy as np
 import xxhash
 from google.protobuf import message
 from opentelemetry.proto.common.v1.common_pb2 import AnyValue, InstrumentationScope, KeyValue
-from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
+from opentelemetry.proto.logs.v1.logs_pb2 import LogRecord, LogsData
 from opentelemetry.proto.metrics.v1 import metrics_pb2
 from opentelemetry.proto.metrics.v1.metrics_pb2 import Metric, MetricsData
 from opentelemetry.proto.resource.v1.resource_pb2 import Resource
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.variants import ENDED, GAP, Origin
+from galewatch.ingest import provenance
 from galewatch.ingest.collector import Collected, Collector, no_version
 from galewatch.ingest.limits import (
     EVENTS_MAX,
@@ -31,7 +32,10 @@ from galewatch.ingest.otlp_records import UNREADABLE, Data, from_json, logs_in
 from galewatch.ingest.series import SAMPLED, Series, SeriesReader, wrong
 from galewatch.ingest.unicode import parse_protobuf
 from galewatch.native.library import Integers
-from galewatch.native.protobuf import POINT, Points, labels_of, scan
+from galewatch.native.protobuf import POINT, Message, Points, labels_of, scan
+
+SEVERITY = "severity"
+"""The label that keeps the severity of a log record whose signal is not declared."""
 
 _DELTA = metrics_pb2.AGGREGATION_TEMPORALITY_DELTA, "AGGREGATION_TEMPORALITY_DELTA"
 _KINDS = {field.name: field.number for field in Metric.DESCRIPTOR.oneofs_by_name["data"].fields}
@@ -109,8 +113,9 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
 
 
 def _points_in_protobuf(body: bytes) -> tuple[Points, Describe]:
-    if (points := scan(body, EVENTS_MAX, is_otlp=True)) is None:
+    if (scanned := scan(body, EVENTS_MAX, Message.OTLP_METRICS)) is None:
         raise too_many_events()
+    points = scanned.points
 
     def parsed(read: Callable[[Any], T], shape: Any, start: int, stop: int) -> T | None:
         check_structure(part := body[start:stop], as_json=False)
@@ -210,33 +215,53 @@ def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float)
     check_size(len(body), OTLP_BYTES_MAX)
     check_structure(body, as_json)
     with _refusing(LogsData):
-        for resource, records in logs_in(body, as_json, partial(collector.reject, "")):
+        for resource, groups in logs_in(body, as_json, partial(collector.reject, "")):
             if isinstance(shared := _attributes_or_cause(resource.attributes), str):
-                collector.reject("", shared, len(records))
+                collector.reject("", shared, sum(len(records) for _, records in groups))
                 continue
-            for record in records:
+            for its_scope, records in groups:
                 try:
-                    own, content = _attributes(record.attributes), _plain(record.body)
-                    text = None if isinstance(content, int | float) else _text(content) or None
+                    scope = _scope(its_scope)
                 except _WRONG_RECORD as error:
-                    collector.reject(record.event_name, _cause(error))
+                    collector.reject("", f"has a scope that {_cause(error)}", len(records))
                     continue
-                name = record.event_name or own.get("event.name") or shared.get("event.name") or "log"
-                signal, labels = reader.declared(name), shared | own
-                # A series' severity changes with its value, and must not make it another series.
-                if record.severity_text and not signal:
-                    labels.setdefault("severity", record.severity_text)
-                ts = (record.time_unix_nano or record.observed_time_unix_nano) / 1e9 or now
-                value = float(content) if isinstance(content, int | float) else None
-                if value is not None and signal and signal.role == "deploy":
-                    value, text = None, str(content).removesuffix(".0")  # A build number.
-                # A record is no copy of a scrape, and comes when it likes.
-                series = collector.read(name, labels, Origin.PLAIN, text, of_point=_news(shared, own))
-                if signal and signal.role == "deploy" and not text:
-                    collector.notices.setdefault(*no_version(series.service or ""))
-                collector.add(series, ts, value)
+                for record in records:
+                    _add_record(record, shared, scope, collector, reader, now)
     collector.check_readable()
     return collector.collect_added()
+
+
+def _add_record(
+    record: LogRecord,
+    shared: Attributes,
+    scope: bytes,
+    collector: Collector,
+    reader: SeriesReader,
+    now: float,
+) -> None:
+    try:
+        own, content = _attributes(record.attributes), _plain(record.body)
+        text = None if isinstance(content, int | float) else _text(content) or None
+    except _WRONG_RECORD as error:
+        collector.reject(record.event_name, _cause(error))
+        return
+    name = record.event_name or own.get("event.name") or shared.get("event.name") or "log"
+    signal, labels = reader.declared(name), shared | own
+    # A series' severity changes with its value, and must not make it another series.
+    if record.severity_text and not signal:
+        labels.setdefault(SEVERITY, record.severity_text)
+    ts = (record.time_unix_nano or record.observed_time_unix_nano) / 1e9
+    value = float(content) if isinstance(content, int | float) else None
+    if not ts and collector.refuses_undated(name, value):
+        return
+    if value is not None and signal and signal.role == "deploy":
+        value, text = None, str(content).removesuffix(".0")  # A build number.
+    # A record is no copy of a scrape, and comes when it likes.
+    known = 0 if ts else provenance.UNDATED
+    series = collector.read(name, labels, Origin.PLAIN, text, False, _news(shared, own), scope, known)
+    if signal and signal.role == "deploy" and not text:
+        collector.notices.setdefault(*no_version(series.service or ""))
+    collector.add(series, ts or now, value)
 
 
 @contextmanager

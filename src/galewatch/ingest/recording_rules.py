@@ -17,6 +17,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.evidence.variants import Origin
 from galewatch.ingest.series import SAMPLED, UP, Traits
 from galewatch.native.library import Floats, Integers
 
@@ -49,6 +50,11 @@ class RuleDetector:
         """Of a target's samples of one metric that were out of step with its `up`."""
         self._shared = _Timeline()
         """Of a metric's samples that several targets had at once."""
+
+    def mark(self, variants: Integers, traits: Traits, ts: Floats) -> None:
+        """Changes the origin in the variants of those rows that are rules."""
+        are_rules = self.are_rules(traits, ts)
+        variants[are_rules] = variants[are_rules] & ~Origin.SCRAPE | Origin.RULE
 
     def are_rules(self, traits: Traits, ts: Floats) -> NDArray[np.bool_]:
         """For each row of a request from Prometheus."""

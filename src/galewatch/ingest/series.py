@@ -2,11 +2,11 @@
 
 Senders repeat the same series at every scrape, and reading labels costs far more than reading a sample.
 A kept meaning is used only while the policy is the same and no name that it rests on has changed in the
-directory, so what is stored never depends on what a gateway has kept.
+directory, so what is stored never depends on which meanings a gateway has kept.
 """
 
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import compress, repeat
 from operator import attrgetter
 from sys import intern
@@ -16,8 +16,9 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.variants import Origin, kinship, scoped, variant
-from galewatch.ingest import limits
+from galewatch.ingest import limits, provenance
 from galewatch.ingest.directory import Directory, buckets_of
+from galewatch.ingest.disputes import Dispute, Referee
 from galewatch.ingest.subjects import NOBODY, Subjects, first
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Policy, Signal
@@ -25,8 +26,8 @@ from galewatch.policy.schema import Policy, Signal
 PLACED_BYTES_MAX = 128 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
-SERIES_BYTES = 350
-NAMES_MAX = 8
+SERIES_BYTES = 380
+NAMES_MAX = 12
 
 PLACED = 1
 """A series' flag: its signal is declared, and its labels name a subject."""
@@ -42,14 +43,14 @@ TRAITS = np.dtype(
         ("version", np.int64),  # Of the directory that it was read under.
         ("target", np.int64),  # A hash of its `job` and `instance`, or 0 if it lacks either.
         ("metric", np.int64),  # A hash of its name.
+        ("kinship", np.int64),  # With its `provenance`.
         ("size", np.uint32),  # Of its names, labels and text.
-        ("flags", np.uint16),
-        ("kinship", np.uint16),
+        ("flags", np.uint32),
         ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
     ]
 )
 Traits = NDArray[np.void]
-_PACKS = [struct.Struct(f"=4qI2H{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
+_PACKS = [struct.Struct(f"=5q2I{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
 """For each number of buckets."""
 _NEVER = -1
 """The version of a meaning that must be read afresh each time."""
@@ -58,8 +59,9 @@ _NEVER = -1
 class Series(Event, gc=False):
     """An event without its time and value."""
 
-    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, WRONG, 0)
+    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, 0, WRONG)
     """One item of `TRAITS`. A request's are joined, and read as columns."""
+    dispute: Dispute | None = None
 
 
 _UNSEEN = Series(0, "")
@@ -78,22 +80,42 @@ def wrong(name: str, cause: str) -> Series:
 class SeriesReader:
     """For one policy's signals and labels, and one directory. Several threads may use it at once."""
 
-    def __init__(self, policy: Policy, directory: Directory) -> None:
+    def __init__(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float] = {}) -> None:
+        """`intervals_s` says how often Prometheus scrapes each job."""
+        self._policy, self._intervals_s = policy, intervals_s
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
-        self._subjects = Subjects(policy.labels, directory)
+        self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
         self._turned_away = 0
 
-    def suits(self, policy: Policy, directory: Directory) -> bool:
-        return directory is self._directory and (policy.labels, policy.signals) == (
+    def follow(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float]) -> bool:
+        """Takes up a newer policy and intervals. False if only a new reader can."""
+        if directory is not self._directory or (policy.labels, policy.signals) != (
             self._names,
             self._signals,
-        )
+        ):
+            return False
+        if intervals_s is not self._intervals_s and intervals_s != self._intervals_s:
+            self._forget()
+        self._policy, self._intervals_s = policy, intervals_s
+        return True
 
     def declared(self, name: str) -> Signal | None:
         return self._signals.get(self._names.signals.get(name, name))
+
+    def takes_undated(self, name: str, value: float | None) -> bool:
+        """Whether a record with no time may be dated at its arrival, so that a resent copy would seem new.
+
+        A sample's copies would make a run, and a late copy of a look-alike's end would end the next one.
+        A copy of its start only holds an action back for longer, and a deploy's repeats its version.
+        """
+        signal = self._names.signals.get(name, name)
+        if not (declared := self._signals.get(signal)) or declared.role == "deploy":
+            return True
+        cautions = (caution for action in self._policy.actions.values() for caution in action.unless)
+        return declared.role == "fact" and any((one.fact, one.equals) == (signal, value) for one in cautions)
 
     def look_up(
         self, keys: Integers, read: Callable[[Integers], Iterable[Series]]
@@ -107,10 +129,12 @@ class SeriesReader:
             return series, traits
         rows = np.flatnonzero(is_stale)
         rows = np.sort(rows[np.unique(keys[rows], return_index=True)[1]])  # One for each series.
+        kept = self._kept
         fresh = dict(zip(keys[rows].tolist(), read(rows), strict=True))
         series = list(map(fresh.get, listed, series))
         stale, traits = traits[rows], traits_of(series)
-        self._keep(fresh, traits[rows], stale)
+        if kept is self._kept:  # Otherwise some of these were read by what has just been forgotten.
+            self._keep(fresh, traits[rows], stale)
         return series, traits
 
     def read(
@@ -122,14 +146,26 @@ class SeriesReader:
         keep: bool = True,
         of_point: tuple[str, ...] = (),
         scope: bytes = b"",
+        known: int = 0,
     ) -> Series:
-        """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's."""
+        """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's.
+
+        `known` is what the caller knows of its `provenance`.
+        """
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
         names, version = self._names, self._directory.version if keep else _NEVER
         signal, target = names.signals.get(name, name), (labels.get("job"), labels.get("instance"))
         declared = self._signals.get(signal)
-        named, reading = self._subjects.read(declared.of, labels, of_point) if declared else (NOBODY, None)
+        if name == "up" and self.referee.hear_up(labels):
+            self._forget()
+        if origin != Origin.ALERT and (interval_s := self._intervals_s.get(target[0] or "")):
+            known |= provenance.of_scrape(interval_s)
+        named, reading, dispute = NOBODY, None, None
+        if declared:
+            reading = self._subjects.reading(labels, of_point)
+            if not (dispute := self.referee.judge(declared.of, reading, of_point)):
+                named, reading = self._subjects.read(declared.of, reading, of_point)
         if declared and reading and any(named):
             labels = reading.labels
             # Storing only the subject costs least. A hash of the rest still tells its series apart.
@@ -137,6 +173,8 @@ class SeriesReader:
             if name != signal:  # Several metrics or alerts may be one signal.
                 labels["__name__"] = name
             scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
+            # One logger may report a fault and another its end, so only facts are told apart by theirs.
+            scope = scope if origin != Origin.PLAIN or declared.role == "fact" else b""
             which = variant(origin, labels, replica, scraper)
             which, kin = scoped(which, scope) if scope else which, kinship(labels, scope)
             service, host, tenant, instance = named
@@ -152,22 +190,25 @@ class SeriesReader:
                 instance,
             )
             flags = PLACED | SAMPLED if declared.role == "sample" else PLACED
+            kin |= known & provenance.SCRAPE if flags & SAMPLED else 0
             size = limits.bytes_in((*named, text))
         else:
             # The policy cannot place this event, so keep all that a person or a later policy would need to.
-            service, host = first(names.service, labels), first(names.host, labels)
-            series = Series(0, signal, service, host, first(names.tenant, labels), None, text, labels or None)
-            which, kin, flags = int(origin), 0, 0
+            service, host, tenant = (first(one, labels) for one in (names.service, names.host, names.tenant))
+            if declared:  # These were found not to be its subject, and the gate would take them for it.
+                service, host, tenant = None if dispute else service, None, None
+            which, kin, flags = int(origin), known | provenance.of_otlp(labels, of_point, scope), 0
+            series = Series(0, signal, service, host, tenant, None, text, labels or None, dispute=dispute)
             size = limits.bytes_in((signal, text, *labels, *labels.values()))
         if size > limits.EVENT_BYTES_MAX:
             return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
         buckets = buckets_of(reading.consulted if reading else ())
-        if len(buckets) > NAMES_MAX:
+        if len(buckets) > NAMES_MAX or dispute:
             buckets, version = set(), _NEVER
         flags |= UP if name == "up" else 0
         target_hash = hash(target) if all(target) else 0
         series.traits = _PACKS[len(buckets)](
-            which, version, target_hash, hash(name), size, flags, kin, *buckets
+            which, version, target_hash, hash(name), kin, size, flags, *buckets
         )
         return series
 
@@ -187,7 +228,10 @@ class SeriesReader:
             self._bytes[placed] += int(sizes[fits].sum())
             self._turned_away += int((is_wanted & ~fits).sum())
         if self._turned_away > 20 * max(len(self._kept), 1):  # Many of those that it has may have ended.
-            self._kept, self._bytes, self._turned_away = {}, [0, 0], 0
+            self._forget()
+
+    def _forget(self) -> None:
+        self._kept, self._bytes, self._turned_away = {}, [0, 0], 0
 
 
 def _bytes_of(traits: Traits) -> Integers:

@@ -7,6 +7,7 @@ The most exact label that a series has decides. If that names nothing known, the
 to a vaguer label would blame an exporter for what it only reports. For the same reason, the *nearest* label
 wins: what a series says of itself outranks what its sender adds, however exact that is. An OTLP point's
 attributes are nearer than its resource's. In a clash, Prometheus puts `exported_` before the series' own.
+Where that does not settle which of two labels is right, `disputes.py` decides.
 """
 
 import re
@@ -81,16 +82,15 @@ class Subjects:
             (self._roles if is_small else self._roles_among)(keys, of_point), self._directory, labels
         )
 
-    def read(self, of: Subject, labels: dict[str, str], of_point: tuple[str, ...]) -> tuple[Named, "Reading"]:
+    def read(self, of: Subject, reading: "Reading", of_point: tuple[str, ...]) -> tuple[Named, "Reading"]:
         """The subject, and the reading whose `labels` then tell the series from others of that subject.
 
         Which those are is a part of the stored formats, so it does not depend on which label was nearest.
         They are what is left of a flat list of the same labels, if that names the same subject.
         """
-        reading = self.reading(labels, of_point)
         if reading.roles.outer.keys().isdisjoint(of_point):
             return reading.take(of), reading
-        flat = self.reading(self._flattened(of, labels, of_point))
+        flat = self.reading(self._flattened(of, reading.labels, of_point))
         named, named_flat = reading.take(of), flat.take(of)
         flat.consulted = reading.consulted = reading.consulted + flat.consulted
         return named, flat if any(named) and named[:3] == named_flat[:3] else reading
@@ -166,6 +166,16 @@ class Reading:
         if named[0] and service_key:
             del labels[service_key]
         return named
+
+    def forget(self, role: str) -> None:
+        """The label that has this role is not to name the subject."""
+        blank: dict[str, Any] = {role: "", "are_ids": False}
+        self.roles = self.roles._replace(**blank)
+
+    def known_host(self, name: str) -> str | None:
+        """The id of the inventory's host that has this name, alias or address."""
+        self.consulted.append(host := self._host(name))
+        return host if host in self._directory.hosts else None
 
     def _forget_outranked(self, of: Subject, prefix: str) -> list[str]:
         """Takes the roles from those labels that describe the sender, where a nearer one names another.
@@ -317,8 +327,7 @@ class Reading:
         return self._directory.host(name)
 
     def _is_host(self, name: str) -> bool:
-        self.consulted.append(host := self._host(name))
-        return host in self._directory.hosts
+        return self.known_host(name) is not None
 
 
 def first(keys: Sequence[str], labels: Mapping[str, str]) -> str | None:

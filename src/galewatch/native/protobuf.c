@@ -5,9 +5,11 @@
 
 #include <math.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 
-enum { MALFORMED = -1, TOO_MANY = -2 };
+enum { MALFORMED = -1, TOO_MANY = -2, OTHER_MESSAGE = -3, NO_MEMORY = -4 };
+enum { WRITE_1, WRITE_2, OTLP_METRICS };
 enum { VARINT = 0, FIXED64 = 1, BYTES = 2, FIXED32 = 5 };
 #define TAG(number, wire_type) ((number) << 3 | (wire_type))
 
@@ -29,6 +31,7 @@ typedef struct {
     const uint64_t *seed;
     Point *points;
     int64_t count, room, error;
+    int64_t *skipped;  // Counts remote write 2.0's histograms, and then its exemplars.
 } Scan;
 
 typedef struct {
@@ -96,17 +99,39 @@ static void add(Scan *scan, const Point *point) {
     else scan->points[scan->count++] = *point;
 }
 
-// Prometheus remote write 1.0
+// Prometheus remote write
 
 #define STALE_MARKER 0x7ff0000000000002
 
-static void scan_time_series(Scan *scan, Span series) {
+// Version 2.0 sends each string once, and labels as pairs of places in that table.
+typedef struct {
+    uint64_t *hashes;
+    uint64_t count;
+} Symbols;
+
+// A place outside the table gets a hash too. Python then reads that series, and leaves it out.
+static uint64_t hash_symbol(const Scan *scan, uint64_t hash, const Symbols *symbols, uint32_t place) {
+    return mix(scan, hash, place < symbols->count ? symbols->hashes[place] : 1);
+}
+
+// `symbols` is null for version 1.0.
+static void scan_time_series(Scan *scan, Span series, const Symbols *symbols) {
     enum { LABEL = TAG(1, BYTES), SAMPLE = TAG(2, BYTES), VALUE = TAG(1, FIXED64), MS = TAG(2, VARINT) };
+    enum { PLACES = TAG(1, BYTES), PLACE = TAG(1, VARINT), HISTOGRAM = TAG(3, BYTES), EXEMPLAR = TAG(4, BYTES) };
     const int64_t first = scan->count;
-    uint64_t key = 0;
+    uint64_t key = 0, place;
     Field field, part;
     FOR_FIELDS(field, series) {
-        if (field.tag == LABEL) key = hash_more(scan, key, field.bytes);
+        if (!symbols) {
+            if (field.tag == LABEL) key = hash_more(scan, key, field.bytes);
+        } else if (field.tag == PLACES) {
+            for (Span rest = field.bytes; rest.start < rest.stop; key = hash_symbol(scan, key, symbols, place))
+                if (!read_varint(scan, &rest, &place)) scan->error = MALFORMED;
+        } else if (field.tag == PLACE) {
+            key = hash_symbol(scan, key, symbols, field.number);
+        } else if (field.tag == HISTOGRAM || field.tag == EXEMPLAR) {
+            scan->skipped[field.tag == EXEMPLAR]++;
+        }
         if (field.tag != SAMPLE) continue;
         Point point = {.message = series};
         FOR_FIELDS(part, field.bytes) {
@@ -120,9 +145,32 @@ static void scan_time_series(Scan *scan, Span series) {
     for (int64_t row = first; row < scan->count; row++) scan->points[row].key = key;
 }
 
-static void scan_write_request(Scan *scan, Span request) {
+// Protobuf skips unknown fields, so any other message would pass for an empty request.
+static void check_message(Scan *scan, Span request, int has_known_field) {
+    if (!scan->error && !has_known_field && request.start < request.stop) scan->error = OTHER_MESSAGE;
+}
+
+static void scan_write_1(Scan *scan, Span request) {
+    enum { SERIES = TAG(1, BYTES), METADATA = TAG(3, BYTES) };
+    int has_known_field = 0;
     Field field;
-    FOR_FIELDS(field, request) if (field.tag == TAG(1, BYTES)) scan_time_series(scan, field.bytes);
+    FOR_FIELDS(field, request) {
+        has_known_field |= field.tag == SERIES || field.tag == METADATA;
+        if (field.tag == SERIES) scan_time_series(scan, field.bytes, NULL);
+    }
+    check_message(scan, request, has_known_field);
+}
+
+static void scan_write_2(Scan *scan, Span request) {
+    enum { SYMBOL = TAG(4, BYTES), SERIES = TAG(5, BYTES) };
+    Symbols symbols = {malloc((request.stop / 2 + 1) * sizeof(uint64_t)), 0};  // A field takes two bytes or more.
+    if (!symbols.hashes) scan->error = NO_MEMORY;
+    int has_series = 0;
+    Field field;
+    FOR_FIELDS(field, request) if (field.tag == SYMBOL) symbols.hashes[symbols.count++] = hash_more(scan, 2, field.bytes);
+    FOR_FIELDS(field, request) if (field.tag == SERIES) has_series = 1, scan_time_series(scan, field.bytes, &symbols);
+    check_message(scan, request, has_series || symbols.count);
+    free(symbols.hashes);
 }
 
 // OTLP. A metric's kind is the number of the field that holds its data.
@@ -196,12 +244,13 @@ static void scan_metrics_data(Scan *scan, Span request) {
     }
 }
 
-// Returns how many points it found, or MALFORMED, or TOO_MANY for `room`.
+// Returns how many points it found, or an error such as TOO_MANY for `room`.
 int64_t protobuf_scan(
-    const uint8_t *body, uint32_t size, int64_t is_otlp, const uint64_t seed[2], Point *points, int64_t room
+    const uint8_t *body, uint32_t size, int64_t message, const uint64_t seed[2], Point *points, int64_t room,
+    int64_t skipped[2]
 ) {
-    Scan scan = {.body = body, .seed = seed, .points = points, .room = room};
-    (is_otlp ? scan_metrics_data : scan_write_request)(&scan, (Span){0, size});
+    Scan scan = {.body = body, .seed = seed, .points = points, .room = room, .skipped = skipped};
+    (message == OTLP_METRICS ? scan_metrics_data : message == WRITE_2 ? scan_write_2 : scan_write_1)(&scan, (Span){0, size});
     return scan.error ? scan.error : scan.count;
 }
 

@@ -4,9 +4,11 @@ A point's `key` is a 64-bit hash of all that names its series, keyed afresh in e
 It is not cryptographic, and need not be: whoever may send a sample may name any series.
 """
 
+import enum
 import secrets
 from collections.abc import Iterator
 from ctypes import c_char_p, c_int64, c_uint32, c_void_p
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,32 +38,54 @@ POINT = np.dtype(
 )
 Points = NDArray[np.void]
 
-_MALFORMED, _TOO_MANY = -1, -2
+_MALFORMED, _TOO_MANY, _OTHER_MESSAGE, _NO_MEMORY = -1, -2, -3, -4
 _END_OF_TEXT, _END_OF_SERIES, _NOT_PLAIN = "\0\1\2"
 _USUAL_POINT_BYTES_MIN = 16
 _SEED = secrets.token_bytes(16)
-_scan = kernel("protobuf_scan", c_char_p, c_uint32, c_int64, c_char_p, c_void_p, c_int64)
+_scan = kernel("protobuf_scan", c_char_p, c_uint32, c_int64, c_char_p, c_void_p, c_int64, c_void_p)
 _labels = kernel("protobuf_labels", c_char_p, c_void_p, c_int64, c_int64, c_void_p)
 
 
-def scan(body: bytes, most: int, *, is_otlp: bool) -> Points | None:
-    """None if there are more than `most`."""
+class Message(enum.IntEnum):
+    WRITE_1 = 0
+    WRITE_2 = 1
+    OTLP_METRICS = 2
+
+
+class OtherMessage(Malformed):
+    """The body is protobuf, and has no field of the remote-write message that it was said to be."""
+
+
+class Scanned(NamedTuple):
+    points: Points
+    histograms: int
+    """Remote write 2.0's native ones, which are skipped as its exemplars are."""
+    exemplars: int
+
+
+def scan(body: bytes, most: int, message: Message) -> Scanned | None:
+    """None if there are more than `most` points."""
     if len(body) >= 2**32:
         raise OverflowError("a span has 32 bits")
     for room in min(len(body) // _USUAL_POINT_BYTES_MIN, most), most:
-        points = np.empty(room, POINT)
-        count = _scan(body, len(body), is_otlp, _SEED, points.ctypes.data, room)
+        points, skipped = np.empty(room, POINT), np.zeros(2, np.int64)
+        count = _scan(body, len(body), message, _SEED, points.ctypes.data, room, skipped.ctypes.data)
         if count == _MALFORMED:
             raise Malformed("its protobuf is cut short or damaged")
+        if count == _OTHER_MESSAGE:
+            raise OtherMessage("it has none of that message's fields")
+        if count == _NO_MEMORY:
+            raise MemoryError("no room for a request's symbols")
         if count != _TOO_MANY:
-            return points[:count]
+            return Scanned(points[:count], *skipped.tolist())
     return None
 
 
 def labels_of(body: bytes, points: Points, most: int) -> Iterator[dict[str, str] | None]:
     """Each point's own labels, or None unless they are at most so many plain strings.
 
-    The points must come from `scan` of this body. Bytes that are not UTF-8 become U+FFFD.
+    The points must come from `scan` of this body, as any message but `WRITE_2`.
+    Bytes that are not UTF-8 become U+FFFD.
     """
     starts, stops = points["message"].T
     if stops.max(initial=0) > len(body):

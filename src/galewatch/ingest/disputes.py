@@ -1,0 +1,210 @@
+"""Series whose labels name two different subjects, and what decides between them.
+
+`subjects.py` lets what a series says of itself outrank what its sender adds. But a label does not always show
+who wrote it: Prometheus renames only the labels that clash, and a Collector stamps its own `host.name` on the
+targets that it scrapes. Two things still tell. A target's `up` has exactly the labels that the scraper adds,
+and a Collector's receiver names its target in a way of its own. Where neither does, the series is *disputed*:
+it is stored with no subject, and a person is paged.
+
+Each gateway goes by the `up` series that it has seen itself.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+from typing import NamedTuple
+
+from galewatch.ingest.directory import Directory
+from galewatch.ingest.subjects import Reading
+from galewatch.policy.aliases import without_port
+from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
+from galewatch.policy.schema import Labels, Subject
+
+NODE_EXPORTER_PORT = ":9100"
+TARGETS_MAX = 500_000
+REQUESTS_BEFORE_A_PAGE = 3
+"""A target's `up` may come in a later request than its other series."""
+
+_DETECTED_HOST = "host.name"
+"""A Collector's resource detection puts the Collector's own host here, whatever the resource describes."""
+_SERVER = "server.address", "net.host.name"
+"""Where a Collector's receiver puts the host that it read from, and the earlier name for that."""
+_LOOPBACK = re.compile(r"localhost|127\.[\d.]+|0\.0\.0\.0|::1?")
+
+Rivals = tuple[str, str]
+"""The names of two labels that disagree."""
+
+
+class Dispute(NamedTuple):
+    target: int
+    """A hash of the scrape target, or 0 if there is none."""
+    of: Subject
+    labels: str
+    """The two that disagree, for a person."""
+
+    def notice(self, signal: str) -> tuple[str, str]:
+        """The key and the text of the page."""
+        return f"disputed {signal}", (
+            f"The labels {self.labels} disagree about the {self.of} that a series of {signal[:100]!r} is"
+            " about, so it leads to no action. Drop the wrong one, or leave it out of the policy's `labels`."
+            " If a scraper adds one of them, sending its target's `up` may be enough to tell"
+        )
+
+
+class Referee:
+    """For one policy's labels, and one directory."""
+
+    def __init__(self, names: Labels, directory: Directory) -> None:
+        self._directory, self._reads_addresses = directory, bool(names.address)
+        self._watched = {*spelt(names.tenant), *spelt(names.host), *spelt(names.node)}
+        self._added: dict[int, tuple[int, ...]] = {}
+        """For each target: hashes of the watched labels of its `up`, by name and by name and value."""
+        self._relied_on = set[int]()
+        """The targets whose `up`, or the lack of it, has been consulted."""
+        self._requests = Counter[int]()
+        """For each target: how many requests have had a disputed series of it since its `up` came."""
+
+    def hear_up(self, labels: dict[str, str]) -> bool:
+        """Returns whether all that has been read so far must be read again."""
+        if not (target := _target_of(labels)):
+            return False
+        pairs = [(key, labels[key]) for key in sorted(self._watched.intersection(labels))]
+        added = _shared(tuple(hash(part) for pair in pairs for part in (pair[0], pair)))
+        has_changed = target in self._relied_on and self._added.get(target) != added
+        if is_full := len(self._added) >= TARGETS_MAX and target not in self._added:
+            self._added.clear()
+        if has_changed or is_full:
+            self._relied_on.clear()
+        if self._added.get(target) != added:
+            self._added[target] = added
+            self._requests.pop(target, None)
+        return has_changed or is_full
+
+    def lasting(self, targets: Iterable[int]) -> set[int]:
+        """Takes the disputed targets of one request, and returns those that have had time to be settled."""
+        if len(self._requests) >= TARGETS_MAX:
+            self._requests.clear()
+        self._requests.update(targets := set(targets))
+        return {one for one in targets if not one or self._requests[one] >= REQUESTS_BEFORE_A_PAGE}
+
+    def judge(self, of: Subject, reading: Reading, of_point: tuple[str, ...]) -> Dispute | None:
+        """Takes its role from a label that proves to describe only the sender. None if no dispute is left."""
+        if of == "service":
+            return None
+        judge = self._about_tenant if of == "tenant" else self._about_host
+        if not (rivals := judge(reading, of_point)):
+            return None
+        shown = " and ".join(f"{key}={reading.labels[key][:100]!r}" for key in rivals)
+        return Dispute(_target_of(reading.labels), "tenant" if of == "tenant" else "host", shown)
+
+    def _about_tenant(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
+        """An `exported_namespace` outranks a `tenant` only if the scraper added that."""
+        labels, tenant, namespace = reading.labels, reading.roles.tenant, reading.roles.namespace
+        if not tenant or namespace.count(EXPORTED) <= tenant.count(EXPORTED):
+            return None
+        scrapers = labels.get(reading.roles.outer[namespace])
+        if (tenant in of_point) != (namespace in of_point) or scrapers == labels[namespace]:
+            return None
+        if labels[tenant] == labels[namespace]:
+            return None
+        is_added = self._is_added(tenant, labels)
+        if is_added is False:
+            reading.forget("namespace")
+        # With no `up`, a tenant that is named as the scraper's own namespace is taken for the scraper's.
+        return (tenant, namespace) if is_added is None and labels[tenant] != scrapers else None
+
+    def _about_host(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
+        target = self._scraped_by_collector(reading, of_point)
+        if target and (rivals := self._drop_stamp(reading, target, of_point)):
+            return rivals
+        roles, labels = reading.roles, reading.labels
+        if not (key := roles.host or roles.node):
+            return None
+        for rival in self._rivals_of(key, reading, target, of_point):
+            if (host := reading.known_host(labels[key])) in (None, reading.known_host(labels[rival]) or host):
+                continue
+            is_added, is_rival_added = self._is_added(key, labels), self._is_added(rival, labels)
+            if rival.count(EXPORTED) > key.count(EXPORTED):
+                if is_added is not True:
+                    return key, rival
+            elif rival == roles.node and is_added and is_rival_added is False:
+                reading.forget("host")
+                return None
+            elif is_added is not False or is_rival_added is False:
+                return key, rival
+        return None
+
+    def _rivals_of(self, key: str, reading: Reading, target: str, of_point: tuple[str, ...]) -> Iterator[str]:
+        """The labels that must not name another host than `key` does, since nearness cannot choose."""
+        roles, labels = reading.roles, reading.labels
+        places = [one for one in (roles.node, roles.address) if one and one != key]
+        if key not in of_point and any(one in of_point for one in places):
+            return
+        places = [one for one in places if (one in of_point) == (key in of_point)]
+        if exported := [one for one in places if one.count(EXPORTED) > key.count(EXPORTED)]:
+            # These outrank `key` as the scraper's. But it cannot be if the scraper says that it is elsewhere.
+            for one in exported:
+                scrapers = reading.known_host(labels.get(roles.outer[one], ""))
+                if scrapers not in (None, reading.known_host(labels[key])):
+                    yield one
+            return
+        if key.startswith(EXPORTED):
+            return
+        if self._reads_addresses and key not in of_point and (key == _DETECTED_HOST or target):
+            places += [one for one in (INSTANCE_ID, *_SERVER) if labels.get(one) and one not in of_point]
+        for one in places:
+            # A central exporter's `instance` is its own host, and no rival. A node exporter has no other.
+            is_central = one == roles.address and not labels[one].endswith(NODE_EXPORTER_PORT)
+            if (key == _DETECTED_HOST or not is_central) and not _is_loopback(labels[one]):
+                yield one
+
+    def _scraped_by_collector(self, reading: Reading, of_point: tuple[str, ...]) -> str:
+        """The target's address, if the resource is one that a Collector's Prometheus receiver made."""
+        labels = reading.labels
+        address = labels.get(INSTANCE_ID, "") if self._reads_addresses and INSTANCE_ID not in of_point else ""
+        is_target = address and without_port(address) in map(labels.get, _SERVER)
+        return address if is_target and not _is_loopback(address) else ""
+
+    def _drop_stamp(self, reading: Reading, target: str, of_point: tuple[str, ...]) -> Rivals | None:
+        """Reads a scraped target as Prometheus would send it: by its address, with no Collector's host."""
+        labels, roles = reading.labels, reading.roles
+        reading.consulted.append(target)
+        hosts = {host} if (host := reading.known_host(target)) else self._directory.hosts_of(target)
+        if roles.host == _DETECTED_HOST and roles.host not in of_point:
+            stamp = reading.known_host(labels[roles.host])
+            if stamp in hosts:
+                return None
+            if stamp and not (hosts or roles.node or roles.address or roles.pod):
+                return roles.host, INSTANCE_ID  # The Collector may be an agent on the target's host, or not.
+            reading.forget("host")
+        if not (reading.roles.host or roles.node or roles.address):
+            reading.roles = reading.roles._replace(address=INSTANCE_ID)
+        return None
+
+    def _is_added(self, key: str, labels: dict[str, str]) -> bool | None:
+        """Whether the scraper added this label. None if its target's `up` does not tell."""
+        if key not in self._watched or not (target := _target_of(labels)):
+            return None
+        if len(self._relied_on) < TARGETS_MAX:
+            self._relied_on.add(target)
+        if (added := self._added.get(target)) is None:
+            return None
+        return True if hash((key, labels[key])) in added else None if hash(key) in added else False
+
+
+@lru_cache(1 << 16)
+def _shared(hashes: tuple[int, ...]) -> tuple[int, ...]:
+    """The targets on one node have the same labels, and keep one copy of them."""
+    return hashes
+
+
+def _target_of(labels: dict[str, str]) -> int:
+    job = labels.get("job") or labels.get("service.name")
+    address = labels.get("instance") or labels.get(INSTANCE_ID)
+    return hash((job, address)) if job and address else 0
+
+
+def _is_loopback(address: str) -> bool:
+    """Such an address means the scraper's own host, whichever host the inventory may have under it."""
+    return bool(_LOOPBACK.fullmatch(without_port(address)))
