@@ -97,7 +97,7 @@ class UrlSource(_Polled):
         if not self._is_prometheus:
             return super()._parse(text, logged, policy)
         fleet = Table(prometheus.inventory_of(text, logged, policy.labels, self._memory, time.monotonic()))
-        fleet.is_inferred = True
+        fleet.is_inferred, fleet.scrape_intervals_s = True, self._memory.intervals_s
         return fleet
 
     async def close(self) -> None:

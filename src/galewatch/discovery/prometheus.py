@@ -19,7 +19,7 @@ from galewatch.actuators.kubernetes import is_protected
 from galewatch.discovery.instances import Listing, Placed, Roll, Seen, ready_among
 from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S
 from galewatch.discovery.table import Table
-from galewatch.discovery.targets import Target, parse_targets
+from galewatch.discovery.targets import Target, intervals_of, parse_targets
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.schema import Labels
@@ -34,6 +34,8 @@ class Memory:
         """For a subject's label: the targets that last had it."""
         self.instances: dict[str, dict[str, Seen]] = {}
         """By service."""
+        self.intervals_s: dict[str, float] = {}
+        """By job."""
 
 
 def inventory_of(
@@ -42,7 +44,8 @@ def inventory_of(
     """A target that is down still counts: it is a part of the fleet that fails. It updates `memory`."""
     memory = memory or Memory()
     reading = _Reading(logged, names, memory, now)
-    inventory = reading.inventory(parse_targets(text))
+    inventory = reading.inventory(targets := parse_targets(text))
+    reading.after.intervals_s = intervals_of(targets)
     vars(memory).update(vars(reading.after))
     return inventory
 

@@ -47,6 +47,8 @@ class Table:
         """Services that the source says have no more instances than it lists, however few those are."""
         self.is_inferred = False
         """It is made from scrape targets, so a subject that has none just now may still exist."""
+        self.scrape_intervals_s: dict[str, float] = {}
+        """Of those targets, by job."""
         if inventory:
             self.apply(Patch(inventory.hosts, inventory.tenants, inventory.services))
 

@@ -4,7 +4,9 @@ Budgets are shares of the hosts, so a target makes a host only of what is one. A
 object of a probe each have an address too, and there are many more of them than of machines.
 """
 
+import math
 import re
+from collections.abc import Iterable
 
 import msgspec
 from msgspec import field
@@ -19,6 +21,8 @@ PATH = "/api/v1/targets"
 _PROBE_JOB = re.compile("blackbox|probe")
 _PROBE_URL = re.compile("[?&]target=")
 _HOST_JOB = re.compile("node[-_]?exporter|kubelet")
+_UNITS_S = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800, "y": 31_536_000}
+_DURATION_PART = re.compile(rf"(\d{{1,9}})({'|'.join(_UNITS_S)})")
 
 
 class _Discovered(msgspec.Struct, gc=False):
@@ -38,6 +42,17 @@ class Target(msgspec.Struct, rename="camel", gc=False):
     discovered_labels: _Discovered = field(default_factory=_Discovered)
     scrape_url: str = ""
     health: str = ""
+    scrape_interval: str = ""
+    """Such as `1m30s`. Prometheus before 2.30 gives none."""
+
+    @property
+    def interval_s(self) -> float:
+        """0 if it is not known."""
+        if _DURATION_PART.sub("", self.scrape_interval):
+            return 0.0
+        return sum(
+            int(count) * _UNITS_S[unit] for count, unit in _DURATION_PART.findall(self.scrape_interval)
+        )
 
     @property
     def job(self) -> str:
@@ -88,6 +103,14 @@ class Target(msgspec.Struct, rename="camel", gc=False):
         if self.health == "down" or self.discovered_labels.pod_ready == "false":
             return False
         return True if self.is_scraped else None
+
+
+def intervals_of(targets: Iterable[Target]) -> dict[str, float]:
+    """How often each job is scraped. Where its targets differ it is the fastest, which delays none."""
+    intervals_s: dict[str, float] = {}
+    for one in {(one.job, one.scrape_interval): one for one in targets if one.job}.values():
+        intervals_s[one.job] = min(one.interval_s, intervals_s.get(one.job, math.inf))
+    return {job: interval_s for job, interval_s in sorted(intervals_s.items()) if interval_s}
 
 
 class _Data(msgspec.Struct, rename="camel"):

@@ -14,7 +14,7 @@ from functools import partial
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frame import Rows, pack_frame
 from galewatch.evidence.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.actions import Act
@@ -61,7 +61,7 @@ class Rehearsal:
         self._ties = itertools.count()
         self._step_at = start
         self._found(policy, inventory)
-        self._series = SeriesIndex(self._gate.world.catalog, policy.signals, policy.labels)
+        self.series = SeriesIndex(self._gate.world.catalog, policy.signals, policy.labels)
 
     def _found(self, policy: Policy, inventory: Inventory) -> None:
         gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]
@@ -83,8 +83,15 @@ class Rehearsal:
 
     def send(self, events: list[Event]) -> None:
         """Logs one batch, now."""
-        frame = pack_frame([self._series.rows(events)])
-        self._append(Kind.EVENTS, frame, len(events), [Batch(len(events))], [])
+        self.send_rows(self.series.rows(events))
+
+    def send_rows(self, rows: Rows) -> None:
+        if count := len(rows.series):
+            self._append(Kind.EVENTS, pack_frame([rows]), count, [Batch(count)], [])
+
+    def warn(self, key: str, summary: str) -> None:
+        """As a gateway does."""
+        self._record(records.Warn(key, summary))
 
     def replay(self, entry: Entry) -> None:
         """Logs a stored entry's events again, at the time at which they were stored."""

@@ -13,6 +13,7 @@ import msgspec
 from galewatch.client import Client
 from galewatch.gate.decisions import Decision
 from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.lab.replay.reread import Rereader, directory_of
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
@@ -51,6 +52,8 @@ class Findings(msgspec.Struct, frozen=True):
     decisions: list[Decision]
     """The candidate's. Their positions are the replay's own, and their times are log time."""
     pages: list[str]
+    doubts: list[str]
+    """Where the log lacks what the candidate would read, so that it may act otherwise than is shown."""
 
 
 async def read_world(client: Client) -> World:
@@ -81,21 +84,40 @@ async def read_entries(client: Client, window: Window) -> AsyncIterator[Entry]:
             position = entry.last + 1
 
 
+class _Side(Rehearsal):
+    """A cluster that has had one policy all along, in its gateways too."""
+
+    def __init__(self, world: World, policy: Policy, start: float) -> None:
+        super().__init__(policy, world.topology.inventory(), start, catalog=copy.deepcopy(world.catalog))
+        self.rereader = Rereader(world, directory_of(world.topology), policy, self.series)
+        self._warned = set[str]()
+
+    def replay(self, entry: Entry) -> None:
+        if not (entry.kind is Kind.EVENTS and entry.count and entry.batches):
+            return
+        if (batches := self.rereader.batches(entry)) is None:
+            super().replay(entry)
+            return
+        self.run_until(entry.time)
+        for rows in batches:
+            self.send_rows(rows)
+        for key in sorted(self.rereader.notices.keys() - self._warned):
+            self._warned.add(key)
+            self.warn(key, self.rereader.notices[key])
+
+
 class Trial:
     def __init__(self, world: World, candidate: Policy, window: Window) -> None:
         """Read `world` after `window`, so that it can name every series in it."""
         self._world, self._policies, self._window = world, (world.policy, candidate), window
-        self._sides: list[Rehearsal] = []
+        self._sides: list[_Side] = []
         self._start = self._end = 0.0
         self._events = 0
 
     def replay(self, entry: Entry) -> None:
         if not self._sides:
-            self._start, world = entry.time, self._world
-            self._sides = [
-                Rehearsal(p, world.topology.inventory(), entry.time, catalog=copy.deepcopy(world.catalog))
-                for p in self._policies
-            ]
+            self._start = entry.time
+            self._sides = [_Side(self._world, policy, entry.time) for policy in self._policies]
         for side in self._sides:
             side.replay(entry)
         self._end = entry.time
@@ -120,4 +142,5 @@ class Trial:
             differences,
             candidate.decisions,
             pages,
+            list(candidate.rereader.doubts.values()),
         )

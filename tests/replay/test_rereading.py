@@ -1,0 +1,131 @@
+"""`policy test` reads stored telemetry as the gateways would under the candidate."""
+
+import json
+
+import pytest
+import yaml
+
+from galewatch.evidence.event import Event
+from galewatch.evidence.frame import pack_frame
+from galewatch.ingest import otlp, remote_write
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.series import SeriesReader
+from galewatch.lab.replay.reread import directory_of
+from galewatch.lab.replay.trial import Trial, Window
+from galewatch.log.entries import Kind
+from galewatch.policy.parse import parse_policy
+from tests.gate.rig import Rig
+from tests.ingest.decoding import attributes, metrics, write_request
+
+
+def policy(signal, **labels):
+    return yaml.safe_dump(
+        {
+            "format": 1,
+            "signals": {signal: {"of": "host"}},
+            "conditions": {"bad": {"signal": signal, "fires": {"above": 10}, "clears": {"below": 1}}},
+            "actions": {"drain_host": {"target": "host", "when": [{"condition": "bad", "is": "firing"}]}},
+            "labels": labels,
+        }
+    ).encode()
+
+
+def written(name, *labels, agent=""):
+    """The first series is bad, and any other healthy."""
+
+    def decode(reader, now):
+        body = write_request(*((name, its, [0 if at else 50]) for at, its in enumerate(labels)), start=now)
+        return remote_write.decode_remote_write(body, reader, RuleDetector(), agent=agent)
+
+    return decode
+
+
+def exported(kind, own, **resource):
+    def decode(reader, now):
+        points = [{"timeUnixNano": round(now * 1e9), "asInt": 50, "attributes": attributes(**own)}]
+        data = {"dataPoints": points, "isMonotonic": True, "aggregationTemporality": 2}
+        return otlp.decode_metrics(
+            json.dumps(metrics({"name": "new", kind: data}, **resource)).encode(), reader, as_json=True
+        )
+
+    return decode
+
+
+def logged(is_dated):
+    def decode(reader, now):
+        record = {"eventName": "new", "body": {"intValue": 50}, "severityText": f"S{now}"}
+        record |= {"attributes": attributes(node="h5"), "timeUnixNano": round(now * 1e9) * is_dated}
+        body = json.dumps({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]}).encode()
+        return otlp.decode_logs(body, reader, as_json=True, now=now)
+
+    return decode
+
+
+def findings(send, in_force, candidate):
+    """Five requests, a second apart, are stored under `in_force`. `send` is None for JSON Lines."""
+    rig = Rig(in_force)
+    world, first = rig.gate.world, len(rig.entries)
+    reader = SeriesReader(world.policy, directory := directory_of(world.topology))
+    for _ in range(5):
+        rig.wait(1)
+        if send:
+            rows = send(reader, rig.time).rows(rig.index(), directory)
+        else:
+            disks = [
+                Event(rig.time, "new", host="h5", value=one, labels={"disk": f"{one}"}) for one in (50, 0)
+            ]
+            rows = rig.index().rows(disks)
+        rig.append(Kind.EVENTS, pack_frame([rows]), len(rows.series))
+    trial = Trial(rig.gate.world, parse_policy(candidate), Window(1, rig.head))
+    for entry in rig.entries[first:]:
+        trial.replay(entry)
+    return trial.findings()
+
+
+def changes(found):
+    return {one.target: one.candidate - one.current for one in found.differences}
+
+
+@pytest.mark.parametrize(
+    ("send", "drained"),
+    [
+        (written("new", {"instance": "h5:9100"}, {"instance": "h6:9100"}), "h5"),
+        (written("new", {"node": "h5"}), "h5"),
+        (written("new", {"host": "h0", "exported_host": "h5"}), "h5"),
+        (written("new", {"host": "h5", "disk": "a"}, {"host": "h5", "disk": "b"}), "h5"),
+        (written("new", {"host": "h5"}, agent="Prometheus/3.5.0"), None),  # A rule's run must last 30 s.
+        (exported("gauge", {"node": "h5"}, host="h0"), "h5"),
+        (exported("sum", {}, host="h5"), None),
+        (logged(is_dated=True), "h5"),
+        (logged(is_dated=False), None),
+        (None, "h5"),
+    ],
+)
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_a_metric_that_the_candidate_begins_to_read_acts_as_it_would_have(send, drained, is_mapped):
+    candidate = policy("old", signals={"new": "old"}) if is_mapped and send else policy("new")
+    found = findings(send, policy("old"), candidate)
+    assert (changes(found), found.doubts) == ({drained: 1} if drained else {}, [])
+    really = findings(send, candidate, candidate)
+    assert [(one.kind, one.time) for one in found.decisions] == [
+        (one.kind, one.time) for one in really.decisions
+    ]
+
+
+def test_the_pages_include_those_of_the_gateways():
+    found = findings(written("new", {"host": "h0", "node": "h5"}), policy("old"), policy("new"))
+    assert not found.differences and ["disagree" in page for page in found.pages] == [True]
+
+
+@pytest.mark.parametrize(
+    ("candidate", "change"),
+    [(policy("renamed", signals={"m": "renamed"}), {}), (policy("m"), {}), (policy("old"), {"h5": -1})],
+)
+def test_stored_samples_follow_their_metric_to_its_new_signal(candidate, change):
+    found = findings(written("m", {"host": "h5"}), policy("old", signals={"m": "old"}), candidate)
+    assert changes(found) == change
+
+
+def test_it_says_where_the_log_lacks_the_labels_that_the_candidate_would_read():
+    found = findings(written("old", {"host": "h5", "box": "h6"}), policy("old"), policy("old", host=["box"]))
+    assert len(found.doubts) == 1 and "other labels" in found.doubts[0]
