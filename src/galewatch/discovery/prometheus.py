@@ -45,7 +45,7 @@ def inventory_of(
     memory = memory or Memory()
     reading = _Reading(logged, names, memory, now)
     inventory = reading.inventory(targets := parse_targets(text))
-    reading.after.intervals_s = intervals_of(targets)
+    reading.note_intervals(intervals_of(targets))
     vars(memory).update(vars(reading.after))
     return inventory
 
@@ -90,6 +90,12 @@ class _Reading:
         unlisted = {host for service in services for host in service.hosts} - on_host.keys()
         hosts = [*self._hosts(on_host), *map(self._unlisted_host, sorted(unlisted))]
         return Inventory(hosts, self._tenants(targets, services), services)
+
+    def note_intervals(self, listed: dict[str, float]) -> None:
+        """A job that this server lacks for now may still be scraped by its twin."""
+        was = self._before.intervals_s
+        lacking = {job: was[job] for job in was if job not in listed and self._is_awaited(("job", job))}
+        self.after.intervals_s = lacking | listed
 
     def _aliases_of_hosts(self, targets: list[Target]) -> dict[str, list[str]]:
         """One target may name a host that another gives only by its address. The name outlasts it."""

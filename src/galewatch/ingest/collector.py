@@ -165,7 +165,7 @@ class Collector:
             ts[is_kept],
             value[is_kept],
             variants[is_kept],
-            traits["kinship"][is_kept],
+            self._reader.kinships(traits)[is_kept],
             int(sizes.sum(where=is_kept)) + len(series) * BYTES_AN_EVENT,
             self._rejected,
             "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),

@@ -12,7 +12,12 @@ The other bits hold what that needs besides:
     bits 52-62  a hash of its OTLP scope, or 0
 """
 
+from collections.abc import Mapping
+
+import numpy as np
 import xxhash
+
+from galewatch.native.library import Integers
 
 _SCRAPE_SHIFT, _SCRAPE_MS_MAX = 16, (1 << 24) - 1
 _POINT_SHIFT, _POINT_LABELS_MAX = 43, (1 << 9) - 1
@@ -27,8 +32,18 @@ MAY_BE_RULE = 1 << 42
 """Its sender evaluates recording rules."""
 
 
-def of_scrape(interval_s: float) -> int:
-    return min(round(interval_s * 1000), _SCRAPE_MS_MAX) << _SCRAPE_SHIFT
+class Intervals:
+    """How often each job is scraped, for a whole request at a time."""
+
+    def __init__(self, by_job: Mapping[str, float]) -> None:
+        self.by_job = by_job
+        ms = {hash(job): min(round(seconds * 1000), _SCRAPE_MS_MAX) for job, seconds in by_job.items()}
+        self._jobs, self._ms = np.array(sorted({**ms, 0: 0}.items()), np.int64).T.copy()
+
+    def of(self, jobs: Integers) -> Integers:
+        """The bits for these hashes of jobs."""
+        places = self._jobs.searchsorted(jobs).clip(max=len(self._jobs) - 1)
+        return np.where(self._jobs[places] == jobs, self._ms[places] << _SCRAPE_SHIFT, 0)
 
 
 def of_otlp(labels: dict[str, str], of_point: tuple[str, ...], scope: bytes) -> int:

@@ -26,7 +26,7 @@ from galewatch.policy.schema import Policy, Signal
 PLACED_BYTES_MAX = 128 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
-SERIES_BYTES = 380
+SERIES_BYTES = 390
 NAMES_MAX = 12
 
 PLACED = 1
@@ -43,6 +43,7 @@ TRAITS = np.dtype(
         ("version", np.int64),  # Of the directory that it was read under.
         ("target", np.int64),  # A hash of its `job` and `instance`, or 0 if it lacks either.
         ("metric", np.int64),  # A hash of its name.
+        ("job", np.int64),  # A hash of its `job`, or 0 if how often that is scraped cannot matter.
         ("kinship", np.int64),  # With its `provenance`.
         ("size", np.uint32),  # Of its names, labels and text.
         ("flags", np.uint32),
@@ -50,7 +51,7 @@ TRAITS = np.dtype(
     ]
 )
 Traits = NDArray[np.void]
-_PACKS = [struct.Struct(f"=5q2I{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
+_PACKS = [struct.Struct(f"=6q2I{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
 """For each number of buckets."""
 _NEVER = -1
 """The version of a meaning that must be read afresh each time."""
@@ -59,7 +60,7 @@ _NEVER = -1
 class Series(Event, gc=False):
     """An event without its time and value."""
 
-    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, 0, WRONG)
+    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, 0, 0, WRONG)
     """One item of `TRAITS`. A request's are joined, and read as columns."""
     dispute: Dispute | None = None
 
@@ -82,7 +83,7 @@ class SeriesReader:
 
     def __init__(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float] = {}) -> None:
         """`intervals_s` says how often Prometheus scrapes each job."""
-        self._policy, self._intervals_s = policy, intervals_s
+        self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
         self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
         self._kept: dict[int, Series] = {}
@@ -97,10 +98,14 @@ class SeriesReader:
             self._signals,
         ):
             return False
-        if intervals_s is not self._intervals_s and intervals_s != self._intervals_s:
-            self._forget()
-        self._policy, self._intervals_s = policy, intervals_s
+        if intervals_s is not self._intervals.by_job:
+            self._intervals = provenance.Intervals(intervals_s)
+        self._policy = policy
         return True
+
+    def kinships(self, traits: Traits) -> Integers:
+        """With their `provenance`. Intervals change as jobs come and go, so they are no part of what is kept."""
+        return traits["kinship"] | self._intervals.of(traits["job"])
 
     def declared(self, name: str) -> Signal | None:
         return self._signals.get(self._names.signals.get(name, name))
@@ -159,8 +164,6 @@ class SeriesReader:
         declared = self._signals.get(signal)
         if name == "up" and self.referee.hear_up(labels):
             self._forget()
-        if origin != Origin.ALERT and (interval_s := self._intervals_s.get(target[0] or "")):
-            known |= provenance.of_scrape(interval_s)
         named, reading, dispute = NOBODY, None, None
         if declared:
             reading = self._subjects.reading(labels, of_point)
@@ -207,8 +210,10 @@ class SeriesReader:
             buckets, version = set(), _NEVER
         flags |= UP if name == "up" else 0
         target_hash = hash(target) if all(target) else 0
+        is_scraped = origin in (Origin.SCRAPE, Origin.RULE) and (not declared or declared.role == "sample")
+        job = hash(target[0]) if target[0] and is_scraped else 0
         series.traits = _PACKS[len(buckets)](
-            which, version, target_hash, hash(name), kin, size, flags, *buckets
+            which, version, target_hash, hash(name), job, kin, size, flags, *buckets
         )
         return series
 
