@@ -158,7 +158,8 @@ class Follower:
         }
 
     async def _report(self) -> None:
-        await self._gates.append(records.SourceRead(self.session, self.guard.notes))
+        intervals_s = self._found.fleet.scrape_intervals_s if self._found else {}
+        await self._gates.append(records.SourceRead(self.session, self.guard.notes, intervals_s))
         self._reported_at, self._reported = time.monotonic(), (self.guard.peak, self.guard.losses)
 
     async def _packed_world(self) -> bytes:

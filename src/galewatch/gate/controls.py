@@ -58,6 +58,8 @@ class Controls(msgspec.Struct):
     """When the inventory's source was last read, or was set."""
     source_notes: bytes = b""
     """The follower's own, from its last `SourceRead`."""
+    scrape_intervals_s: dict[str, float] = {}
+    """From the same. Gateways store a sample with its job's."""
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
     """By `Hold.name`."""

@@ -303,6 +303,8 @@ class SourceRead(Order, frozen=True, tag="source_read"):
     session: str
     notes: bytes = b""
     """What the next follower must know. The gate keeps them, and does not read them."""
+    scrape_intervals_s: dict[str, float] = {}
+    """By job, if the source is a Prometheus."""
 
 
 class NewGeneration(Order, frozen=True, tag="generation"):

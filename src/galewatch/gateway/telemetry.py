@@ -124,7 +124,7 @@ async def _otlp(
 
 
 def _reader_of(backend: Backend) -> SeriesReader:
-    known = backend.settings.policy, backend.names.directory, dict[str, float]()
+    known = backend.settings.policy, backend.names.directory, backend.settings.controls.scrape_intervals_s
     if backend not in _readers or not _readers[backend].follow(*known):
         _readers[backend] = SeriesReader(*known)
     return _readers[backend]

@@ -54,6 +54,7 @@ class Orders:
                     self._memory.roster.end_sessions()  # A worker learns of it when it joins.
                 elif order.name == "inventory":
                     controls.follower, controls.source_notes = None, b""
+                    controls.scrape_intervals_s = {}
                     self._note_source_read()
             case records.Follow():
                 controls.follow(order)
@@ -61,6 +62,7 @@ class Orders:
                 if order.session != controls.following:
                     raise Refusal("stale", "its sender no longer follows the inventory's source")
                 controls.source_notes = order.notes
+                controls.scrape_intervals_s = order.scrape_intervals_s
                 self._note_source_read()
             case records.Approve():
                 self._approve(order)
