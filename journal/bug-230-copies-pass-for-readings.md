@@ -1,11 +1,23 @@
-# 230. One or two readings can pass for three
+# Bug 230: one or two readings can pass for three
 
-The manual admitted it. **Open.** Evenly spaced copies of a reading, from an HA pair with no replica label or from a recording rule, look exactly like a faster scrape unless the policy
-sets `scrape_interval_s`. No default has been found that tells them apart.
+The manual admitted it. Evenly spaced copies of a reading, from an HA pair with no replica label or from a recording rule, look exactly like a faster scrape unless the policy
+sets `scrape_interval_s`.
 
-**Test.** `tests/known_bugs/test_evidence.py`, expected to fail.
+**Fix.** Prometheus's list of targets gives each one's interval, which discovery ignored. The follower now logs it by job, a gateway stores it with each sample, and the fold drops a sample
+that would add to a run within one interval of its neighbour. With no such list and no setting, nothing can tell, and `docs/telemetry.md` says so.
 
-## Why no fix exists
+| Option | Why not, or why |
+|---|---|
+| One default for `scrape_interval_s` | Jobs differ. The shortest leaves the others' copies, and the longest delays the rest, and OTLP too |
+| An interval for each host in the inventory | A central exporter's series are about other hosts, and each moved pod would patch a host |
+| An interval in each row of the fold | It changes the stored rows, for the same result |
+| By job, in spare bits of each sample | **Chosen.** The fold keeps nothing, and a replay sees what the gate saw |
+
+**Test.** `tests/ingest/test_scrape_intervals.py`.
+
+**Cost.** A lone server's scrape that comes over 1% of an interval sooner after a late one is dropped, which delays that run by one scrape. Not measured.
+
+## Why the samples alone cannot tell
 
 Both of these send `0 0 0 0 50 50 50 50`, 15 s apart, under the same labels and the same policy.
 

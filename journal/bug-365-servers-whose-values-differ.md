@@ -14,9 +14,11 @@ A first attempt also refused the exemption to every series with a label such as 
 **Off the whole second.** Servers whose timestamps stray, or whose interval is no whole number of seconds, are now known by their turns: the span over two or three samples recurs to within 5%
 (`test_servers_off_the_whole_second_make_no_run_of_two_scrapes`). A lone sender that happens to look so waits for further samples, which is the safe side.
 
-## Why no fix exists for the rest
+## The rest needs the interval
 
-That takes an earlier turn, and a steady interval. In a new series, both of these send `50.1 50.7 50.3 50.9`, at 0, 0.4, 6.3 and 6.7 s, under the same labels.
+A cluster that follows Prometheus's targets now has it ([230](bug-230-copies-pass-for-readings.md)). Without it, no fix exists.
+
+Knowing the turns takes an earlier one, and a steady interval. In a new series, both of these send `50.1 50.7 50.3 50.9`, at 0, 0.4, 6.3 and 6.7 s, under the same labels.
 
 | History | Bad readings | Promised |
 |---|---|---|

@@ -104,7 +104,7 @@ class SeriesReader:
         return True
 
     def kinships(self, traits: Traits) -> Integers:
-        """With their `provenance`. Intervals change as jobs come and go, so they are no part of what is kept."""
+        """With their `provenance`. Intervals change as jobs come and go, so they are not kept."""
         return traits["kinship"] | self._intervals.of(traits["job"])
 
     def declared(self, name: str) -> Signal | None:

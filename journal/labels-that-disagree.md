@@ -1,0 +1,25 @@
+# Labels that disagree about the subject
+
+Bugs [512](bug-512-collector-host-blamed.md) and [519](bug-519-own-tenant-charged-to-namespace.md) both blamed the wrong subject, because the rule that the nearest label wins had to guess who wrote a plain label.
+These two series have the same names of labels, and `tenant` is the series' own in the first and the scraper's in the second:
+
+    quota_used{tenant="acme", namespace="monitoring", exported_namespace="edge"}
+    quota_used{tenant="ops",  namespace="monitoring", exported_namespace="shop"}
+
+| Option | Why not, or why |
+|---|---|
+| Dispute only when one target shows two tenants | A proxy with one busy customer is still charged wrongly, and so is one whose series go to different gateways. A target that is relabelled also shows two |
+| Dispute every such series | It needs no state, but gives up a right action where the log holds the answer |
+| Ask the target's `up`, and dispute the rest | **Chosen.** `up` has exactly the labels that the scraper adds, and the manual already asks for it |
+
+None of these was measured: they were compared on the series in `tests/ingest/test_disputes.py`.
+
+A gateway keeps hashes of each `up`'s tenant, host and node labels, for up to 500,000 targets. A disputed series is never kept, so it is read again once its `up` has come.
+If an `up` that was consulted changes, all kept series are dropped. The first design kept only "the scraper added this", to need no such step, but it could then never throttle the proxy's customer.
+The page waits for the target's third request, since `up` follows its scrape's other series and may be in the next one.
+
+## What is left
+
+- With no `up`, a series whose own tenant is named as the scraper's namespace is taken for the scraper's. That is how a central exporter is usually labelled.
+- Just after a scraper begins to add a label, a gateway that gets the series before the new `up` takes that label for the series' own until that `up` reaches it.
+- A central exporter's `instance` never disputes a `host`, unless its port is a node exporter's. So a scraper that stamps `host` on other exporters of many hosts is believed, as the policy's `labels` say.
