@@ -105,7 +105,8 @@ class SeriesReader:
 
     def kinships(self, traits: Traits) -> Integers:
         """With their `provenance`. Intervals change as jobs come and go, so they are not kept."""
-        return traits["kinship"] | self._intervals.of(traits["job"])
+        kinships: Integers = traits["kinship"] | self._intervals.of(traits["job"])
+        return kinships
 
     def declared(self, name: str) -> Signal | None:
         return self._signals.get(self._names.signals.get(name, name))
