@@ -5,6 +5,7 @@ import random
 import pytest
 
 from galewatch.evidence import early
+from galewatch.evidence.facts import VARIANTS_MAX
 from galewatch.evidence.premises import explaining_fact
 from galewatch.policy.world import Need
 from tests.evidence.stage import Stage, fleet
@@ -82,3 +83,17 @@ def test_no_host_joins_free_while_a_test_runs_on_it(stage, seed):
     assert all(is_held(stage, host) for (host, _), value in said.items() if value)
     stage.retract([stage.series("burn_in", host) for host in hosts], 1, stage.head)
     assert not any(is_held(stage, host) for host in hosts)
+
+
+@pytest.mark.parametrize("count", [early.EVENTS_MAX + 1, VARIANTS_MAX, VARIANTS_MAX + 1])
+def test_a_host_that_joins_with_many_tests_running_is_held_as_a_listed_one_would_be(count):
+    stage, tests = Stage(), [f"disk {number}" for number in range(count)]
+    for test in tests:
+        say(stage, 1, test)
+    stage.restart()
+    stage.edit(inventory=fleet(hosts=5))
+    for test in tests[1:]:
+        say(stage, 0, test)
+    assert is_held(stage)
+    say(stage, 0, tests[0])
+    assert is_held(stage) == (count > VARIANTS_MAX)

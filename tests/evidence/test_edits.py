@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence import early
+from galewatch.evidence import absent, early
 from galewatch.evidence.variants import Origin, variant
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
@@ -160,7 +160,7 @@ def test_a_failure_is_passed_on_again_and_never_to_an_established_instance():
 def test_a_subject_that_is_removed_and_added_again_is_new():
     stage = Stage()
     stage.hardware(50, 50, 50, host="h3")
-    stage.send("burn_in", 1, host="h3")
+    stage.send("burn_in", 1, 0, host="h3")
     stage.deploy("v2")
     stage.edit(inventory=fleet(hosts=3, services=()))
     stage.hardware(50, 50, 50, host="h3")
@@ -253,6 +253,7 @@ def test_a_slot_that_has_been_reused_gets_none_of_its_old_subjects_events(monkey
 
 def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 30))
+    monkeypatch.setattr(absent, "SUBJECTS_MAX", 30)
     stage, sizes = Stage(), []
     for turn in range(20):
         for host in replace_every_instance(stage, turn):

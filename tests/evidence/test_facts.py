@@ -9,8 +9,13 @@ from galewatch.evidence.facts import VARIANTS_MAX
 from galewatch.evidence.premises import explaining_fact
 from galewatch.evidence.variants import ENDED, Origin, variant
 from galewatch.policy.world import Need
-from tests.evidence.stage import START, Stage, fleet
+from tests.evidence.stage import START, Stage, edited, fleet
 from tests.evidence.test_variants import TWICE_BEHIND_THREE_PEERS
+
+
+def believing():
+    """A stage that believes a resolved alert at once, so that only the order of notifications is at issue."""
+    return Stage(edited(("format: 1", "format: 1\nresolved_for_s: 0")))
 
 
 def under(test, origin=Origin.SCRAPE, address="10.0.0.1", replica=None):
@@ -26,7 +31,7 @@ def state(stage, value, which, ts=None, after_s=1, host="h0"):
 
 @pytest.mark.parametrize("origin", [Origin.SCRAPE, Origin.ALERT])
 def test_a_look_alike_holds_while_any_of_its_series_says_so(origin):
-    stage, memory, disk = Stage(), under("memory", origin), under("disk", origin)
+    stage, memory, disk = believing(), under("memory", origin), under("disk", origin)
     assert all([state(stage, 1, memory), state(stage, 1, disk), *(state(stage, 0, disk) for _ in range(20))])
     stage.restart()
     assert state(stage, None, memory)
@@ -40,7 +45,7 @@ def test_a_look_alike_holds_while_any_of_its_series_says_so(origin):
 )
 def test_a_look_alike_ends_a_minute_after_a_slow_peer_has_resolved_it_too(notifications, restarts):
     """The peer's copy of the firing makes the others hold back a new one, until they hear of its resolved."""
-    stage, alert = Stage(), under("memory", Origin.ALERT)
+    stage, alert = believing(), under("memory", Origin.ALERT)
     assert [state(stage, value, alert, START + ts, after_s=15) for value, ts in notifications][-1]
     if restarts:
         stage.restart()
@@ -52,14 +57,14 @@ def test_a_look_alike_ends_a_minute_after_a_slow_peer_has_resolved_it_too(notifi
 
 
 def test_a_slow_peers_resolved_opens_no_gap_in_the_next_test():
-    stage, alert = Stage(), under("memory", Origin.ALERT)
+    stage, alert = believing(), under("memory", Origin.ALERT)
     notifications = (1, 1), (0, 10), (1, 1), (0, 10), (1, 18), (0, 40)
     holds = [state(stage, value, alert, START + ts, after_s=10) for value, ts in notifications]
     assert holds == [True, False, True, True, True, False]
 
 
 def test_a_resolved_from_before_an_alert_began_again_ends_nothing():
-    stage, alert = Stage(), under("memory", Origin.ALERT)
+    stage, alert = believing(), under("memory", Origin.ALERT)
     notifications = (1, START - 600), (0, START - 30), (1, START - 20), (0, START - 30), (0, START)
     assert [state(stage, value, alert, ts) for value, ts in notifications] == [True, False, True, True, False]
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.evidence import facts
+from galewatch.evidence import early, facts
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
 from galewatch.gate import records
@@ -71,7 +71,7 @@ def test_a_look_alike_that_fails_again_is_in_doubt_and_the_others_count(rig, mon
         return heard(old, new, *rest)
 
     head = rig.head
-    monkeypatch.setattr(facts, "heard", failing)
+    monkeypatch.setattr(early, "heard", failing)
     set_aside(rig, frame_of(rig, burn_in(rig, 1), burn_in(rig, 0, "h20"), burn_in(rig, 1, "h7")))
     resume(rig)
     assert [is_drained(rig, host) for host in ("h5", "h7", "h20")] == [False, False, True]

@@ -1,12 +1,12 @@
 """Facts and deploys that came before their subject was in the inventory. They count if it joins soon."""
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from itertools import groupby
 
 import msgspec
 
-from galewatch.evidence.facts import Facts, unheard
+from galewatch.evidence.facts import VARIANTS_MAX, Fact, Facts, Rules, Statement, heard, unheard, unkept
 from galewatch.evidence.holes import Hole
 from galewatch.evidence.variants import MARKS, UNLABELLED, Origin, family_of, labels_of, origin_of
 from galewatch.policy.aliases import without_port
@@ -22,7 +22,7 @@ FAMILIES_MAX = 8
 EACH_MAX = 4
 """Of one variant."""
 EVENTS_MAX = 32
-"""Of one subject."""
+"""Of one subject. Those that hold an action back may be as many as a listed subject's variants."""
 NAME_CHARACTERS_MAX = 1024
 
 
@@ -54,6 +54,11 @@ class Early(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Of a fact. A notification says how its alert stands now, whenever that began."""
         return self.time if origin_of(self.variant) == Origin.ALERT else self.ts
 
+    def added_to(self, facts: Facts, rules: Rules) -> tuple[Facts, bool]:
+        """As `facts.heard`."""
+        statement = Statement(self.stated_ts, self.position, self.sent_ts, self.value)
+        return heard(facts, statement, self.variant, self.kinship, rules)
+
 
 class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: Key
@@ -61,6 +66,8 @@ class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
     events: tuple[Early, ...]
     holds: bool = False
     """Whether they would hold an action back."""
+    doubts: Facts = ()
+    """For events that would hold an action back, and for which there was no room."""
 
 
 class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -97,7 +104,8 @@ class WaitingRoom:
         """`holding` has the values of its signal that hold an action back."""
         if any(len(name or "") > NAME_CHARACTERS_MAX for name in key):
             return
-        earlier = old.events if (old := self._find(key, takes=True)) else ()
+        old = self._find(key, takes=True) or Awaited(key, ())
+        earlier, doubts = old.events, old.doubts
         events = sorted(
             {one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.stated_ts
         )
@@ -106,14 +114,19 @@ class WaitingRoom:
             ([one for one in events if one.variant == event.variant], EACH_MAX),
             (events, EVENTS_MAX),
         ):
-            if len(some) > most:
-                events.remove(next((one for one in some if one not in held), some[0]))
-        room = self._rooms.setdefault((key[0], bool(held)), {})
-        room[key] = Awaited(key, tuple(events), bool(held))
+            if len(some) > most and (spare := next((one for one in some if one not in held), None)):
+                events.remove(spare)
+        if len(events) > VARIANTS_MAX:
+            doubts = unkept(doubts, events.pop(0).position)
+        holds = bool(held or doubts)
+        room = self._rooms.setdefault((key[0], holds), {})
+        room[key] = Awaited(key, tuple(events), holds, doubts)
         self._expire(event.time)
         if len(room) > SUBJECTS_MAX:
-            for one in _held(_fresh(room.pop(next(iter(room))), event.time), holding):
-                self._drop(key[0], one)
+            gone = room.pop(next(iter(room)))
+            for one in _held(_fresh(gone, event.time), holding):
+                self._drop(key[0], family_of(one.variant), one.position, one.time)
+            self.doubt_all(key[0], gone.doubts, event.time)
 
     def add_notice(self, key: Key, event: Early) -> None:
         """Of the repeats of one version it keeps the first and the last. So `EVENTS_MAX` notices hold as many
@@ -141,13 +154,36 @@ class WaitingRoom:
         lost = self._dropped.get((signal, None))
         return Hole(lost.time, lost.position) if lost and time - lost.time <= EARLY_S_MAX else None
 
-    def admit(self, key: Key, world: World, time: float) -> list[Early]:
-        """What was said of a subject that has now joined, under any of its names. What was filed under an
-        address that lost its port stays, since it may as well be about a host at another port."""
+    def admit(self, key: Key, world: World, time: float) -> tuple[Facts, list[Early]]:
+        """The doubts of a subject that has now joined, and what was said of it, under any of its names. What
+        was filed under an address that lost its port stays, since it may be about a host at another port."""
         own = _own_keys(key, world)
-        taken = (self._find(one, takes=one in own) for one in spellings(key, world))
-        events = (event for one in taken if one for event in _fresh(one, time))
-        return sorted(events, key=lambda one: one.stated_ts)
+        found = (self._find(one, takes=one in own) for one in spellings(key, world))
+        taken = [one for one in found if one and _fresh(one, time)]
+        events = sorted(
+            (event for one in taken for event in _fresh(one, time)), key=lambda one: one.stated_ts
+        )
+        return tuple(doubt for one in taken for doubt in one.doubts), events
+
+    def holding(self, signal: str) -> dict[Key, float]:
+        """The subjects whose facts of this signal would hold an action back, and when each last spoke."""
+        room = self._rooms.get((signal, True), {})
+        return {key: max(event.time for event in one.events) for key, one in room.items()}
+
+    def facts_of(self, key: Key, facts: Facts, rules: Rules, time: float, takes: bool = False) -> Facts:
+        """These facts, with all that waits under exactly this key."""
+        if awaited := self._find(key, takes):
+            facts = *awaited.doubts, *facts
+            for event in _fresh(awaited, time):
+                facts, _ = event.added_to(facts, rules)
+        return facts
+
+    def doubt_all(self, signal: str, lost: Iterable[Fact], time: float) -> None:
+        """These look-alikes could not be kept for their subject, so any that joins may be that one."""
+        for one in lost:
+            if one.statements or one.forgotten:
+                position = one.statements[-1].position if one.statements else max(one.forgotten or ())
+                self._drop(signal, one.family or None, position, time)
 
     def doubts(self, signal: str, time: float) -> Facts:
         """The facts with which a subject joins."""
@@ -163,14 +199,13 @@ class WaitingRoom:
                 return room.pop(key) if takes else room[key]
         return None
 
-    def _drop(self, signal: str, event: Early) -> None:
-        family: int | None = family_of(event.variant)
+    def _drop(self, signal: str, family: int | None, position: int, time: float) -> None:
         if (signal, family) not in self._dropped and sum(
             its == signal for its, _ in self._dropped
         ) >= FAMILIES_MAX:
             family = None
-        if not (old := self._dropped.get((signal, family))) or old.position < event.position:
-            self._dropped[signal, family] = Dropped(signal, family, event.position, event.time)
+        if not (old := self._dropped.get((signal, family))) or old.position < position:
+            self._dropped[signal, family] = Dropped(signal, family, position, time)
 
     def _expire(self, time: float) -> None:
         for which, room in list(self._rooms.items()):
@@ -200,6 +235,11 @@ def _fresh(awaited: Awaited, time: float) -> list[Early]:
 
 
 def _held(events: list[Early], holding: Container[float]) -> list[Early]:
-    """Of events in order, the last words of their variants that hold an action back."""
+    """Of events in order, the last words of their variants that hold an action back. A resolved alert does
+    too, for a while."""
     last = {labels_of(one.variant): one for one in events if not math.isnan(one.value)}
-    return [one for one in last.values() if one.value in holding]
+    return [
+        one
+        for one in last.values()
+        if one.value in holding or (holding and origin_of(one.variant) == Origin.ALERT)
+    ]

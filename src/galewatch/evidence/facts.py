@@ -9,19 +9,20 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from functools import partial
 from itertools import pairwise, product
 from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.variants import ENDED, MARKS, Origin, family_of, is_unlabelled, labels_of, origin_of
+from galewatch.native.fold import PEERS_LAG_S
+from galewatch.policy.schema import Policy
 
 VARIANTS_MAX = 64
 STATEMENTS_MAX = 8
 """The earlier ones are kept to tell repeats, and so that a retraction can bring one back."""
 COPIES_LAG_S = 120.0
 """For so long a fast clock that has been put back can be mistaken for a lagging copy."""
-PEERS_LAG_S = 60.0
-"""The fifth of Alertmanager's peers sends what it saw this long before."""
 
 _ANY_LABELS, _OVERFLOW = -1, -2
 _OF_FAMILY = -3
@@ -31,6 +32,32 @@ _labels_of, _family_of, _as_sent = attrgetter("labels"), attrgetter("family"), a
 
 Positions = tuple[int, int]
 """The first and the last of some statements that are no longer kept."""
+
+
+class Rules(NamedTuple):
+    """What the policy says of one signal's facts."""
+
+    holding: set[float]
+    """The values that hold an action back."""
+    silence_s: float
+    of_host: bool
+    """A host's scraped variant that has been silent for `silence_s` counts as ended."""
+    resolved_for_s: float
+
+
+def rules_of(policy: Policy) -> dict[str, Rules]:
+    """For each signal that is a fact."""
+    cautions = [caution for action in policy.actions.values() for caution in action.unless]
+    return {
+        name: Rules(
+            {caution.equals for caution in cautions if caution.fact == name},
+            policy.unknown_after_s,
+            declared.of == "host",
+            policy.resolved_for_s,
+        )
+        for name, declared in policy.signals.items()
+        if declared.role == "fact"
+    }
 
 
 class Statement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -65,8 +92,14 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """If it was last heard by then, a release that ignored OTLP's scopes may have stored it."""
     kinship: int = 0
     unsure_until: float = 0.0
-    """Of an alert whose "resolved" is a slow peer's. A new firing may be held up behind it, so until then it
-    is in doubt."""
+    """Of an alert that has resolved, which a failed scrape brings about too. It still holds, and at this log
+    time the fold decides whether to believe the end. 0 once that is believed."""
+    lost_touch: bool = False
+    """Its subject has been out of the inventory or out of touch since it last spoke."""
+
+    @property
+    def is_unsure(self) -> bool:
+        return self.unsure_until > 0 and not self.value
 
     @property
     def last_end(self) -> float:
@@ -143,7 +176,8 @@ class Fact(msgspec.Struct, frozen=True, array_like=True, gc=False):
                 kept.append(replace(one, echoes=echoes))
             elif echoes:  # One of them may stand, so nothing earlier can be brought back.
                 kept, forgotten = [], _spanning(forgotten, [*kept, one])
-        return replace(self, statements=tuple(kept), forgotten=forgotten)
+        unsure_until = self.unsure_until if kept or not self.statements else 0.0
+        return replace(self, statements=tuple(kept), forgotten=forgotten, unsure_until=unsure_until)
 
     def is_repeat(self, new: Statement, is_alert: bool) -> bool:
         """An alert that fires again may keep its first start, and a slow peer says all again. So its last
@@ -186,26 +220,15 @@ def gist(facts: Facts) -> tuple[tuple[float, ...], bool]:
     return tuple(sorted(values)), any(fact.forgotten for fact in facts if not fact.statements)
 
 
-def heard(
-    facts: Facts,
-    new: Statement,
-    variant: int,
-    holding: Container[float],
-    silence_s: float,
-    of_host: bool,
-    kinship: int = 0,
-) -> tuple[Facts, bool]:
-    """The facts with one more statement, and whether their `gist` may have changed.
-
-    `holding` has the values that hold an action back. A host's scraped variant that has been silent for
-    `silence_s` counts as ended.
-    """
+def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules) -> tuple[Facts, bool]:
+    """The facts with one more statement, and whether what they hold back may have changed."""
+    holding, silence_s = rules.holding, rules.silence_s
     labels, family = labels_of(variant), family_of(variant)
     is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
     at = known.index(labels) if labels in known else None
 
     def is_gone(old: Fact) -> bool:
-        is_silent = of_host and old.heard < new.ts - silence_s
+        is_silent = rules.of_host and old.heard < new.ts - silence_s
         return bool(old.statements) and not is_alert and (old.has_ended or is_silent)
 
     def is_over(old: Fact) -> bool:
@@ -221,12 +244,12 @@ def heard(
         return (*facts[:at], replace(facts[at], has_ended=True), *facts[at + 1 :]), False
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
-        return heard(parted, new, variant, holding, silence_s, of_host, kinship)[0], True
+        return heard(parted, new, variant, kinship, rules)[0], True
     if len(facts) > 1 and family:
         kin = [one for one in facts if one.labels != labels and one.is_of(family, kinship) and one.statements]
         left = [one for one in kin if one.value in holding and is_gone(one)]
         if left and (passed := _passed_on(facts, left, kin, silence_s)):
-            return heard(passed, new, variant, holding, silence_s, of_host, kinship)[0], True
+            return heard(passed, new, variant, kinship, rules)[0], True
     if at is None and any(one.is_of(family, kinship) and new.ts <= one.replaced for one in facts):
         return facts, False
     if at is None:
@@ -241,15 +264,16 @@ def heard(
         facts = facts[:spare] + facts[spare + 1 :]
     old, others = (Fact(), facts) if at is None else (facts[at], facts[:at] + facts[at + 1 :])
     if old.is_repeat(new, is_alert):
-        return facts, False
+        is_confirmed = old.lost_touch and is_alert and new.value  # A firing alert repeats its first start.
+        return (*others, replace(old, lost_touch=False)) if is_confirmed else facts, False
     fact, labels = old.stated(new), _ANY_LABELS if is_unlabelled(variant & ~MARKS) else labels
     if old.labels not in (labels, _ANY_LABELS) and old.family == family and old.statements:
         fact = replace(fact, replaced=old.heard)
     if (fact.labels, fact.family) != (labels, family) or fact.has_ended or fact.is_relabelled or fact.senders:
         fact = replace(fact, labels=labels, family=family, has_ended=False, is_relabelled=False, senders=())
-    if is_alert and fact.value != old.value:
-        is_copy = not new.value and new.sent_ts <= old.last_end
-        fact = replace(fact, unsure_until=new.ts + PEERS_LAG_S if is_copy else 0.0)
+    unsure_until = _unsure_until(old, new, rules.resolved_for_s) if is_alert else 0.0
+    if fact.unsure_until != unsure_until or fact.lost_touch:
+        fact = replace(fact, unsure_until=unsure_until, lost_touch=False)
     if fact.kinship != kinship:
         fact = replace(fact, kinship=kinship)
     if fact.unscoped_until and old.labels != labels:
@@ -257,23 +281,58 @@ def heard(
     if gone := [one for one in others if fact.replaces(one, is_over)]:
         fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
         return (*(one for one in others if one not in gone), fact), True
-    return (*others, fact), fact.value != old.value
+    return (*others, fact), fact.value != old.value or unsure_until != old.unsure_until
+
+
+def _unsure_until(old: Fact, new: Statement, resolved_for_s: float) -> float:
+    """After an alert's notification. A firing one leaves the time alone, in case it is retracted."""
+    is_copy = new.sent_ts <= old.last_end
+    if new.value or (is_copy and not old.value):
+        return old.unsure_until
+    if is_copy:  # A new firing may be held up behind a slow peer's copy of the last one.
+        return new.ts + max(resolved_for_s, PEERS_LAG_S)
+    return new.ts + resolved_for_s if resolved_for_s else 0.0
+
+
+def reviewed(facts: Facts, time: float, is_in_touch: Callable[[float], bool], again_at: float) -> Facts:
+    """Believes each resolved alert whose wait is over, if its subject has been in touch since it was heard.
+    No alert can fire again while its subject is away, so the others wait on."""
+
+    def review(one: Fact) -> Fact:
+        if not 0 < one.unsure_until <= time:
+            return one
+        if one.is_unsure and not is_in_touch(one.heard):
+            return replace(one, unsure_until=again_at, lost_touch=True)
+        return replace(one, unsure_until=0.0)
+
+    return tuple(map(review, facts))
+
+
+def holders(facts: Facts, holding: Container[float]) -> list[Fact]:
+    """The variants that hold an action back."""
+    return [one for one in facts if _holds(one, holding)]
+
+
+def out_of_touch(facts: Facts) -> Facts:
+    return tuple(replace(one, lost_touch=True) for one in facts)
 
 
 def unheard(family: int | None, position: int, time: float) -> Fact:
     """For a statement that may have been about this series, and was not kept. It is in doubt until its family
     speaks or, with none, until it is retracted."""
     labels = _OVERFLOW if family is None else _OF_FAMILY - family
-    return Fact((), (position, position), labels, doubted_at=time)
+    return Fact((), (position, position), labels, family or 0, doubted_at=time)
 
 
 def is_outlived(facts: Facts, holding: Container[float], silent_before: float) -> bool:
     """Whether they hold an action back only by variants that seem to be over: each has long been silent, and
-    has ended, is in doubt, or is contradicted by a later one. A fact stated once is meant to last."""
-    held = [one for one in facts if _holds(one, holding)]
+    has ended, is in doubt, lost touch, or is contradicted by a later one. A fact stated once is meant to
+    last."""
+    held = holders(facts, holding)
     denied = max((one.heard for one in facts if one not in held), default=-math.inf)
     return bool(held) and all(
-        one.heard < silent_before and (one.has_ended or one.in_doubt or one.heard < denied) for one in held
+        one.heard < silent_before and (one.has_ended or one.in_doubt or one.lost_touch or one.heard < denied)
+        for one in held
     )
 
 
@@ -293,6 +352,10 @@ def inherited(facts: Facts, old: Facts, holding: Container[float], time: float, 
             if same and (_holds(same, holding) or (same.statements and same.heard >= one.heard)):
                 continue
             left = replace(one.doubted(time), is_relabelled=may_differ)
+            if one.is_unsure and not (one.in_doubt or one.value in holding):
+                left = replace(
+                    left, forgotten=None
+                )  # A resolved alert says no more, so only its wait is left.
         elif may_differ and not (same or one.has_ended):
             left = Fact(labels=one.labels, is_relabelled=True)
         else:
@@ -302,7 +365,7 @@ def inherited(facts: Facts, old: Facts, holding: Container[float], time: float, 
         else:
             own.pop(one.labels, None)
             doubts.append(left)
-    return (*doubts, *own.values()) if any(one.in_doubt for one in doubts) else facts
+    return (*doubts, *own.values()) if holders(tuple(doubts), ()) else facts
 
 
 def merged(facts: Facts, others: Facts) -> Facts:
@@ -312,7 +375,7 @@ def merged(facts: Facts, others: Facts) -> Facts:
 
 
 def _holds(fact: Fact, holding: Container[float]) -> bool:
-    return fact.value in holding or fact.in_doubt
+    return fact.value in holding or fact.in_doubt or fact.is_unsure
 
 
 def _out_of_pool(facts: Facts, labels: int) -> Facts:

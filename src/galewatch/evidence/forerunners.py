@@ -11,12 +11,15 @@ from itertools import product
 
 import numpy as np
 
-from galewatch.evidence.facts import Facts, inherited
+from galewatch.evidence.absent import Absent, Absentees
+from galewatch.evidence.early import EARLY_S_MAX, WaitingRoom
+from galewatch.evidence.facts import Facts, holders, inherited, rules_of
 from galewatch.evidence.silence import LONG_AGO
 from galewatch.evidence.tables import Tables, new_table
 from galewatch.evidence.variants import PLAIN, UNLABELLED, identity_of, origin_of
 from galewatch.native.layouts import ENDED, FIRING, GUESSED, OWES, POOLED, UNKNOWN, Records, blank_rows
 from galewatch.native.table import Table
+from galewatch.policy.catalog import needed_names
 from galewatch.policy.schema import Action, Policy
 from galewatch.policy.world import World
 
@@ -126,17 +129,21 @@ def _unlabelled(theirs: Records, source: Table, table: Table, position: int) -> 
     return rows
 
 
-def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: float) -> dict[int, Facts]:
-    """All the facts of each series that a look-alike now reads, where the one that it read held it."""
+def _switched_facts(old: Policy, new: Policy) -> list[tuple[tuple[str, str], set[float]]]:
+    """Each fact with one that a look-alike now reads in its place, and the old one's values that held."""
     holding = dict[tuple[str, str], set[float]]()
-    """By a fact and the one that is read in its place."""
-    for was, action in _same_actions(old.policy, new.policy):
+    for was, action in _same_actions(old, new):
         before, after = ({caution.fact for caution in one.unless if caution.fact} for one in (was, action))
-        kept = {one for one in before & after if old.policy.signals[one] == new.policy.signals[one]}
+        kept = {one for one in before & after if old.signals[one] == new.signals[one]}
         for pair in product(before - kept, after - kept):
             holding.setdefault(pair, set()).update(one.equals for one in was.unless if one.fact == pair[0])
+    return sorted(holding.items())
+
+
+def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: float) -> dict[int, Facts]:
+    """All the facts of each series that a look-alike now reads, where the one that it read held it."""
     found = dict[int, Facts]()
-    for (fact, signal), values in sorted(holding.items()):
+    for (fact, signal), values in _switched_facts(old.policy, new.policy):
         is_relabelled = _is_relabelled(fact, signal, old.policy, new.policy)
         stays = old.policy.signals.get(signal) == new.policy.signals[signal]
         for series in sorted(one for one in facts if old.signal_of(one) == fact):
@@ -145,3 +152,33 @@ def facts_in_doubt(facts: Mapping[int, Facts], old: World, new: World, time: flo
                 if (both := inherited(own, facts[series], values, time, is_relabelled)) != own:
                     found[heir] = both
     return found
+
+
+def carry_unlisted(waiting: WaitingRoom, absent: Absentees, old: Policy, new: Policy, time: float) -> None:
+    """As `facts_in_doubt`, for subjects that have left the inventory or have yet to join it."""
+    before = {(one.key, one.instance): one for one in absent}
+    for signal in (name for name, declared in old.signals.items() if new.signals.get(name) != declared):
+        absent.forget(signal)
+    for (fact, signal), values in _switched_facts(old, new):
+        old_rules, new_rules = rules_of(old)[fact], rules_of(new)[signal]
+        is_relabelled, of = _is_relabelled(fact, signal, old, new), new.signals[signal].of
+        waiting.doubt_all(signal, waiting.doubts(fact, time), time)
+        subjects = {
+            (key, None): Absent(key, None, (), spoke, spoke + EARLY_S_MAX)
+            for key, spoke in waiting.holding(fact).items()
+        }
+        for one in (subjects | before).values():
+            if one.key[0] != fact or one.until < time:
+                continue
+            facts = waiting.facts_of(one.key, one.facts, old_rules, time)
+            if old.signals[fact].of not in (of, "instance"):  # It is not known which instances will join.
+                waiting.doubt_all(signal, holders(facts, values), time)
+                continue
+            key, instance = (
+                needed_names((signal, *one.key[1:]), of),
+                one.instance if of == "instance" else None,
+            )
+            kept = absent.get(key, instance, time)
+            own = waiting.facts_of(key, kept.facts if kept else (), new_rules, time, takes=True)
+            both = inherited(own, facts, values, time, is_relabelled)
+            absent.put(Absent(key, instance, both, one.since, max(one.until, kept.until if kept else 0)))

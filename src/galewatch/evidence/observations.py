@@ -8,9 +8,11 @@ Invariants:
 
 import contextlib
 import copy
+import heapq
 import math
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -18,12 +20,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence import backlog, edits, facts, forerunners, renames, repeats, silence
+from galewatch.evidence.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys
-from galewatch.evidence.early import Awaited, Dropped, Early, WaitingRoom
-from galewatch.evidence.facts import Facts, Statement
+from galewatch.evidence.early import EARLY_S_MAX, Awaited, Dropped, Early, WaitingRoom, spellings
+from galewatch.evidence.facts import Facts
 from galewatch.evidence.histories import Histories
 from galewatch.evidence.holes import Hole
 from galewatch.evidence.ledger import BLANK, Ledger
@@ -46,6 +49,8 @@ __all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Wat
 T = TypeVar("T")
 
 _BEYOND_ALL = 2**63 - 1
+LOOKS_PER_WAIT = 5
+"""How often in `resolved_for_s` a subject that is out of touch is looked at, while a resolved alert holds."""
 
 
 class Observed(msgspec.Struct, frozen=True):
@@ -66,9 +71,10 @@ class Observed(msgspec.Struct, frozen=True):
     gaps: list[Gap] = []
     rations: Rations = msgspec.field(default_factory=Rations)
     dropped: list[Dropped] = []
+    absent: list[Absent] = []
 
 
-OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "changes", "newcomers"
+OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "absent", "changes", "newcomers"
 """The fields that a capture may encode later."""
 
 
@@ -78,13 +84,17 @@ class Watcher(Protocol):
         merely begins or breaks is no change."""
 
 
+def _count_unsure(its: Facts) -> int:
+    return sum(one.is_unsure for one in its)
+
+
 class Observations:
     def __init__(self, world: World, watcher: Watcher, gives_hints: bool = False) -> None:
         self._watcher = watcher
         self.facts: dict[int, Facts] = {}
-        self._unsure: set[int] = set()
-        """The series that may have a fact whose `unsure_until` is still to come."""
-        self._waiting = WaitingRoom()
+        self._reviews: list[tuple[float, int]] = []
+        """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
+        self._waiting, self._absent = WaitingRoom(), Absentees()
         self.time = 0.0
         """The log time of the last `expire`, at which series are read unless another is given."""
         self.verdict_turns = backlog.new_turns()
@@ -102,10 +112,9 @@ class Observations:
             for premise in action.when
             if premise.state == "clear" and action.undoes is None
         }
-        self._holding: dict[str | None, set[float]] = {}
+        self._rules = facts.rules_of(world.policy)
+        self._holding: dict[str | None, set[float]] = {name: one.holding for name, one in self._rules.items()}
         """The values of each fact that hold an action back."""
-        for caution in (caution for action in actions for caution in action.unless):
-            self._holding.setdefault(caution.fact, set()).add(caution.equals)
         self._follow_growth()
 
     def _follow_growth(self) -> None:
@@ -173,18 +182,24 @@ class Observations:
 
     def expire(self, time: float, position: int) -> None:
         """Moves `time` on, and tells the watcher of the series which that changes."""
-        before, self.time, changed = self.time, max(time, self.time), set[int]()
-        for series in list(self._unsure):
-            untils = [one.unsure_until for one in self.facts.get(series, ()) if one.unsure_until > before]
-            if min(untils, default=math.inf) <= self.time:
+        self.time, changed = max(time, self.time), set[int]()
+        while self._reviews and self._reviews[0][0] <= self.time:
+            if self._review(series := heapq.heappop(self._reviews)[1]):
                 changed.add(series)
-            if not untils:
-                self._unsure.remove(series)
         for signal, _, table in self.tables:
             if len(slots := table.expire(self.time)):
                 changed.update(self.world.series[signal][slots].tolist())
         self._note_all(changed, position)
         self.deploys.review(self.time, position)
+
+    def _review(self, series: int) -> bool:
+        """Returns whether one of the series' resolved alerts is believed from now on."""
+        if not (old := self.facts.get(series)):
+            return False
+        is_in_touch = partial(silence.is_in_touch, self.tables, series, time=self.time)
+        again_at = self.time + max(self.world.policy.resolved_for_s / LOOKS_PER_WAIT, 1.0)
+        self._keep_facts(series, new := facts.reviewed(old, self.time, is_in_touch, again_at))
+        return _count_unsure(new) != _count_unsure(old)
 
     def next_silence(self, series: int, time: float) -> float:
         """When it may next read otherwise with no event."""
@@ -216,7 +231,7 @@ class Observations:
 
     def fact_in_doubt(self, series: int) -> bool:
         """Whether a value may hold that is no longer kept, as after a retraction, or has yet to come."""
-        return any(one.in_doubt or one.unsure_until > self.time for one in self.facts.get(series, ()))
+        return any(one.in_doubt or one.is_unsure for one in self.facts.get(series, ()))
 
     def outlived_facts(self, time: float) -> list[int]:
         """The series that hold an action back only by variants that seem to be over."""
@@ -224,16 +239,21 @@ class Observations:
         return sorted(
             series
             for series, its in self.facts.items()
-            if (len(its) > 1 or any(one.has_ended or one.in_doubt for one in its))
+            if (len(its) > 1 or any(one.has_ended or one.in_doubt or one.lost_touch for one in its))
             and facts.is_outlived(its, self._holding.get(signal_of(series), ()), silent_before)
         )
 
     def set_facts(self, series: int, new: Facts, position: int) -> None:
-        old, self.facts[series] = self.facts.get(series, ()), new
-        if any(one.unsure_until for one in new):
-            self._unsure.add(series)
-        if facts.gist(new) != facts.gist(old):
+        old = self.facts.get(series, ())
+        self._keep_facts(series, new)
+        if facts.gist(new) != facts.gist(old) or _count_unsure(new) != _count_unsure(old):
             self.note(series, position)
+
+    def _keep_facts(self, series: int, new: Facts) -> None:
+        planned = {0.0, *(one.unsure_until for one in self.facts.get(series, ()))}
+        for until in {one.unsure_until for one in new} - planned:
+            heapq.heappush(self._reviews, (until, series))
+        self.facts[series] = new
 
     def notices(self, service: str) -> tuple[Notice, ...]:
         """In order of `ts`, and never empty: a service starts with the version that it joined with."""
@@ -388,6 +408,11 @@ class Observations:
             self._state(renamed, event, position)
         elif declared.role == "deploy":
             self._waiting.add_notice(needed_names(key, declared.of), event)
+        elif away := self._absent.get(needed_names(key, declared.of), None, time):
+            said, _ = event.added_to(away.facts, self._rules[key[0]])
+            self._absent.put(
+                msgspec.structs.replace(away, facts=said, until=max(away.until, time + EARLY_S_MAX))
+            )
         elif declared.role == "fact":
             self._waiting.add(needed_names(key, declared.of), event, self._holding.get(key[0], ()))
         elif origin_of(variant) == Origin.ALERT and math.isnan(value):
@@ -418,17 +443,7 @@ class Observations:
                 self.deploys.notice(series, notice, position)
                 backlog.put_off(series, review_at, self)
         elif declared.role == "fact":
-            old, holding = self.facts.get(series, ()), self._holding.get(signal, ())
-            statement = Statement(event.stated_ts, event.position, event.sent_ts, event.value)
-            new, may_differ = facts.heard(
-                old,
-                statement,
-                event.variant,
-                holding,
-                policy.unknown_after_s,
-                declared.of == "host",
-                event.kinship,
-            )
+            new, may_differ = event.added_to(self.facts.get(series, ()), self._rules[signal])
             if may_differ:
                 self.set_facts(series, new, position)
             elif new:
@@ -444,6 +459,7 @@ class Observations:
             backlog.hurry(series, self)
         self.deploys.review(self.time, None)  # By the conditions under which the versions ran.
         doubts = forerunners.facts_in_doubt(self.facts, old, world, self.time)
+        forerunners.carry_unlisted(self._waiting, self._absent, old.policy, world.policy, self.time)
         for signal, declared in old.policy.signals.items():
             if world.policy.signals.get(signal) != declared:
                 self._changed[old.series[signal]] = 0
@@ -452,7 +468,8 @@ class Observations:
         self.tables.set_time(self.time)
         self.histories.carry(histories)
         for series, its in doubts.items():
-            self.facts[series], self._changed[series] = its, position
+            self._keep_facts(series, its)
+            self._changed[series] = position
 
     def follow(self, touched: Touched, position: int, time: float) -> None:
         """Takes a patch that has just been applied to the world, at a cost that goes with what it touched."""
@@ -467,23 +484,56 @@ class Observations:
                 self.note(series, position)  # It starts clear, and no healthy sample will say so.
         self.censuses.follow(touched)
         Rollouts(self, touched, position, time).follow()
-        for old, new in renames.series_of_facts(touched, world) if self.facts else ():
+        renamed = dict(renames.series_of_facts(touched, world)) if self.facts else {}
+        for old, new in renamed.items():
             if old in self.facts:
                 self.set_facts(new, facts.merged(self.facts.get(new, ()), self.facts[old]), position)
         for signal, slots in self._by_signal(touched.left):
+            if self._holding.get(signal):
+                leavers = [one for one in world.series[signal][slots].tolist() if one not in renamed]
+                self._keep_for_return(signal, leavers, time)
             self._forget(signal, slots, position)
-        for signal, slots in self._by_signal(touched.joined) if self._waiting else ():
-            numbers = world.series[signal][[] if signal in tables.by_signal else slots]
-            is_deploy = signal == world.deploy_signal
-            doubts = () if is_deploy else self._waiting.doubts(signal, time)
-            hole = self._waiting.lost_notice(signal, time) if is_deploy else None
-            for series, key in zip(numbers.tolist(), world.catalog.keys_of(numbers), strict=True):
-                if doubts and series not in self.facts:
-                    self.set_facts(series, doubts, position)
-                if hole:
-                    self.deploys.hole(series, hole, position)
-                for event in self._waiting.admit(key, world, time) if key else ():
-                    self._state(series, event, position)
+        if not (self._waiting or self._absent):
+            return
+        for signal, slots in self._by_signal(touched.joined):
+            numbers = world.series[signal][slots]
+            if signal in self._rules:
+                self._admit(numbers, self._waiting.doubts(signal, time), position, time)
+            elif signal not in tables.by_signal:
+                if hole := self._waiting.lost_notice(signal, time):
+                    for series in numbers.tolist():
+                        self.deploys.hole(series, hole, position)
+                self._admit(numbers, (), position, time)
+        hosts = sorted(renames.realiased_hosts(touched, world))
+        for signal in (name for name, rules in self._rules.items() if hosts and rules.of_host):
+            self._admit(world.series[signal][hosts], (), position, time)
+
+    def _named(self, numbers: Integers) -> Iterator[tuple[int, Key, str | None]]:
+        """Each series with its key, and the id of its instance."""
+        catalog = self.world.catalog
+        named = zip(numbers.tolist(), catalog.keys_of(numbers), catalog.instance_ids_of(numbers), strict=True)
+        return ((series, key, instance) for series, key, instance in named if key)
+
+    def _keep_for_return(self, signal: str, leavers: list[int], time: float) -> None:
+        holding = self._holding[signal]
+        held = [one for one in leavers if facts.holders(self.facts.get(one, ()), holding)]
+        for series, key, instance in self._named(np.array(held, np.int64)) if held else ():
+            its = facts.out_of_touch(self.facts[series])
+            self._absent.put(Absent(key, instance, its, time, time + ABSENT_S_MAX))
+        for gone in self._absent.trim(signal, time):
+            if time <= gone.since + EARLY_S_MAX:  # Its source may well have lacked it only for a moment.
+                self._waiting.doubt_all(signal, facts.holders(gone.facts, holding), time)
+
+    def _admit(self, numbers: Integers, doubts: Facts, position: int, time: float) -> None:
+        """Gives these series what was kept for their subjects. `doubts` are for those that have no facts."""
+        for series, key, instance in self._named(numbers):
+            names, own = spellings(key, self.world), self.facts.get(series, ())
+            kept = self._absent.take(names, instance, time) + self._absent.take(names, None, time)
+            unkept, events = self._waiting.admit(key, self.world, time)
+            if more := (*kept, *unkept, *(() if own else doubts)):
+                self.set_facts(series, facts.merged(own, more), position)
+            for event in events:
+                self._state(series, event, position)
 
     def _by_signal(self, slots: dict[Subject, list[int]]) -> Iterator[tuple[str, list[int]]]:
         return ((signal, slots[one.of]) for signal, one in self.world.policy.signals.items() if slots[one.of])
@@ -522,13 +572,20 @@ class Observations:
             list(self.histories.unlisted.gaps.values()),
             copy.deepcopy(self.histories.unlisted.rations),
             self._waiting.save_dropped(),
+            list(self._absent),
         )
 
     def restore(self, saved: Observed) -> None:
         """Nothing may have been folded yet."""
         self.tables.restore(saved.tables, saved.records, saved.time)
         self.facts.update(saved.facts)
-        self._unsure = {series for series, its in self.facts.items() if any(one.unsure_until for one in its)}
+        self._reviews = sorted(
+            (one.unsure_until, series)
+            for series, its in self.facts.items()
+            for one in its
+            if one.unsure_until
+        )
+        self._absent = Absentees(saved.absent)
         self.time, self.verdict_turns = saved.time, copy.copy(saved.verdict_turns)
         self.histories.by_series.update(saved.notices)
         for series, ledger in saved.ledgers.items():

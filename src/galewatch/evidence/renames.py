@@ -29,6 +29,12 @@ def series_by_alias(key: Key, world: World) -> int:
     return world.series_named(signal, None, owner, None) if owner and is_of_host else STRAY
 
 
+def realiased_hosts(touched: Touched, world: World) -> set[int]:
+    """The slots of the hosts that were listed before a patch, and may have a new alias."""
+    live = world.targets["host"]
+    return {live[host] for _, host in touched.realiased if host in live} - set(touched.joined["host"])
+
+
 def _hosts(touched: Touched, world: World) -> dict[int, int]:
     live, owners = world.targets["host"], world.topology.aliases.of_hosts
     left = {world.catalog.hosts[slot]: slot for slot in touched.left["host"]}

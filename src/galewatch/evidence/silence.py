@@ -69,19 +69,30 @@ def crowded(tables: Tables, time: float) -> list[int]:
 def recovery_is_unproven(tables: Tables, series: int, reading: Reading, time: float) -> bool:
     if reading.resolved_ts == -math.inf:
         return False
-    world, policy = tables.world, tables.world.policy
-    if time < reading.resolved_ts + policy.resolved_for_s:
-        return True
-    of = policy.signals[world.signal_of(series) or ""].of
-    of = "host" if of == "instance" else of
-    alive = _last_sign_of_life(tables, of, world.subject_name(series, of))
-    return alive <= reading.resolved_ts or alive + policy.unknown_after_s < time
+    is_waiting = time < reading.resolved_ts + tables.world.policy.resolved_for_s
+    return is_waiting or not _has_reported_steadily(tables, series, reading.resolved_ts, time)
 
 
-def _last_sign_of_life(tables: Tables, of: Target, target: str) -> float:
-    """The newest `ts` among a target's own series and its instances', alerts aside. A series counts once it
-    has reported for `resolved_for_s` without a pause: no alert can fire again while its subject is away."""
-    newest, lasted_s = -math.inf, tables.world.policy.resolved_for_s
+def is_in_touch(tables: Tables, series: int, since: float, time: float) -> bool:
+    """Whether a series' subject shows no sign of an outage that could have resolved its alert at `since`.
+    One that has never sent a sample can show none."""
+    has_sampled = _last_sign_of_life(tables, series, 0.0) > -math.inf
+    return not has_sampled or _has_reported_steadily(tables, series, since, time)
+
+
+def _has_reported_steadily(tables: Tables, series: int, since: float, time: float) -> bool:
+    """For `resolved_for_s`, since no alert can fire again while its subject is away."""
+    policy = tables.world.policy
+    alive = _last_sign_of_life(tables, series, policy.resolved_for_s)
+    return since < alive and time <= alive + policy.unknown_after_s
+
+
+def _last_sign_of_life(tables: Tables, series: int, lasted_s: float) -> float:
+    """The newest `ts` among the series of this one's target and of that target's instances, alerts aside. A
+    series counts once it has reported for `lasted_s` without a pause."""
+    subject = tables.world.policy.signals[tables.world.signal_of(series) or ""].of
+    of: Target = "host" if subject == "instance" else subject
+    newest, target = -math.inf, tables.world.subject_name(series, of)
     for signal in tables.by_signal:
         slots = tables.slots_of(tables.world.series_about(signal, of, target))
         newest = tables.any_of(signal).sampled(slots, LONG_AGO, lasted_s).max(initial=newest)

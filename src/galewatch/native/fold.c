@@ -21,9 +21,11 @@ enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 #define GAP_STAMP UINT32_MAX
 #define JOINED_WITHIN_S 0.001  // Of one delta's end and the next one's start.
 #define ALERT_DOUBTED_S 5.0  // Copies that peers send at once come closer together than this.
-#define PEERS_LAG_S 60.0  // The fifth of Alertmanager's peers sends what it saw this long before.
 #define FASTEST_SCRAPE_S 0.25
 #define PAUSE_MIN_S 5.0
+
+// The fifth of Alertmanager's peers sends what it saw this long before. native/fold.py reads it too.
+const int64_t PEERS_LAG_S = 60;
 
 struct sample {
     int64_t position, variant;

@@ -8,7 +8,7 @@ import numpy as np
 
 from galewatch.errors import Malformed
 from galewatch.native.layouts import Records
-from galewatch.native.library import Columns, Integers, address, addresses, kernel
+from galewatch.native.library import Columns, Integers, address, addresses, constants, kernel
 from galewatch.native.table import Table
 
 # Why the fold stopped. The first two may come together.
@@ -25,6 +25,9 @@ _NO_ROOM, _UNKNOWN_SERIES = 8, 16
 IGNORED, STATED, DEPARTED = -1, -2, -3
 """In place of a route's table: the series' events count for nothing, are facts or deploys, or are of an
 instance that has left."""
+
+(PEERS_LAG_S,) = constants("PEERS_LAG_S", 1)
+"""How late the slowest of Alertmanager's peers may send a notification."""
 
 _ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])

@@ -109,11 +109,12 @@ class Recollection:
         if not stated.keys() >= set(cited) or (fact.in_doubt and start > 1):
             return (fact,)
         found: facts.Facts = ()
-        silence_s = self._seen.world.policy.unknown_after_s
+        rules = facts.Rules({fact.value or 0}, self._seen.world.policy.unknown_after_s, False, 0.0)
         for position in sorted(at for at in stated if at >= min(cited, default=0)):
             one = stated[position]
             statement = facts.Statement(one.stated_ts, position, one.sent_ts, one.value)
-            found, _ = facts.heard(found, statement, one.variant, [fact.value or 0], silence_s, False)
+            found, _ = facts.heard(found, statement, one.variant, 0, rules)
+        found = tuple(replace(one, unsure_until=0.0) for one in found)  # Those releases believed every end.
         # Any other origin's labels may hash otherwise today, so a lone series goes to the next to speak.
         is_plain = all(origin_of(one.variant) == Origin.PLAIN != one.variant for one in stated.values())
         return found if fact.in_doubt or len(found) > 1 or (found and is_plain) else (fact,)
