@@ -32,4 +32,4 @@ Two senders that each post only a test's start and end no longer end each other'
 **Not taken.** To let no successor end a value that holds would leave every plain move during a test to a person, which T16 and bug 171 rule out.
 
 **What is left.** B begins a test of its own, under the same labels, within the silence limit of A's death. That is exactly the log of a move, which must be followed.
-The history is in `tests/known_bugs/test_what_fixes_left.py`.
+[Second exporters](second-exporters.md) narrows this by what the rest of the fleet shows, and the manual states the limit.

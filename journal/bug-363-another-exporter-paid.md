@@ -30,4 +30,4 @@ Otherwise the subject stays unknown and `lost` stands, until a person retracts A
 
 **What is left.** B is another exporter with all the same labels, and begins within the silence limit of A's death, or at any time after A's stale marker. Those are the logs of a restart, and of a reboot
 under Prometheus, after which an undrain is promised: a series that has ended is replaced. To page there would leave to a person every repaired host whose exporter is a pod.
-Both histories are in `tests/known_bugs/test_what_fixes_left.py`.
+[Second exporters](second-exporters.md) narrows this by what the rest of the fleet shows, and the manual states the limit.

@@ -27,5 +27,9 @@ if it reads bad, or between the thresholds as the row last did (`may_inherit` in
 
 **Cost.** A drained host whose scoped samples are healthy from the first one after the upgrade is left to a person, who is paged `lost`. Not timed: the check runs when a variant first reports.
 
-**Still open.** Two scopes both read bad, one falls silent at the upgrade, and the other later recovers: the host is undrained. The log is that of one scope that recovers. To refuse it would leave every host
-that was drained on OTLP samples to a person, though nearly all have one scope. The test is in `tests/known_bugs/test_what_fixes_left.py`. A debt on which no action rests, and a fact, still go to the first scope to report.
+## Two scopes that both read bad
+
+One fell silent at the upgrade, the other recovered, and the host was undrained. The log is that of one scope that recovers, so now no scope takes a debt on which an undo rests
+(`test_a_scope_that_recovers_does_not_pay_for_a_silent_one_that_shared_its_row`). A fact that holds goes only to a scope that says the same (`tests/evidence/test_scopes.py`).
+
+**Cost.** One page and one manual undo for each target that was drained on scoped OTLP samples, at one upgrade from 0.6.0 or earlier.

@@ -80,3 +80,12 @@ def test_a_fact_from_before_scopes_counted_goes_to_one_scope():
     await_labels(stage.seen, stage.time)
     stage.restart()
     assert [state(stage, *one) for one in [(1, MEMORY), (0, DISK), (0, MEMORY)]] == [True, True, False]
+
+
+def test_a_scope_that_never_said_what_such_a_fact_holds_does_not_end_it():
+    stage = Stage()
+    state(stage, 1, UNSCOPED)
+    await_labels(stage.seen, stage.time)
+    assert all(state(stage, 0, DISK, after_s=100) for _ in range(2))
+    assert stage.seen.outlived_facts(stage.time) == [stage.series("burn_in")]
+    assert [state(stage, value, MEMORY) for value in (1, 0)] == [True, False]

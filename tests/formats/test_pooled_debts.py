@@ -82,14 +82,17 @@ def test_a_healthy_scope_does_not_undrain_a_host_for_a_silent_one(first, away_s)
     assert "clear" not in [scrape(stage, {DISK: 0}) for _ in range(5)]
     assert "clear" not in [scrape(stage, {DISK: 0}, gap_s=50) for _ in range(5)]
     assert stage.seen.lost_firing(stage.time) == [stage.series()]
-    scrape(stage, {DISK: 0, MEMORY: 50})
-    assert scrape(stage, {DISK: 0, MEMORY: 0}, times=4) == "clear"
 
 
 @pytest.mark.parametrize(("last", "first"), [(50, 50), (5, 5), (5, 50)])
-def test_a_scope_that_has_not_recovered_takes_the_debt_and_can_pay_it(last, first):
+def test_a_scope_that_recovers_does_not_pay_for_a_silent_one_that_shared_its_row(last, first):
     stage = drained_on_a_scope(last)
+    upgraded_at = stage.head
     scrape(stage, {MEMORY: first})
+    assert "clear" not in [scrape(stage, {MEMORY: 0}, gap_s=15) for _ in range(20)]
+    assert stage.seen.lost_firing(stage.time) == [stage.series()]
+    stage.retract([stage.series()], 1, upgraded_at)
+    stage.expire()
     assert scrape(stage, {MEMORY: 0}, times=4) == "clear"
 
 

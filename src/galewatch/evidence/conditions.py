@@ -5,6 +5,7 @@ import math
 
 import msgspec
 
+from galewatch.native.layouts import ALWAYS, NEVER, UNLESS_DOUBLED
 from galewatch.native.table import RawReading, Rule
 from galewatch.policy.schema import Condition, Policy, Threshold
 
@@ -82,15 +83,18 @@ def leads_to(condition: Condition, value: float) -> State | None:
 
 def rule_of(policy: Policy, signal: str, condition: Condition | None) -> Rule:
     """With no condition, a table only keeps samples and says when each series was heard."""
+    of, of_hosts = policy.signals[signal].of, UNLESS_DOUBLED if policy.follow_exporters else NEVER
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
         unknown_after_s=policy.unknown_after_s,
-        exporters_move=policy.signals[signal].of in ("host", "instance"),
+        exporters_move=of in ("host", "instance"),
+        # Several pods of a service on one host are usual, so there they say nothing of second exporters.
+        debts_move=of_hosts if of == "host" else ALWAYS,
     )
     if condition is None:
         return rule
     thresholds = *_signed(condition.fires), *_signed(condition.clears)
-    return Rule(*thresholds, *rule[4:6], condition.samples, condition.reset_by_deploy, rule.exporters_move)
+    return Rule(*thresholds, *rule[4:6], condition.samples, condition.reset_by_deploy, *rule[8:])
 
 
 def _signed(threshold: Threshold) -> tuple[float, float]:

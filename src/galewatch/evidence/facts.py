@@ -43,6 +43,8 @@ class Rules(NamedTuple):
     of_host: bool
     """A host's scraped variant that has been silent for `silence_s` counts as ended."""
     resolved_for_s: float
+    holds_move: bool = True
+    """Whether a hold may pass to the same exporter at another address."""
 
 
 def rules_of(policy: Policy) -> dict[str, Rules]:
@@ -54,6 +56,7 @@ def rules_of(policy: Policy) -> dict[str, Rules]:
             policy.unknown_after_s,
             declared.of == "host",
             policy.resolved_for_s,
+            policy.follow_exporters or declared.of != "host",
         )
         for name, declared in policy.signals.items()
         if declared.role == "fact"
@@ -236,7 +239,7 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
         if not is_gone(old):
             return False
         said = (new, *(one for fact in facts if fact.labels == labels for one in fact.statements))
-        return old.value not in holding or old.is_carried_on(said, silence_s)
+        return old.value not in holding or (rules.holds_move and old.is_carried_on(said, silence_s))
 
     if math.isnan(new.value):
         if at is None or variant & MARKS != ENDED:
@@ -245,7 +248,7 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
     is_plain = origin_of(variant) == Origin.PLAIN
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
         return heard(parted, new, variant, kinship, rules)[0], True
-    if len(facts) > 1 and family:
+    if len(facts) > 1 and family and rules.holds_move:
         kin = [one for one in facts if one.labels != labels and one.is_of(family, kinship) and one.statements]
         left = [one for one in kin if one.value in holding and is_gone(one)]
         if left and (passed := _passed_on(facts, left, kin, silence_s)):
@@ -253,7 +256,7 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
     if at is None and any(one.is_of(family, kinship) and new.ts <= one.replaced for one in facts):
         return facts, False
     if at is None:
-        at = _heir_to(facts, variant, kinship, new.value, is_over)
+        at = _heir_to(facts, variant, kinship, new.value, holding, is_over)
     if at is None and len(facts) >= VARIANTS_MAX:
         if new.value not in holding:
             return facts, False
@@ -400,13 +403,20 @@ def _passed_on(facts: Facts, left: list[Fact], kin: list[Fact], silence_s: float
 
 
 def _heir_to(
-    facts: Facts, variant: int, kinship: int, value: float, is_over: Callable[[Fact], bool]
+    facts: Facts,
+    variant: int,
+    kinship: int,
+    value: float,
+    holding: Container[float],
+    is_over: Callable[[Fact], bool],
 ) -> int | None:
     """Which fact a variant takes over as it first speaks."""
     family, is_plain = family_of(variant), origin_of(variant) == Origin.PLAIN
     for at, one in enumerate(facts):
         is_open = one.labels in (_ANY_LABELS, _OF_FAMILY - family)
-        if is_open or (one.is_relabelled and not is_plain) or one.is_unscoped(variant):
+        # Scopes once shared a fact. One that does not say what holds may be another test's.
+        is_its_scope = one.is_unscoped(variant) and (one.value == value or one.value not in holding)
+        if is_open or (one.is_relabelled and not is_plain) or is_its_scope:
             return at
     kin = [at for at, one in enumerate(facts) if family and one.is_of(family, kinship)]
     over = (at for at in kin if is_over(facts[at]))

@@ -25,6 +25,7 @@ from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.census import Censuses
 from galewatch.evidence.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.deploys import Deploys
+from galewatch.evidence.doubles import Doubles
 from galewatch.evidence.early import EARLY_S_MAX, Awaited, Dropped, Early, WaitingRoom, spellings
 from galewatch.evidence.facts import Facts
 from galewatch.evidence.histories import Histories
@@ -35,7 +36,7 @@ from galewatch.evidence.rollouts import Rollouts
 from galewatch.evidence.samples import Resolver, Samples
 from galewatch.evidence.tables import StoredTable, Tables
 from galewatch.evidence.unlisted import Gap, Newcomer, Rations, Unlisted
-from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, origin_of
+from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, family_of, origin_of
 from galewatch.log.entries import Entry
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
@@ -115,7 +116,22 @@ class Observations:
         self._rules = facts.rules_of(world.policy)
         self._holding: dict[str | None, set[float]] = {name: one.holding for name, one in self._rules.items()}
         """The values of each fact that hold an action back."""
+        self._find_doubles()
         self._follow_growth()
+
+    def _find_doubles(self) -> None:
+        self._doubles = Doubles()
+        for series, its in self.facts.items():
+            self._note_doubles(series, its)
+
+    def _note_doubles(self, series: int, its: Facts) -> None:
+        if len(its) > 1 and (signal := self.world.signal_of(series) or "") in self._rules:
+            self._doubles.note(signal, series, its, self._rules[signal])
+
+    def _rules_for(self, signal: str, event: Early) -> facts.Rules:
+        rules = self._rules[signal]
+        is_doubled = self._doubles.has(signal, family_of(event.variant), self.facts, rules, self.time)
+        return rules._replace(holds_move=False) if is_doubled else rules
 
     def _follow_growth(self) -> None:
         if more := self.world.catalog.size - len(self._changed):
@@ -254,6 +270,7 @@ class Observations:
         for until in {one.unsure_until for one in new} - planned:
             heapq.heappush(self._reviews, (until, series))
         self.facts[series] = new
+        self._note_doubles(series, new)
 
     def notices(self, service: str) -> tuple[Notice, ...]:
         """In order of `ts`, and never empty: a service starts with the version that it joined with."""
@@ -409,7 +426,7 @@ class Observations:
         elif declared.role == "deploy":
             self._waiting.add_notice(needed_names(key, declared.of), event)
         elif away := self._absent.get(needed_names(key, declared.of), None, time):
-            said, _ = event.added_to(away.facts, self._rules[key[0]])
+            said, _ = event.added_to(away.facts, self._rules_for(key[0], event))
             self._absent.put(
                 msgspec.structs.replace(away, facts=said, until=max(away.until, time + EARLY_S_MAX))
             )
@@ -443,11 +460,12 @@ class Observations:
                 self.deploys.notice(series, notice, position)
                 backlog.put_off(series, review_at, self)
         elif declared.role == "fact":
-            new, may_differ = event.added_to(self.facts.get(series, ()), self._rules[signal])
+            new, may_differ = event.added_to(self.facts.get(series, ()), self._rules_for(signal, event))
             if may_differ:
                 self.set_facts(series, new, position)
             elif new:
                 self.facts[series] = new
+                self._note_doubles(series, new)
 
     # Edits
 
@@ -586,6 +604,7 @@ class Observations:
             if one.unsure_until
         )
         self._absent = Absentees(saved.absent)
+        self._find_doubles()
         self.time, self.verdict_turns = saved.time, copy.copy(saved.verdict_turns)
         self.histories.by_series.update(saved.notices)
         for series, ledger in saved.ledgers.items():

@@ -85,18 +85,21 @@ static inline bool was_pooled_in(const struct row *row, const struct sample *s) 
 }
 
 // Whether the samples in a pooled row may have been this variant's. The log tells of plain events. Of scopes
-// it does not, so a debt that holds back an undo passes only to one that reads no better than the row did.
-static bool may_inherit(const struct table *t, const struct row *row, const struct sample *s) {
+// it does not, so a debt that holds back an undo passes to none: another scope may have read bad too.
+static bool may_inherit(const struct row *row, const struct sample *s) {
     if (!row->variant) return !row->ended || row->ended == LABELS(s->variant);
-    const int leads = leads_to(&t->rule, s->value);
-    const bool is_as_before = leads == NEITHER && leads_to(&t->rule, row->value[DEPTH - 1]) == NEITHER;
-    return !(row->flags & HEIR) || leads == FIRING || is_as_before;
+    return !(row->flags & HEIR);
+}
+
+// Whether a row is of a variant's family, and at another address.
+static inline bool is_elsewhere(const struct table *t, const struct row *row, int64_t variant, uint16_t kinship, uint32_t pod) {
+    return are_kin(t, row, variant, kinship) && LABELS(row->variant) != LABELS(variant) && row->pod == pod;
 }
 
 // Whether a new variant carries on from this row, with its state and a run towards firing.
 static bool takes_its_place(const struct table *t, const struct row *row, const struct sample *s) {
     if ((row->variant & ~3) == UNLABELLED) return true;
-    if (awaits_labels(row) && was_pooled_in(row, s)) return may_inherit(t, row, s);
+    if (awaits_labels(row) && was_pooled_in(row, s)) return may_inherit(row, s);
     const bool is_kin = are_kin(t, row, s->variant, s->kinship) && REPLICA(row->variant) == REPLICA(s->variant);
     return is_kin && row->pod == s->pod && (row->flags & ENDED || silent_after(t, row) < s->time) && hands_over(t, row, s->ts);
 }
@@ -136,6 +139,12 @@ static inline bool follows_on(const struct table *t, const struct row *row, cons
     return s->ts <= silent_after(t, row) && s->time <= dropped_after(t, row);
 }
 
+// A release may change which of a series' labels make its family.
+static inline void set_variant(struct table *t, struct row *row, int64_t variant) {
+    if (row->flags & DOUBLED) t->doubled[FAMILY(row->variant)]--, t->doubled[FAMILY(variant)]++;
+    row->variant = variant;
+}
+
 // Finds a row for a variant that is new, or has been silent in `row`. Null if there is no room, or if the
 // sample is a late copy from a variant that has been replaced.
 static struct row *open_row(struct table *t, int64_t slot, struct row *row, const struct sample *s, int *news) {
@@ -144,25 +153,31 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     if (!row && LABELS(s->variant) && !s->pod && s->ts <= series->replaced) return NULL;
     int count = 0;
     bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
-    bool may_owe = false;
+    bool may_owe = false, has_kin = false, is_refused = false;
     struct row *left = NULL;
     FOR_ROWS(other, t, slot) {
         may_owe |= may_owe_for(t, other, s);
+        const bool is_kin = is_elsewhere(t, other, s->variant, s->kinship, s->pod);
+        has_kin |= is_kin, is_refused |= is_kin && other->flags & OWES && !may_pass_on(t, other);
         count++, is_watched |= silent_after(t, other) >= s->time && !(other->flags & ENDED);
         if (other->pod && !s->pod) *news |= CHANGED;  // It may be the first that names no pod.
         // If several exporters have moved, the debt goes to the last to come back.
         if (!row && takes_its_place(t, other, s) && (!left || stood_beside_a_debtor(t, other))) left = other;
     }
-    if (left) row = left;
+    if (left) row = left, set_doubled(t, row, false);
     if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR, row->ended = 0;
     else if (left && LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
     const bool is_second = row && stood_beside_a_debtor(t, row);
     const double born = is_second ? row->born : s->ts;
-    const uint32_t apart = is_second ? row->flags & APART : 0;
+    // One that may not pay a debt now never may, although the family's second exporters may go.
+    const bool is_apart = is_refused || (is_second && row->flags & APART);
+    const bool is_young = has_kin && t->rule.debts_move != ALWAYS;
+    const uint16_t marks = (is_apart ? APART : 0) | (is_young ? YOUNG : 0);
     int state = is_watched && !may_owe ? CLEAR : UNKNOWN;
     if (row) {
         *news |= CHANGED;
-        row->variant = s->variant, row->kinship = s->kinship, row->pod = s->pod, row->flags &= ~ENDED;
+        set_variant(t, row, s->variant);
+        row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~ENDED) | marks;
         if (silent_after(t, row) >= s->time) return row;
         if (follows_on(t, row, s)) {
             row->since = row->began = s->position, hint(t, slot);
@@ -187,7 +202,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     const double until = awaits_labels(row) && !row->pod ? row->until : 0;
     const double heir = awaits_labels(row) && !row->variant ? row->ended : 0;
     restart(t, row, state, s->ts);
-    row->until = until, row->ended = heir, row->flags |= apart;
+    row->until = until, row->ended = heir, row->flags |= marks;
     row->born = is_alert(s->variant) ? smaller(s->sent_ts, s->ts) : born;
     if (state == UNKNOWN) row->since = row->began = s->position;
     if (state == UNKNOWN || s->pod) *news |= CHANGED;
@@ -345,11 +360,24 @@ static bool has_run_since(const struct table *t, const struct row *row, const st
 static bool is_contradicted(const struct table *t, const struct row *row) {
     if (leads_to(&t->rule, row->value[DEPTH - 1]) != CLEAR) return false;
     FOR_ROWS(debtor, t, row->slot) {
-        const bool is_kin = are_kin(t, row, debtor->variant, debtor->kinship) && LABELS(row->variant) != LABELS(debtor->variant);
+        const bool is_kin = is_elsewhere(t, row, debtor->variant, debtor->kinship, debtor->pod);
         const bool is_bad = debtor->flags & OWES && leads_to(&t->rule, debtor->value[DEPTH - 1]) == FIRING;
-        if (is_kin && is_bad && debtor->pod == row->pod && debtor->heard >= row->heard) return true;
+        if (is_kin && is_bad && debtor->heard >= row->heard) return true;
     }
     return false;
+}
+
+// Of a YOUNG row. When an exporter moves, the old one is soon silent. If both go on, there are two. Only the
+// elder is marked, so a replacement that was merely slow leaves no mark once the old one has gone.
+static void look_for_double(struct table *t, struct row *row, double time) {
+    bool is_too_soon = false;
+    FOR_ROWS(other, t, row->slot) {
+        if (!is_elsewhere(t, other, row->variant, row->kinship, row->pod) || is_alert(other->variant) || is_alert(row->variant)) continue;
+        if (smaller(row->heard, other->heard) > larger(row->born, other->born) + t->rule.unknown_after_s)
+            set_doubled(t, other->born <= row->born ? other : row, true);
+        else is_too_soon |= silent_after(t, other) >= time;
+    }
+    if (!is_too_soon) row->flags &= ~YOUNG;
 }
 
 // Notes in the rows that owe how far this one has carried on from them, since it may be gone before they go.
@@ -407,7 +435,8 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     if (alert) trace_alert(t, row, s);
 
     int news = row->pod != s->pod || row->born != born || (row->flags & DOUBTED) != doubted ? CHANGED : END;
-    if (ORIGIN(row->variant) != RULE || !FAMILY(row->variant)) row->variant = s->variant;
+    const bool stays_a_rule = ORIGIN(row->variant) == RULE && FAMILY(row->variant);
+    set_variant(t, row, stays_a_rule ? (s->variant & ~3) | RULE : s->variant);
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
     struct series *series = &t->series[row->slot];
@@ -436,6 +465,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
         if (row->until < t->time) news |= CHANGED;
         is_sooner |= extend_pod(t, row, s);
     }
+    if (row->flags & YOUNG) look_for_double(t, row, s->time);
     if (another_owes(t, row) && !alert) carry_on(t, row);
     if (another_owes(t, row) && drop_predecessors(t, row, s)) news |= CHANGED;
     // An alert's machine takes its end at its arrival, but its trace goes by its date.
@@ -502,7 +532,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
 static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(&t->rule, s->value);
-    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST)) && !row->base.resets_owed && !row->base.stands_in;
+    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | DOUBLED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
     if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;

@@ -11,6 +11,10 @@ Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
 FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED, HEIR, BY_HOST = 1, 2, 4, 8, 32, 256, 512, 1024
+DOUBLED, YOUNG = 4096, 8192
+FAMILIES = 1 << 13
+ALWAYS, UNLESS_DOUBLED, NEVER = range(3)
+"""When a debt may pass to another address."""
 DEPTH = 4
 """How many samples a row's buffer holds."""
 STRETCHES = 5

@@ -30,6 +30,8 @@ enum { PLAIN, SCRAPE, RULE, ALERT };
 #define TURN_JITTER_SHARE 0.05
 #define SLOWEST_SCRAPE_S 60.0
 
+enum { ALWAYS, UNLESS_DOUBLED, NEVER };  // See `may_pass_on` in table.h.
+
 // A threshold that is met from below has a sign of -1, and its value negated.
 struct rule {
     double fires_sign, fires, clears_sign, clears;
@@ -39,6 +41,7 @@ struct rule {
     int64_t earlier;  // How many timestamps a row keeps of samples that have left its buffer.
     int64_t is_reset_by_deploy;
     int64_t exporters_move;  // Whether a variant may take the place of an ended one of its family.
+    int64_t debts_move;  // When it may do so with one that owes a healthy run.
 };
 
 struct machine {

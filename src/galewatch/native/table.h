@@ -31,9 +31,11 @@ enum {
     MOVED = 64,  // Another variant has taken it over, and has yet to file a sample.
     APART = 128,  // It read healthy while one of its family read bad, so it measures something else.
     POOLED = 256,  // An earlier release may have filed several series in it. See evidence/upgrade_debts.py.
-    HEIR = 512,  // One of those has taken it over with a debt, which may be another's. With POOLED, see `may_inherit`.
+    HEIR = 512,  // One of those has taken it over with a debt, which may be another's. With POOLED: none may.
     BY_HOST = 1024,  // Its instance is listed, and its samples do not name it.
     OUTRUN = 2048,  // It owes, and a successor has had a whole run since it was last heard.
+    DOUBLED = 4096,  // A younger one of its family was heard beside it for over the silence limit.
+    YOUNG = 8192,  // It began beside one of its family, and it is too soon to tell whether that one is DOUBLED.
 };
 
 struct row {
@@ -95,6 +97,7 @@ struct table {
     uint16_t *firing, *owing;  // How many of its rows have FIRES, and how many OWES.
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
+    uint32_t *doubled;  // By family, and not by slot: how many rows are DOUBLED.
     double time;  // Of the last `expire`.
 
     // For replicas: the slots whose states have changed, or whose runs have grown or broken. Null in a gate.
@@ -258,10 +261,17 @@ static inline bool stood_beside_a_debtor(const struct table *t, const struct row
     return false;
 }
 
+// Whether a row's debt may go to another address at all. A second exporter that starts as the first stops sends
+// just what a moved one does. So no move is followed in a family that has two exporters on any host.
+static inline bool may_pass_on(const struct table *t, const struct row *row) {
+    return t->rule.debts_move == ALWAYS || (t->rule.debts_move == UNLESS_DOUBLED && !t->doubled[FAMILY(row->variant)]);
+}
+
 // Whether a row may leave its debt to one of its family that began at `ts`. One that merely fell silent may be
 // out of sight, and what begins after the silence limit may as well be another exporter. A successor
 // may restart too, so the limit counts from its last sample.
 static inline bool hands_over(const struct table *t, const struct row *row, double ts) {
+    if (row->flags & OWES && !may_pass_on(t, row)) return false;
     if (!(row->flags & OWES) || row->flags & (ENDED | OUTRUN) || ts <= silent_after(t, row)) return true;
     return ORIGIN(row->variant) != ALERT && ts <= row->ended + t->rule.unknown_after_s;
 }
@@ -323,6 +333,11 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
 
 // Rows
 
+static inline void set_doubled(struct table *t, struct row *row, bool is_doubled) {
+    t->doubled[FAMILY(row->variant)] += is_doubled - !!(row->flags & DOUBLED);
+    row->flags = (row->flags & ~DOUBLED) | (is_doubled ? DOUBLED : 0);
+}
+
 static inline void empty_buffer(const struct table *t, struct row *row) {
     for (int place = 0; place < DEPTH; place++) row->value[place] = NAN, row->sent_ts[place] = row->position[place] = row->stamp[place] = 0;
     for (int place = 0; place < t->rule.earlier + DEPTH; place++) row->ts[place] = -INFINITY;
@@ -339,7 +354,7 @@ static inline void restart(struct table *t, struct row *row, int state, double t
     row->base = new_machine(state, ts);
     if (row->flags & OWES) row->base.proof_first = was.proof_first, row->base.proof_last = was.proof_last;
     row->base.resets_owed = !!series->resets[0].position + !!series->resets[1].position;
-    row->flags = GUESSED | (row->flags & (OWES | POOLED | HEIR)), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
+    row->flags = GUESSED | (row->flags & (OWES | POOLED | HEIR | DOUBLED)), row->state = state, row->toward = NEITHER, row->run = row->anchor = 0;
     row->heard = row->born = row->resumed = ts;
     row->ended = row->until = row->ahead_from = row->since = row->began = 0;
     empty_buffer(t, row);
@@ -373,6 +388,7 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     if (row->since > series->recovered) series->recovered = row->since;
     t->firing[slot] -= row->flags & FIRES, t->owing[slot] -= !!(row->flags & OWES);
     if (row->flags & FIRES || is_near(t, row)) hint(t, slot);
+    set_doubled(t, row, false);
     *link = row->next;
     t->further -= t->first[slot] != 0, t->last_found = 0;
     memset(row, 0, t->stride);

@@ -15,8 +15,11 @@ from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
 from galewatch.native.layouts import (
+    ALWAYS,
     CLEAR,
     DEPTH,
+    DOUBLED,
+    FAMILIES,
     FIRES,
     MACHINE,
     OWES,
@@ -45,18 +48,25 @@ class Rule(NamedTuple):
     samples: int = 1
     is_reset_by_deploy: bool = False
     exporters_move: bool = False
+    debts_move: int = ALWAYS
 
 
 class _Table(ctypes.Structure):
     _fields_ = (
         *((name, c_double) for name in Rule._fields[:6]),
-        *((name, c_int64) for name in ("samples", "earlier", "is_reset_by_deploy", "exporters_move")),
+        *(
+            (name, c_int64)
+            for name in ("samples", "earlier", "is_reset_by_deploy", "exporters_move", "debts_move")
+        ),
         ("rows", c_void_p),
         *(
             (name, c_int64)
             for name in ("stride", "used", "capacity", "free", "further", "last_found", "slots")
         ),
-        *((name, c_void_p) for name in ("first", "series", "firing", "owing", "due", "blocks_due")),
+        *(
+            (name, c_void_p)
+            for name in ("first", "series", "firing", "owing", "due", "blocks_due", "doubled")
+        ),
         ("time", c_double),
         *((name, c_void_p) for name in ("hints", "hinted")),
         *((name, c_int64) for name in ("hint_count", "hint_run")),
@@ -115,6 +125,8 @@ class Table:
         self.first, self.series = np.zeros(0, np.uint32), np.zeros(0, SERIES)
         self.firing, self.owing, self._due = np.zeros(0, np.uint16), np.zeros(0, np.uint16), np.zeros(0)
         self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
+        self._doubled = np.zeros(FAMILIES, np.uint32)
+        self.native.doubled = self._doubled.ctypes.data
         self.grow(slots)
         self.set_rule(rule)
         self._hold(slots + 64)
@@ -320,5 +332,7 @@ class Table:
         self.native.used, self.native.further = count + 1, count - int(is_first.sum())
         for counts, flag in (self.firing, FIRES), (self.owing, OWES):
             counts[:] = np.bincount(owners[loaded["flags"] & flag != 0], minlength=len(counts))
+        doubled = loaded["variant"][loaded["flags"] & DOUBLED != 0]
+        self._doubled[:] = np.bincount((doubled >> 48) % FAMILIES, minlength=FAMILIES)
         self.series[slots] = converted(series, SERIES)
         self._look_at_all()

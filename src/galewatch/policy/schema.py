@@ -159,6 +159,13 @@ class Labels(Declared, frozen=True):
     pod: list[str] = field(
         default_factory=lambda: ["exported_pod", "pod", "k8s.pod.name", "kubernetes_pod_name"]
     )
+    device: list[str] = field(
+        default_factory=lambda: [
+            *("gpu", "gpu_id", "gpu_uuid", "UUID", "uuid", "accelerator_id", "neuron_device_index", "hw.id"),
+            *("device", "disk", "serial", "serial_number", "pci_bus_id", "pciAddr"),
+        ]
+    )
+    """A host's series with one of these is about that device, whichever workload it names as its user."""
 
 
 def counted_kinds(budget: Budget, rules: Iterable[Rule]) -> set[str]:
@@ -187,7 +194,9 @@ class Policy(Declared, frozen=True):
     scrape_interval_s: Annotated[float, Meta(gt=0, le=3600)] | None = None
     """Of Prometheus and OTLP input. Unset, it is read off the samples, and is 15 s under a recording rule."""
     resolved_for_s: Annotated[float, Meta(ge=0, le=86400)] = 300.0
-    """How long an alert must stay resolved before it supports an undo."""
+    """How long an alert must stay resolved before it supports an undo, or ends a look-alike."""
+    follow_exporters: bool = True
+    """Whether a host's exporter at a new address may end a symptom or a look-alike that the old one began."""
 
     def undo_of(self, kind: str) -> str | None:
         """The action that ends `kind`. An action that has one stays in force until then."""
