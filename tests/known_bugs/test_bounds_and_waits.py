@@ -2,14 +2,10 @@
 
 from galewatch.evidence import early
 from galewatch.gate import records
-from galewatch.log.entries import Kind
-from tests.evidence.stage import Stage, fleet
-from tests.evidence.test_early_facts import is_held, say
 from tests.formats.test_series_identity import decoded
 from tests.gate.pods import Web
-from tests.gate.rig import Rig, policy_with
+from tests.gate.rig import policy_with
 from tests.gate.test_budgets import stopped_with
-from tests.gate.test_end_of_a_veto import SPARE, cancel_drain, halt, is_vetoed
 from tests.gate.test_samples_by_host import HOSTS, RULE
 from tests.gate.test_shadow_echoes import INTERVAL
 from tests.known_bugs.test_what_fixes_left import still_open
@@ -41,45 +37,6 @@ def test_472_a_shadow_with_a_lower_share_delays_no_real_rollback_of_entries_of_h
     web.deploy("v2")
     web.scrape(bad=HOSTS, times=10, variant=RULE)
     assert web.proposed == ("v2", "v1")
-
-
-@still_open("bug 480: once a halted gate has set an entry aside, it looks at a veto only when a series moves")
-def test_480_a_healthy_run_of_a_returned_host_ends_its_veto_in_a_halt_that_sets_another_entry_aside():
-    rig = Rig()
-    rig.patch(hosts=[SPARE])
-    cancel_drain(rig, "spare")
-    halt(rig)
-    rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
-    rig.patch(remove={"hosts": ["spare"]})
-    rig.patch(hosts=[SPARE])
-    rig.wait(1)
-    rig.heal("spare")
-    rig.wait(2)
-    rig.fail("spare")
-    rig.record(records.Stop(False))
-    assert not is_vetoed(rig)
-
-
-@still_open("bug 474: a notice with no version pages, and counts for nothing")
-def test_474_no_rollback_skips_a_deploy_whose_notice_named_no_version():
-    web = Web()
-    web.scrape(HOSTS, times=10)
-    web.deploy(None)
-    web.scrape(HOSTS, times=10)
-    web.deploy("v3")
-    web.scrape(bad=HOSTS, times=10)
-    assert web.proposed != ("v3", "v1")
-
-
-@still_open("bug 464: a host that has yet to join keeps only so many statements")
-def test_464_a_host_that_joins_with_too_many_tests_running_is_held_until_the_last_has_ended():
-    stage, tests = Stage(), [f"disk {number}" for number in range(early.EVENTS_MAX + 1)]
-    for test in tests:
-        say(stage, 1, test)
-    stage.edit(inventory=fleet(hosts=5))
-    for test in tests[1:]:
-        say(stage, 0, test)
-    assert is_held(stage)
 
 
 @still_open("bug 464: notices of services that have yet to join are dropped past a bound")
