@@ -234,6 +234,8 @@ def _say_findings(found: Findings) -> None:
         ["summary"],
         ([p] for p in found.pages[:ROWS_SHOWN]),
     )
-    if not found.differences:
+    for doubt in found.doubts:
+        say(f"{doubt}.")
+    if not (found.differences or found.doubts):
         say()
         say("Both policies take the same actions.")

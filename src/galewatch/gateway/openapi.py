@@ -102,7 +102,7 @@ OPERATIONS = {
         Body(list[int]),
         {"bits": ("integer", "64 for columns.v2. The default, 32, gets 409 for a number that was reused.")},
     ),
-    "POST /api/v1/write": Operation("send", "Prometheus remote write 1.0", _REMOTE_WRITE, None),
+    "POST /api/v1/write": Operation("send", "Prometheus remote write", _REMOTE_WRITE, None),
     "POST /v1/metrics": Operation("send", "OTLP metrics", _OTLP),
     "POST /v1/logs": Operation("send", "OTLP logs", _OTLP),
     "POST /v1/alerts": Operation(
