@@ -13,4 +13,5 @@ and would then keep out the policy that mends it. So once an entry has been set 
 
 **Cost.** One reading of each veto's premises a second, only while halted, and a flag in the checkpoint.
 
-**Still open.** The veto that stands after another entry was set aside. `test_480_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.
+**A veto that went unwatched** is looked at once more at the `resume` (`gate/hindsight.py`). It ends if the series' traces show a healthy run since it was cast.
+Otherwise, if its symptom is there, `unwatched KIND TARGET` pages. The test is `test_a_veto_that_went_unwatched_in_a_halt_ends_by_a_run_in_the_evidence_or_pages`.

@@ -79,3 +79,10 @@ def test_a_position_that_a_recovered_log_reached_again_counts_only_if_new_or_of_
     rig.wait(0)
     rig.wait(age_s)
     assert rig.record(order(False, prefix=prefix, saw=saw)).error == error
+
+
+def test_a_persons_action_on_a_prefix_from_before_a_recovery_is_stale(rig):
+    saw = rig.head
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    rig.record(records.Stop(False, prefix=rig.head))
+    assert rig.record(records.Request("drain_host", "h5", saw, key="k", author="ann")).error == "stale"

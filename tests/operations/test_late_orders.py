@@ -1,12 +1,14 @@
 """Orders that come late: after a newer one, after a recovery, or after their own refusal."""
 
+import asyncio
 import json
 
 import pytest
 
+from galewatch.client import Client, Rejected
 from galewatch.client.client import GENERATION_HEADER
 from galewatch.lab.bench.ports import free_ports
-from tests.cluster import running_cluster, small_inventory
+from tests.cluster import eventually, running_cluster, small_inventory
 
 OTHER_GENERATION = {GENERATION_HEADER: "7"}
 
@@ -68,6 +70,23 @@ def test_an_order_that_only_restrains_is_obeyed_from_any_generation(cluster):
         assert ask(cluster, path, body, headers=OTHER_GENERATION)[0] == 200
 
 
+def test_the_client_names_the_generation_of_the_head_that_it_read(cluster):
+    class Recovered(Client):
+        """It reads the head of a log that is then lost."""
+
+        async def call(self, method, path, json=None, **options):
+            answer = await super().call(method, path, json, **options)
+            return answer | {"generation": 7} if path == "/v1/head" else answer
+
+    async def order():
+        async with Recovered(cluster.client) as client:
+            for pending in client.call("POST", "/v1/resume"), client.act("drain_host", "h2"):
+                with pytest.raises(Rejected, match="generation 7"):
+                    await pending
+
+    asyncio.run(order())
+
+
 def test_every_copy_of_a_setting_gets_the_first_answer_whatever_becomes_of_its_file(cluster, tmp_path):
     source = tmp_path / "source.json"
     order = "/v1/settings", {"name": "inventory", "value": str(source)}
@@ -122,3 +141,13 @@ def test_changes_of_the_machines_stay_refused_when_the_cause_has_gone(cluster):
     cluster.json("DELETE", "/v1/machines/w1")
     assert [ask(cluster, *order, key="taken", on="n2") for order in orders] == first
     assert listed() == set(cluster.names)
+
+
+def test_an_acceptance_that_was_refused_stays_refused_by_the_log(cluster):
+    assert (first := ask(cluster, "/v1/inventory/accept", {}, key="early"))[0] == 400
+    source = cluster.folder / "source.json"
+    source.write_text(json.dumps(small_inventory()))
+    cluster.json("POST", "/v1/settings", {"name": "inventory", "value": str(source)})
+    eventually(lambda: cluster.json("GET", "/v1/controls")["follower"], "a follower")
+    assert ask(cluster, "/v1/inventory/accept", {}, key="early", on="n2") == first
+    assert ask(cluster, "/v1/inventory/accept", {}, key="later", on="n2") != first

@@ -160,9 +160,13 @@ def _get(cluster: Path, token: str | None, path: str) -> bytes:
 
 
 def _world(cluster: Path, token: str | None) -> World:
-    async def read() -> World:
+    return _world_and_generation(cluster, token)[0]
+
+
+def _world_and_generation(cluster: Path, token: str | None) -> tuple[World, int | None]:
+    async def read() -> tuple[World, int | None]:
         async with connect(cluster, token) as client:
-            return await read_world(client)
+            return await read_world(client), client.generation
 
     return asyncio.run(read())
 
@@ -175,7 +179,7 @@ def _apply(
     cluster: Path,
     token: str | None,
 ) -> None:
-    world = _world(cluster, token)
+    world, generation = _world_and_generation(cluster, token)
     _say_changes(changes := compare(world))
     if changes and not yes:
         typer.confirm(f"Apply this {what}?", abort=True)
@@ -184,7 +188,14 @@ def _apply(
         async with connect(cluster, token, PATIENCE_S) as client:
             query = {"replaces": world.version}
             return await client.request(
-                "PUT", f"/v1/{what}", query=query, body=text, repeatable=True, expect_s=30, read=as_json(Any)
+                "PUT",
+                f"/v1/{what}",
+                query=query,
+                body=text,
+                repeatable=True,
+                expect_s=30,
+                read=as_json(Any),
+                generation=generation,
             )
 
     say(f"The {what} is in force, as version {asyncio.run(put())['version']}.")

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import random
+import re
 import secrets
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
@@ -27,7 +28,11 @@ PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
 GENERATION_HEADER = "Galewatch-Generation"
 _IN_DOUBT = "The request may or may not have taken effect"
-_LIFTS = "/v1/resume", "/v1/release", "/v1/mode"
+_NAME_THE_HEAD = "/v1/resume", "/v1/release", "/v1/mode", "/v1/actions"
+_OF_ONE_GENERATION = re.compile(
+    r"/v1/(resume|release|mode|settings|retractions|inventory/accept|actions(/[^/]+/(approve|resolve))?)"
+)
+"""The orders that must not outlast a recovery. A stop, a hold and a cancel are welcome at any time."""
 _IDENTITY = "number", "position", "time"
 """What tells a decision from one that took its number after a restore."""
 
@@ -195,8 +200,6 @@ class Client:
     async def act(self, kind: str, target: str, *, key: str | None = None, **fields: Any) -> Json:
         """An operator's own action. Give `prefix` to have it refused if the log has moved far past that."""
         body = {"key": key or secrets.token_hex(16), "kind": kind, "target": target, **fields}
-        if "prefix" not in body:
-            body["prefix"] = (await self.call("GET", "/v1/head"))["position"]
         decision: Json = await self.call("POST", "/v1/actions", body, repeatable=True)
         return decision
 
@@ -248,11 +251,15 @@ class Client:
     ) -> Any:
         """`request`, with JSON both ways. The answer is decoded as the type `shape`.
 
-        An order that lets the agent do more names the head, so that a late copy cannot lift a later order.
+        An order that lets the agent do more names the head and its generation, so that a late copy can
+        neither lift a later order nor take effect after a recovery. With your own `prefix`, give its
+        `generation` too.
         """
-        order = json or {} if method == "POST" and path in _LIFTS else None
+        order = json or {} if method == "POST" and _OF_ONE_GENERATION.fullmatch(path) else None
         if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
-            json = order | {"prefix": (await self.call("GET", "/v1/head"))["position"]}
+            head = await self.call("GET", "/v1/head")
+            options.setdefault("generation", head.get("generation"))
+            json = order | {"prefix": head["position"]} if path in _NAME_THE_HEAD else json
         body = None if json is None else msgspec.json.encode(json)
         return await self.request(method, path, body=body, read=as_json(shape), **options)
 
@@ -267,17 +274,23 @@ class Client:
         repeatable: bool = False,
         expect_s: float = 0,
         read: Reader = whole,
+        generation: int | None = None,
     ) -> Any:
         """Unless it is a GET or `repeatable`, it moves on only from a machine that it never reached.
 
         It returns what `read` makes of the answer: by default, its bytes. One that cannot be read is as one
-        that was lost.
+        that was lost. An order with a `generation` is refused in any other. A PUT replaces something that was
+        read before, so by default it names the generation of the last answer.
         """
         repeatable, loop = repeatable or method == "GET", asyncio.get_running_loop()
         silence_s = max(HEDGE_AFTER_S, 4 * self._usual_wait_s)
         headers = {"Content-Type": content_type}
         if method != "GET":  # So that an order which reaches several machines takes effect once.
             headers["Idempotency-Key"] = secrets.token_hex(16)
+        if method == "PUT" and generation is None:
+            generation = self.generation
+        if generation is not None:
+            headers[GENERATION_HEADER] = str(generation)
         flying: dict[asyncio.Task[Any], tuple[str, float]] = {}
         trouble, pause_s, in_doubt = "no machine answered", PAUSE_S, False
         try:

@@ -175,7 +175,7 @@ class Configure(Order, frozen=True):
     in_force_at: int = 0
     """With no policy and no patch: the version at which the gateway found the same in force already."""
     refusal: tuple[str, str] | None = None
-    """The code and message with which the gateway refuses it, unless it is a repeat."""
+    """Only in logs of 0.7.0 and earlier, in place of `Refused`: a gateway's code and message."""
 
 
 class Change(Order, frozen=True):

@@ -20,11 +20,10 @@ from galewatch.gate import api, records
 from galewatch.gate.memory import Answer
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.gateway.backend import SLOW_S, Backend
-from galewatch.gateway.controls import IDEMPOTENCY_KEY, key_of, key_with_content, obey, settings_at_head
+from galewatch.gateway.controls import settings_at_head
 from galewatch.gateway.haste import Haste
 from galewatch.gateway.http import (
     BACKEND,
-    MESSAGE_CHARACTERS_MAX,
     authorize,
     authorize_for_now,
     check_tokens,
@@ -34,6 +33,15 @@ from galewatch.gateway.http import (
     read_body,
     read_json,
     takes_turns,
+)
+from galewatch.gateway.orders import (
+    IDEMPOTENCY_KEY,
+    carried_out_here,
+    key_of,
+    key_with_content,
+    obey,
+    refuse,
+    refused,
 )
 from galewatch.gateway.replacement import Replacement
 from galewatch.gateway.settings import check_kinds
@@ -175,25 +183,29 @@ async def patch_inventory(request: web.Request) -> web.Response:
     text = await read_body(request, PATCH_BYTES_MAX)
     with request.app[WAITING].hold(len(text) + WAITING_BYTES_EACH):
         if len(text) <= SMALL_PATCH_BYTES:
-            packed, patience_s = records.pack_patch(parse_patch(text)), 2.0
+            packed, fault, patience_s = records.pack_patch(parse_patch(text)), None, 2.0
         else:
             async with _turn(request):
-                packed, patience_s = await _tried(request.app[BACKEND], text), SLOW_S
+                (packed, fault), patience_s = await _tried(request.app[BACKEND], text), SLOW_S
         change = records.Change(packed, producer, seq, author=author, key=key)
+        if fault and not (key or producer):
+            raise fault
         try:
-            answer = await _order_change(request, change, patience_s)
+            answer = await _order_change(request, change, fault, patience_s)
         except Outdated:
             await check_tokens(request)
-            answer = await _order_change(request, change, patience_s)
+            answer = await _order_change(request, change, fault, patience_s)
     return json_response(Patched(answer.position))
 
 
-async def _order_change(request: web.Request, change: records.Change, patience_s: float) -> Answer:
+async def _order_change(
+    request: web.Request, change: records.Change, fault: InvalidInput | None, patience_s: float
+) -> Answer:
     authorize(request, "operate")  # Again, by the copy that the basis speaks of.
     backend, resend = request.app[BACKEND], bool(change.producer or change.key)
     with request.app[HASTE].change() as hurry:
         return await backend.order(
-            change,
+            refused(change, fault) if fault else change,
             resend=resend,
             patience_s=patience_s,
             hurry=hurry,
@@ -205,23 +217,32 @@ async def _order_change(request: web.Request, change: records.Change, patience_s
 async def accept_loss(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
     given = await read_json(request, Acceptance) if request.body_exists else Acceptance()
+    async with carried_out_here(request, author, f"accept the loss {given.loss or 'that is held back'}"):
+        wanted = discovery.Acceptance(author, key_of(request), given.loss)
+        return json_response(Accepted(await _ask_follower_to_accept(backend, wanted)))
+
+
+async def _ask_follower_to_accept(backend: Backend, wanted: discovery.Acceptance) -> str:
     settings = await settings_at_head(backend)
     follower = settings.controls.follower
     for machine in settings.machines:
         if follower and machine.name == follower.machine:
             place = roster.locate(backend.site, machine)
             with contextlib.closing(Link(backend.site, place, Port.DISCOVERY)) as link:
-                wanted = discovery.Acceptance(author, key_of(request), given.loss)
-                return json_response(Accepted(await link.call(discovery.ACCEPT, wanted, SLOW_S)))
+                return await link.call(discovery.ACCEPT, wanted, SLOW_S)
     raise InvalidInput("no machine follows a source of the inventory, so nothing is held back")
 
 
-async def _tried(backend: Backend, text: bytes) -> bytes:
+async def _tried(backend: Backend, text: bytes) -> tuple[bytes, InvalidInput | None]:
+    """The packed patch, and why no gate may be given it, if a scratch one could not take it."""
     packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
-    # The real gate has the last word on conflicts: it alone knows whether this is a repeat.
-    with contextlib.suppress(Refusal):
+    try:
         await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), await _world(backend))
-    return packed
+    except Refusal:
+        pass  # The real gate has the last word on conflicts.
+    except InvalidInput as error:
+        return packed, error
+    return packed, None
 
 
 def _turn(request: web.Request) -> asyncio.Lock:
@@ -251,14 +272,16 @@ async def _refuse(
     """Under a key the gate answers, since another copy may have been applied, or may yet arrive."""
     if IDEMPOTENCY_KEY not in request.headers:
         raise error
-    code = error.code if isinstance(error, Refusal) else "invalid"
-    return await _apply(request, replace(configure, refusal=(code, str(error)[:MESSAGE_CHARACTERS_MAX])), key)
+    return _applied(configure, await refuse(request, replace(configure, key=key), error))
 
 
 async def _apply(
     request: web.Request, configure: records.Configure, key: str, basis: Basis | None = None
 ) -> web.Response:
-    answer = await obey(request, replace(configure, key=key), SLOW_S, basis)
+    return _applied(configure, await obey(request, replace(configure, key=key), SLOW_S, basis))
+
+
+def _applied(configure: records.Configure, answer: Answer) -> web.Response:
     if answer.unchanged:  # The receipts of 0.6.0 have no version.
         return json_response(Applied(answer.version or configure.replaces, changed=False))
     return json_response(Applied(configure.replaces + 1, changed=True))

@@ -27,11 +27,7 @@ from galewatch.gateway import settings
 from galewatch.gateway.backend import Backend
 from galewatch.gateway.decisions import read_action
 from galewatch.gateway.http import BACKEND, authorize, head_of, json_response, read_json
-from galewatch.gateway.orders import IDEMPOTENCY_KEY as IDEMPOTENCY_KEY
-from galewatch.gateway.orders import KEY_MAX, check_sender_waits, refuse, report
-from galewatch.gateway.orders import key_of as key_of
-from galewatch.gateway.orders import key_with_content as key_with_content
-from galewatch.gateway.orders import obey as obey
+from galewatch.gateway.orders import KEY_MAX, check_sender_waits, key_of, obey, refuse, report
 from galewatch.gateway.scan import entry_at
 from galewatch.gateway.stopped import stopped_at
 from galewatch.log.entries import Kind

@@ -11,6 +11,10 @@ from tests.gate.server.conftest import ALL, await_seal, decide, gate_of, order, 
 from tests.programs import eventually
 
 
+def resume(cluster):
+    cluster.json("POST", "/v1/resume", {"prefix": cluster.json("GET", "/v1/head")["position"]})
+
+
 def is_stopped(cluster, on=None):
     return bool(cluster.json("GET", "/v1/controls", on=on)["stop"])
 
@@ -73,7 +77,7 @@ def test_a_record_that_every_gate_fails_on_is_set_aside_and_stops_actions_until_
         shutil.rmtree(cluster.folder / "data/n3")
     assert is_stopped(cluster, on="n3")
 
-    cluster.json("POST", "/v1/resume", {})
+    resume(cluster)
     cluster.send(samples("hw_errors", 50, host=later))
     assert cluster.ended(cluster.decided("drain_host", later)) == "done"
     assert host not in called(cluster)
@@ -94,7 +98,7 @@ def test_gates_that_fail_at_every_step_halt_until_a_person_puts_the_policy_back(
     cluster.wait_ready()
     assert any("keep failing" in page["summary"] for page in cluster.json("GET", "/v1/overview")["pages"])
     put(policy_with())
-    cluster.json("POST", "/v1/resume", {})
+    resume(cluster)
     assert cluster.ended(cluster.decided("throttle_tenant", "t1")) == "done"
 
 
@@ -112,7 +116,7 @@ def test_a_look_alike_in_a_batch_that_is_set_aside_holds_its_action_back_after_t
     cluster.json("POST", "/v1/events?producer=poison&seq=1", event)
     eventually(lambda: is_stopped(cluster), "the stop")
     cluster.wait_ready()
-    cluster.json("POST", "/v1/resume", {})
+    resume(cluster)
     cluster.send(samples("hw_errors", 50, host="h38"))
     assert cluster.decided("drain_host", "h38", "no_action")["rule"] == "unless"
     assert "h38" not in called(cluster)

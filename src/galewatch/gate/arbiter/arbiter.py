@@ -69,7 +69,7 @@ class Arbiter:
             outages,
         )
         self.orders = Orders(world, memory, targets, cases, lifecycle, pages)
-        self.requests = Requests(world, clock, targets, cases, rules, vetoes, lifecycle, sequence)
+        self.requests = Requests(world, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence)
         self._due: set[str] = set()
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""

@@ -12,6 +12,7 @@ from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.clock import Clock
+from galewatch.gate.controls import Controls
 from galewatch.gate.records import Request
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, World
@@ -22,6 +23,7 @@ class Requests:
         self,
         world: World,
         clock: Clock,
+        controls: Controls,
         targets: Targets,
         cases: Cases,
         rules: Rules,
@@ -30,6 +32,7 @@ class Requests:
         sequence: DecisionSequence,
     ) -> None:
         self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
+        self._controls = controls
         self._rules, self._vetoes, self._lifecycle, self._sequence = rules, vetoes, lifecycle, sequence
 
     def decide(self, request: Request) -> int:
@@ -37,6 +40,8 @@ class Requests:
         need, by = Need(request.kind, request.target), request.author
         release = self._release(need)
         params = self._complete(need, request.params, release)
+        if request.prefix < self._controls.generation_at:
+            raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
         if not self._clock.is_fresh(request.prefix):
             raise Refusal("stale", f"prefix {request.prefix} is not fresh at position {self._clock.position}")
         slot, close = self._sequence.open_slot("operator"), self._sequence.close
