@@ -13,7 +13,7 @@ that would add to a run within one interval of its neighbour. With no such list 
 | An interval in each row of the fold | It changes the stored rows, for the same result |
 | By job, in spare bits of each sample | **Chosen.** The fold keeps nothing, and a replay sees what the gate saw |
 
-**Test.** `tests/ingest/test_scrape_intervals.py`.
+**Test.** `tests/ingest/test_scrape_intervals.py`, and `tests/stack/test_followed_intervals.py` with a real Prometheus.
 
 **Cost.** A lone server's scrape that comes over 1% of an interval sooner after a late one is dropped, which delays that run by one scrape. Not measured.
 

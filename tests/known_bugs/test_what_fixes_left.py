@@ -3,18 +3,12 @@
 import pytest
 
 from tests.evidence.stage import Stage
-from tests.evidence.test_debts import SDA, scrape
+from tests.evidence.test_debts import scrape
 from tests.evidence.test_successors import BAD, GOOD
 
 
 def still_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@still_open("bug 365: a new series has no earlier turn by which to tell two servers from one sender")
-def test_365_servers_off_the_whole_second_make_no_run_of_their_first_two_scrapes():
-    stage, readings = Stage(), [(50.1, 1), (50.7, 0.4), (50.3, 5.9), (50.9, 0.4)]
-    assert "firing" not in [scrape(stage, {SDA: value}, gap_s=gap_s) for value, gap_s in readings]
 
 
 @still_open("bug 494: samples older than the silence limit are dropped, so a successor seems to begin late")

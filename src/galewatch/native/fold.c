@@ -16,6 +16,9 @@ enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
 enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
 
+// Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See ingest/provenance.py.
+enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1 };
+
 enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 
 #define GAP_STAMP UINT32_MAX
@@ -31,6 +34,7 @@ struct sample {
     int64_t position, variant;
     uint32_t pod, stamp;
     uint16_t kinship;
+    uint32_t scrape_ms;  // Or 0 if that is not known.
     double sent_ts, value;
     double ts;  // What it counts as dated.
     double time;  // The log's.
@@ -215,6 +219,19 @@ static inline bool is_repeat(const struct row *row, const struct sample *s) {
     for (int place = 0; place < DEPTH; place++)
         if (row->stamp[place] == s->stamp && (row->value[place] == s->value || (isnan(s->value) && isnan(row->value[place]))))
             return true;
+    return false;
+}
+
+// Whether a sample would add to a run although it is less than one scrape from its neighbour in that run. It is
+// then a second server's view of the same scrape, or a recording rule's. The policy's own interval comes first.
+static inline bool is_same_scrape(const struct table *t, const struct row *row, const struct sample *s) {
+    const int leads = leads_to(&t->rule, s->value);
+    if (!s->scrape_ms || t->rule.scrape_s || leads == NEITHER || leads == row->state) return false;
+    const double *ts = BUFFER_TS(t, row), scrape_s = 0.99 * s->scrape_ms / 1000;
+    int next = 0;
+    while (next < DEPTH && ts[next] <= s->ts) next++;
+    for (int place = next ? next - 1 : 0; place <= next && place < DEPTH; place++)
+        if (fabs(s->ts - ts[place]) < scrape_s && leads_to(&t->rule, row->value[place]) == leads) return true;
     return false;
 }
 
@@ -425,6 +442,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     const bool alert = is_alert(s->variant), has_value = !isnan(s->value);
     const bool may_be_copy = !alert && s->stamp != GAP_STAMP;
     if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s) || is_old_as_sent(row, s))) return END;
+    if (may_be_copy && !is_new && is_same_scrape(t, row, s)) return END;
     const bool may_be_late = alert || row->base.resets_owed;
     const struct moment *deploy = &t->series[row->slot].resets[1];
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
@@ -621,6 +639,7 @@ int64_t fold(struct cursor *c) {
             .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
             .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
             .time = time, .by_host = pod == NO_INSTANCE, .kinship = c->kinships ? c->kinships[at] : 0,
+            .scrape_ms = c->kinships ? c->kinships[at] >> SCRAPE_SHIFT & SCRAPE_MS_MAX : 0,
         };
         int news = END;
         for (struct table *const *t = &c->tables[route->table]; *t; t++)
