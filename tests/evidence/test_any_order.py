@@ -22,6 +22,11 @@ def test_with_lags_of_seconds_every_rollback_is_right(first):
         assert outcome(seed, SHORT_LAGS) in ("right", *["late"] * may_wait), seed
 
 
+@pytest.mark.parametrize("seeds", [range(50), range(50, 100), (3000065, 3000133, 3000449)])
+def test_with_a_notice_that_names_no_version_no_rollback_is_wrong_or_missed_in_silence(seeds):
+    assert {outcome(seed, has_hole=True) for seed in seeds} <= {"right", "late", "paged"}
+
+
 ONCE_WRONG = 1266, 1976, 2310, 2356, 2394, 2778, 3310, 6642, 7784, 7931, 8938, 10091, 204113
 ONCE_WRONG += 304436, 320501, 326297, 333215, 430092, 432042, 515623, 537622, 550584, 551690, 818322, 846750
 BEHIND_AN_INVENTORY = 3517, 10575, 11459, 20093, 110713

@@ -21,7 +21,7 @@ from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
 from galewatch.gate.controls import check_tenants
 from galewatch.gateway import settings
-from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.inventory import Inventory, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.schema import Policy
 from galewatch.replica.models import setting
@@ -86,7 +86,8 @@ def init(
     machines = parse_machines(addresses)
     check_machines(machines)
     inventory_text = inventory.read_bytes() if inventory else _first_inventory(source or "", parsed)
-    check_tenants(actuator, source, any(one.by_label for one in parse_inventory(inventory_text).tenants))
+    fleet = parse_inventory(inventory_text)
+    check_tenants(actuator, source, any(one.by_label for one in fleet.tenants))
     stand_in = ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed)
     reasons = setting.from_options(reasoner or [], reasoner_model or [], reasoner_calls, stand_in)
     cluster = Cluster(
@@ -108,6 +109,18 @@ def init(
     write_cluster(folder, cluster)
     mode = "" if actuator else " It has no actuator, so it will decide and not act."
     typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
+    _warn_of_hosts(fleet, parsed)
+
+
+def _warn_of_hosts(fleet: Inventory, policy: Policy) -> None:
+    count = sum(one.instances is None and bool(one.hosts) for one in fleet.services)
+    if count and any(action.reverts_deploy_within_s for action in policy.actions.values()):
+        typer.echo(
+            f"{count:,} of the services list only `hosts`, so a deploy counts as running on all of them at once."
+            " If you roll out gradually, list `instances` with their versions: otherwise errors that begin"
+            " before a rollout's first new host are blamed on that deploy.",
+            err=True,
+        )
 
 
 def _absolute(address: str | None) -> str | None:

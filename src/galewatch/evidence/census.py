@@ -194,7 +194,9 @@ class Census:
         if listed is not None:
             return listed, False
         if reading.state is State.FIRING and (is_named or reading.pod):
-            return version_at(self.notices, max(reading.fired_ts, reading.born)), True
+            version = version_at(self.notices, max(reading.fired_ts, reading.born))
+            # A version that only the inventory names may have begun in the hole. It is never rolled back.
+            return None if version == UNKNOWN and self.notices[-1].sent_ts is None else version, True
         return None, False
 
 
@@ -255,5 +257,7 @@ class Censuses:
         self._changed.pop(need, None)
 
 
-def _versions(notices: Sequence[Notice]) -> list[tuple[str, float]]:
-    return [(notice.version, notice.ts) for notice in (*notices[:1], *changes(without_echoes(notices)))]
+def _versions(notices: Sequence[Notice]) -> tuple[list[tuple[str, float]], bool]:
+    """All that decides which version a named pod keeps."""
+    deploys = *notices[:1], *changes(without_echoes(notices))
+    return [(notice.version, notice.ts) for notice in deploys], notices[-1].sent_ts is None
