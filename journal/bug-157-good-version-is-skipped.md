@@ -73,9 +73,16 @@ No stored state changes.
 
 On the final code, seeds 1000000 to 1099999 gave 99,569 right, 223 late, 208 paged, and none wrong or silent.
 
-**Still open,** with strict xfails in `tests/known_bugs/test_versions.py`:
+## A bad run that the listing cut in two
 
-- The log holds the answer in both seeds, and the trace does not, so they page where a rollback would be right.
-- If the listing cuts an instance's only bad run into two that are each too short, and it then flaps with no healthy run, it is taken for
-  well once those samples are merged. A rollback can go to that version. A doubt would also fall on healthy instances with a spike as they
-  were listed, so none was tried. The exact fix is to start the row from the early samples' machine.
+The instance's only bad run began before it was listed and ended after. It then flapped with no healthy run, its first stretches were merged, and it passed for well.
+
+**Fix.** If its early samples end in a bad run that merged samples may have completed, it is unknown until a whole healthy run shows. So it is if its oldest early
+samples gave way to the bound of 128. Keeping the date of the healthy run in each row was proposed. That changes the stored rows, and the trace already shows such a run
+unless it has been merged, so it was not built.
+
+**Tests.** The last two of `tests/gate/test_unlisted_instances.py`.
+
+**Cost.** A healthy instance with a spike just as it was listed is in doubt while all its healthy runs are merged. [The counts](holes-in-a-history.md#counts) have what that costs.
+
+**Still open.** Seeds 818322 and 846750 page where the log allows a rollback (`tests/known_bugs/test_versions.py`). Neither acts wrongly.

@@ -31,10 +31,13 @@ The checker now keeps such a frame's facts too. `tests/gate/test_facts_set_aside
 Passing such an entry took 0.6 ms of CPU. It now takes 2 ms with one fact, 6 ms with 65,536 samples, and 0.7 s with 50,000 facts, where folding those takes 0.4 to 0.7 s. Those are single runs at a load of 135.
 There is a new risk: the frame is now read. Exceptions are caught, but a fault that kills or hangs the process in the decoder or in the facts' code would do so again at that entry. None is known.
 
+**Deploy notices in a frame that is set aside** were lost, so the next rollback skipped their version. They are now taken one by one, like facts. One that fails again leaves a
+[hole](holes-in-a-history.md) in its service's history, and a frame that cannot be decoded leaves one in every service's. `tests/gate/test_holes.py` holds it.
+
 | Still open | Why |
 |---|---|
 | A forgotten producer's first batch is stored twice | To tell a repeat from a new producer's batch is to test membership in a set that grows without limit. Bounded memory must err, by storing twice or by refusing new producers. Fingerprints would only move the limit |
-| The samples and deploy notices of a batch that is set aside count for nothing | The log acknowledges it with no gate, as it must, and the gates cannot fold it. Actions stop, and a person is paged |
+| The samples of a batch that is set aside count for nothing | The log acknowledges it with no gate, as it must, and the gates cannot fold it. Actions stop, and a person is paged |
 
 For producers, a client was tried that asks before it resends a batch 1. It sends a number that cannot be next, and raises `BatchInDoubt` if the `gap` says that the producer may be forgotten.
 It ran against the client tests' stand-in, which judges with the log's code:
@@ -64,10 +67,9 @@ undefined after a failure, so each halving is a restart from a seal, on which tw
   A page would come for every new name once any had been forgotten. A repeat of any later batch is refused with `gap`.
 - *A batch that is set aside.* Its effect is defined as what the gate's code makes of it, and that code has failed on it on two machines. No rule in the same code can supply the result.
   Acknowledging only after a fold would break the promise that events are taken with every gate down. The batch stays in the log, actions stop and a person is paged, which is the rule where the evidence cannot tell.
-  The samples and notices that the gates could have folded are lost to them too, and that is not proved to be necessary.
+  The samples that the gates could have folded are lost to them too, and that is not proved to be necessary.
 
-**Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`. The two that remain are
-in `tests/known_bugs/test_gateway.py`.
+**Tests.** `test_a_change_is_answered_and_its_numbers_are_told_only_once_it_cannot_be_set_aside`.
 
 **Cost.** A patch needs two gates. Medians of two runs each beside 0.6.0, over HTTP with 10,000 hosts and 40,000 services, at
 a load of 14 to 17: one patch takes 26 to 30 ms against 8 to 9. With `benchmarks/changes.py` at 100 a second and a load of 35

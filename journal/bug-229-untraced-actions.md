@@ -1,6 +1,6 @@
-# 229. Actions against the fleet's script, and missed rollbacks, were never traced
+# Bug 229: actions against the fleet's script, and missed rollbacks, were never traced
 
-**Found by** a model-run reading of the journal, which admitted them. **Open in two shapes.** The action at twice the fleet and the eight missed
+**Found by** a model-run reading of the journal, which admitted them. The action at twice the fleet and the eight missed
 rollbacks were not looked for.
 
 **How it showed.** With an inventory of `hosts` alone, a gradual rollout got a good hotfix rolled back, or a rollback went to a version that never served.
@@ -22,8 +22,11 @@ vote as before, so their votes are ready when a new host does fail.
 none of 298 was lost or delayed in the gate. The ledger keeps a new host's date until its deploy has been judged. With a quarter of
 2,000 hosts replaced, the patch went from 202 to 223 ms of CPU time and ten scrapes from 732 to 815 ms. With 10 hosts neither rose. The load was 42.
 
-**What is left.** `tests/known_bugs/test_hosts_without_versions.py` has both.
+## One new host, and none
 
-- One host is replaced, and the inventory's `version` never follows deploys. `bench` has the same log where a bad deploy spares one instance and
-  churn moves it, and requires the rollback.
-- The old hosts complete their runs before any host has changed. That is the log of every bad deploy in place.
+One new host counted as an ordinary move unless the inventory's `version` followed deploys, so a hotfix that had reached one host was rolled back. That exception is gone:
+one new host that shows no errors holds the rollback, and pages. Its cost is a page where a bad deploy spares one instance and that very one is moved. The checker no longer
+requires that rollback. `test_errors_that_spare_the_new_hosts_are_paged` has the case.
+
+If the old hosts complete their runs before any host has changed, the log is that of every bad deploy in place. Waiting would lose all of those to save a rare hotfix, and a wrong
+rollback pages `no better` within a minute. So the gate acts, `galewatch init` warns of services that list only `hosts`, and the manual states the limit.

@@ -23,11 +23,20 @@ within 15 minutes of it starts in doubt for that family: it is held back, and `o
 
 **Cost.** Twice the bound on memory, and two fields in the checkpoint. An early fact takes 11 µs of CPU among 1,000 subjects, where it took 7 or 8, and 20 to 25 among 60,000, where it took 13 to 15, at a load of 24 to 30.
 While over 20,000 unlisted hosts are under test, a host that joins must state the fact before it is drained.
-Deploy notices past the bound are still dropped, which leads to no action.
 
 ## Over 32 tests on one host
 
 The oldest was dropped in silence. Now a subject keeps as many that hold as a listed one does, 64, and past that joins in doubt
 (`test_a_host_that_joins_with_many_tests_running_is_held_as_a_listed_one_would_be`).
 
-**Still open.** The bound on notices. `test_464_*` in `tests/known_bugs/test_bounds_and_waits.py` is expected to fail.
+## Notices that were pushed out
+
+A notice that 20,000 other services pushed out left no trace, so the next rollback skipped its version. Four repeats of a later version did the same, and so did
+a new name for the signal of deploys.
+
+**Fix.** A service that joins within 15 minutes of a dropped notice starts with a [hole](holes-in-a-history.md). Repeats keep only their first and last, and what waits
+is carried through a rename.
+
+**Tests.** In `tests/gate/test_holes.py`, under "Before the service joins".
+
+**Cost.** While over 20,000 unlisted services send notices, each service that joins has its first bad deploy paged, and not rolled back.

@@ -6,9 +6,9 @@
 
 **Cause.** All services share the key `no version`, and the gate pages once an hour for a key. The intake also names only the first such service of a request.
 
-**Fix.** Not fixed, and no fix was tried. The page and the docs now say that other services may have sent such notices too.
+**Fix.** Every blank notice leaves a [hole](holes-in-a-history.md), so no rollback skips it, and the service that fails gets its own `deploy cannot tell`.
+The page `no version` is still one an hour. A key for each service has no bound: one broken template would page for every service, and senders choose the names.
 
-A key for each service has no bound: one broken template would page for every service, and senders choose the names, which each gateway would keep.
-The fix left to try is to carry the services in `Warn`, and make each a source of the one page for an hour, as blocked needs are. That changes a record and needs a timer in the gate.
+**Test.** `test_a_service_is_paged_for_though_another_has_had_this_hours_page_about_blank_notices`.
 
-**Test.** `tests/known_bugs/test_second_blank_notice.py` is expected to fail.
+**Cost.** The second service is named only when it fails.

@@ -7,10 +7,12 @@ import pytest
 from galewatch.evidence import early, holes, timeline
 from galewatch.evidence.event import Event
 from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.releases import UNKNOWN
 from galewatch.evidence.variants import ENDED, Origin, variant
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
+from tests.evidence.stage import Stage, edited, fleet
 from tests.gate.pods import ROLLBACK, Web
 from tests.gate.test_facts_set_aside import frame_of, resume, set_aside
 from tests.gate.test_version_cohorts import deploy, on_v1, once_settled, swap
@@ -197,6 +199,17 @@ def test_a_notice_that_others_push_out_of_the_waiting_room_leaves_a_hole(monkeyp
     web = joining_after(["v2"], others)
     assert after_bad_v3(web) == expected
     assert expected or cannot_tell(web)
+
+
+@pytest.mark.parametrize(("others", "expected"), [(0, "v2"), (5, UNKNOWN)])
+def test_what_waits_outlasts_a_new_name_for_the_signal_of_deploys(monkeypatch, others, expected):
+    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    stage = Stage()
+    for service in "web", *(f"elsewhere-{number}" for number in range(others)):
+        stage.deploy("v2", service)
+    stage.edit(edited(("  deploy: {", "  release: {")))
+    stage.edit(inventory=fleet(services=("cart", "web")))
+    assert stage.release(service="web").version == expected
 
 
 def test_a_blank_notice_waits_for_its_service():

@@ -1,6 +1,5 @@
 """Bounds and waits that fixes left. Each varies the test of its fix."""
 
-from galewatch.evidence import early
 from galewatch.gate import records
 from tests.formats.test_series_identity import decoded
 from tests.gate.pods import Web
@@ -37,16 +36,6 @@ def test_472_a_shadow_with_a_lower_share_delays_no_real_rollback_of_entries_of_h
     web.deploy("v2")
     web.scrape(bad=HOSTS, times=10, variant=RULE)
     assert web.proposed == ("v2", "v1")
-
-
-@still_open("bug 464: notices of services that have yet to join are dropped past a bound")
-def test_464_notices_of_other_unlisted_services_push_out_none_of_one_that_is_about_to_join(monkeypatch):
-    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
-    web = Web()
-    for name in "new", *(f"elsewhere-{number}" for number in range(5)):
-        web.send("deploy", None, service=name, text="v2")
-    web.patch(services=[{"id": "new", "group": "g", "tenant": "t", "hosts": ["h0"], "version": "v1"}])
-    assert web.gate.shard.seen.histories.of("new")[-1].version == "v2"
 
 
 @still_open("bug 458: some label sets are hashed otherwise than 0.6.0 did, and start afresh at the upgrade")

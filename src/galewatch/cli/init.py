@@ -116,7 +116,7 @@ def _warn_of_hosts(fleet: Inventory, policy: Policy) -> None:
     count = sum(one.instances is None and bool(one.hosts) for one in fleet.services)
     if count and any(action.reverts_deploy_within_s for action in policy.actions.values()):
         typer.echo(
-            f"{count:,} of the services list only `hosts`, so a deploy counts as running on all of them at once."
+            f"{count:,} of the services list only `hosts`, so a deploy counts as on all hosts at once."
             " If you roll out gradually, list `instances` with their versions: otherwise errors that begin"
             " before a rollout's first new host are blamed on that deploy.",
             err=True,

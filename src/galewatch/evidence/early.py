@@ -149,6 +149,14 @@ class WaitingRoom:
         if not (old := self._dropped.get((signal, None))) or old.position < position:
             self._dropped[signal, None] = Dropped(signal, None, position, time)
 
+    def rename_notices(self, old: str, new: str) -> None:
+        """The policy now has another name for the signal of deploys."""
+        for one in self._rooms.pop((old, False), {}).values():
+            key = new, *one.key[1:]
+            self._rooms.setdefault((new, False), {})[key] = Awaited(key, one.events)
+        if lost := self._dropped.pop((old, None), None):
+            self.lose_notice(new, lost.position, lost.time)
+
     def lost_notice(self, signal: str, time: float) -> Hole | None:
         """The hole with which a service joins."""
         lost = self._dropped.get((signal, None))

@@ -478,6 +478,8 @@ class Observations:
         self.deploys.review(self.time, None)  # By the conditions under which the versions ran.
         doubts = forerunners.facts_in_doubt(self.facts, old, world, self.time)
         forerunners.carry_unlisted(self._waiting, self._absent, old.policy, world.policy, self.time)
+        if old.deploy_signal and world.deploy_signal and old.deploy_signal != world.deploy_signal:
+            self._waiting.rename_notices(old.deploy_signal, world.deploy_signal)
         for signal, declared in old.policy.signals.items():
             if world.policy.signals.get(signal) != declared:
                 self._changed[old.series[signal]] = 0

@@ -131,10 +131,10 @@ class Gate:
         A report may have withdrawn a vote, so its session ends. Anything else stops all actions, since nobody
         knows what was missed. So does a second failure, and a third halts the gate: the fault is then more
         likely in its state than in the entries. Nothing is decided here, because that may be what failed.
-        Only a frame's facts count, or a look-alike among them would hold nothing back after the `resume`.
+        Only a frame's facts and deploy notices count, since they may never be stated again.
         """
         self._advance(entry)
-        if self.shard.salvage_facts(entry):
+        if self.shard.salvage(entry):
             self.memory.roster.end_sessions()  # Workers are fed nothing of it, so they fetch the evidence.
         controls, now = self.memory.controls, self.clock.steady
         earlier = [then for then in controls.set_aside_at if now - then < FAILURES_WITHIN_S]

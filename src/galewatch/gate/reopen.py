@@ -115,7 +115,7 @@ class Reopening:
                 for entry in run:
                     self.clock.advance(entry)
                     if not self.ignored_labels:  # Those releases took nothing from it.
-                        self._shard.salvage_facts(entry)
+                        self._shard.salvage(entry)
             else:
                 self._refold(list(run))
 

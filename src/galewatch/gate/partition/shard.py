@@ -187,7 +187,7 @@ class Shard:
                 if since is not None and is_recovery(found, since):
                     partition.recovered(need, position)
 
-    def salvage_facts(self, entry: Entry) -> bool:
+    def salvage(self, entry: Entry) -> bool:
         """As after a patch, the needs that they bear on are only looked at in the next step."""
         self._is_patching = True
         had_any = self.seen.salvage(entry)
