@@ -161,7 +161,8 @@ class ControlPlane:
 
     def _granted(self):
         lines = (self.folder / "audit.log").read_text().split("\n")[:-1]
-        return [record for record in map(json.loads, lines) if record["responseStatus"]["code"] < 300]
+        records = (record for record in map(json.loads, lines) if "dryRun" not in record["requestURI"])
+        return [record for record in records if record["responseStatus"]["code"] < 300]
 
     def write_config(self, path, user, cluster=()):
         server = {"server": f"https://127.0.0.1:{self.port}", "certificate-authority": "certs/apiserver.crt"}

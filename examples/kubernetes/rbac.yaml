@@ -10,6 +10,7 @@ rules:
   # To follow the cluster: `init --from kubernetes://...`
   - {apiGroups: [""], resources: [nodes, namespaces, pods], verbs: [list, watch]}
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, controllerrevisions], verbs: [list, watch]}
+  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
   # To act on it: `--actuator kubernetes://...`
   - {apiGroups: [""], resources: [nodes], verbs: [get, update]}
   - {apiGroups: [""], resources: [namespaces, pods], verbs: [list]}
@@ -17,6 +18,7 @@ rules:
   - {apiGroups: [apps], resources: [deployments, statefulsets], verbs: [get, update]}
   - {apiGroups: [apps], resources: [deployments, replicasets, statefulsets, daemonsets, controllerrevisions], verbs: [list]}
   - {apiGroups: [apps], resources: [replicasets, daemonsets], verbs: [update]}
+  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list]}
   - {apiGroups: [batch], resources: [jobs, cronjobs], verbs: [list]}
   - {apiGroups: [""], resources: [resourcequotas], verbs: [create]}
   - {apiGroups: [""], resources: [resourcequotas], resourceNames: [galewatch-throttle], verbs: [get, update]}

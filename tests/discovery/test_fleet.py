@@ -98,13 +98,15 @@ class Scene:
             hashed = new | {"metadata": new["metadata"] | {"labels": labels}}
             self.put("ReplicaSet", {"metadata": metadata, "spec": {"template": hashed}})
 
-    def pod(self, name, revision, is_ready=True, node=None, ip="", **metadata):
+    def pod(self, name, revision, is_ready=True, node=None, ip="", pulled="", **metadata):
         labels = {"pod-template-hash": str(revision), "controller-revision-hash": f"web-{revision}"}
         kind, owner = ("ReplicaSet", f"web-{revision}") if self.kind == "Deployment" else (self.kind, "web")
         metadata |= {"name": name, "namespace": "shop", "labels": labels}
         metadata["ownerReferences"] = [{"kind": kind, "name": owner, "controller": True}]
         spec = {"nodeName": node or name, "containers": [{"ports": [{"containerPort": 8080}]}]}
-        self.put("Pod", {"metadata": metadata, "spec": spec, "status": ready(is_ready) | {"podIP": ip}})
+        containers = [{"name": "app", "imageID": pulled and f"mirror-{name}.test/web@sha256:{pulled}"}]
+        status = ready(is_ready) | {"podIP": ip, "containerStatuses": containers}
+        self.put("Pod", {"metadata": metadata, "spec": spec, "status": status})
 
     def delete(self, name):
         self.remove("Pod", f"shop/{name}")

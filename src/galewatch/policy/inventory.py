@@ -101,6 +101,8 @@ class Service(_Item, frozen=True):
     unconfirmed: bool = False
     """Its source sees none of its instances serve. Any of them may, whichever are `ready`."""
     unlisted: bool = False
+    redundant: bool = False
+    """Other services stand in for it, as one disk's daemon does for another's. `keep` rules skip it."""
 
     def __post_init__(self) -> None:
         if type(self.version) is _NoVersion:

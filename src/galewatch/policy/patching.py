@@ -239,6 +239,8 @@ class Patcher:
         _set(topology.namespaces, slot, service.namespace)
         if _set(topology.unconfirmed, slot, service.unconfirmed):
             self._touch("service", slot)
+        if _set(topology.redundant, slot, service.redundant):
+            self._touch("service", slot)
         self._set_rollout(slot, service.rollout)
         self._set_tenant(slot, tenant)
         self._set_aliases(service.id, service.aliases)

@@ -134,6 +134,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     namespaces: dict[int, str] = {}
     unconfirmed: dict[int, bool] = {}
     unlisted: dict[Target, dict[str, bool]] = {}
+    redundant: dict[int, bool] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -161,7 +162,7 @@ class Topology(Mapping[str, Service]):
         self.protected = {of: stored.protected.get(of, {}) for of in TARGETS}
         self.gone, self.rollouts, self.templates = stored.gone, stored.rollouts, stored.templates
         self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
-        self.unconfirmed = stored.unconfirmed
+        self.unconfirmed, self.redundant = stored.unconfirmed, stored.redundant
         self.unlisted = {of: stored.unlisted.get(of, {}) for of in TARGETS}
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
@@ -212,6 +213,7 @@ class Topology(Mapping[str, Service]):
             namespaces=self.namespaces,
             unconfirmed=self.unconfirmed,
             unlisted=self.unlisted,
+            redundant=self.redundant,
         )
 
     def fit_catalog(self) -> None:
@@ -429,6 +431,7 @@ class Topology(Mapping[str, Service]):
             namespace=self.namespaces.get(slot),
             unconfirmed=slot in self.unconfirmed,
             unlisted=name in self.unlisted["service"],
+            redundant=slot in self.redundant,
         )
 
     def _instance(self, slot: int) -> Instance:

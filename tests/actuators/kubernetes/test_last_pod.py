@@ -237,3 +237,32 @@ def test_no_eviction_takes_a_last_ready_pod_whatever_becomes_ready_between_them(
 
     eventually(lambda: shake() or {settle(plane, one) for one in drains} == {Outcome.DONE}, "the drains")
     assert sorted(map(apps.get, ready)) == ["Database", "Deployment", "ReplicaSet"]
+
+
+def run_daemons(plane, namespace, *nodes):
+    """Each is a Deployment of one. They share a budget that lets all go, so only the drain holds any back."""
+    names = []
+    for number, node in enumerate(nodes):
+        manifest = workload(namespace, f"disk{number}", "disk:v1", 1)
+        manifest["spec"]["template"]["metadata"]["labels"]["role"] = "disk"
+        plane.create(manifest)
+        names += place(plane, namespace, f"disk{number}", node)
+    plane.kubectl("create", "pdb", "disks", "-n", namespace, "--selector=role=disk", "--min-available=0")
+    return names
+
+
+def test_a_daemon_is_evicted_only_while_another_under_its_budget_serves(plane, name):
+    here, *others = run_daemons(plane, name, name, "elsewhere", "elsewhere")
+    for other in others:
+        set_ready(plane, name, other, False)
+    drain = begin(plane, name)
+    assert "last ready pod" in reply(plane, "settle", drain).note
+
+    set_ready(plane, name, others[1])
+    eventually(lambda: settle(plane, drain) == Outcome.DONE, "the drain")
+    assert plane.evictions(name) == [here]
+
+
+def test_two_workloads_under_one_budget_do_not_stand_in_for_each_other(plane, name):
+    run_daemons(plane, name, name, "elsewhere")
+    assert "last ready pod" in reply(plane, "settle", begin(plane, name)).note

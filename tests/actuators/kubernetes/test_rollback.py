@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from galewatch.actuators.base import Outcome
+from galewatch.actuators.kubernetes.templates import Template
 from tests.actuators.kubernetes.scene import (
     abort,
     action,
@@ -179,3 +180,20 @@ def test_a_stall_of_the_bad_deploy_does_not_fail_its_rollback(plane, name):
     assert "ProgressDeadlineExceeded" in eventually(status, "the controller")
     assert settle(plane, rollback) == Outcome.RUNNING
     finish_rollout(plane, name, rollback)
+
+
+@pytest.mark.parametrize("good", ["v1", "v1@bbbb"])
+def test_a_rollback_goes_only_to_what_a_tag_holds_now(plane, name, good):
+    deploy(plane, name, "v1")
+    first = Template.of(plane.get("deployment/web", "-n", name)["spec"]["template"])
+    templates = first.after_push({"v1": first.digest}, "bbbb", {"aaaa"}, {"bbbb"})
+    plane.kubectl("set", "image", "deployment/web", "*=registry.test:5000/web:v2", "-n", name)
+    eventually(lambda: len(plane.get("replicasets", "-n", name)["items"]) == 2, "the revision")
+
+    rollback = replace(
+        roll_back(name, "v2", good), templates=templates, known_bad=("v1@bbbb",) * (good == "v1")
+    )
+    answer = reply(plane, "execute", rollback)
+    if good == "v1":
+        assert (answer.outcome, "pushed again" in answer.note) == (Outcome.REFUSED, True)
+    assert image(plane, name).endswith(":v2" if good == "v1" else ":v1")

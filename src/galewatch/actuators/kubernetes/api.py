@@ -31,6 +31,8 @@ SESSIONS_MAX = 64
 LOGIN_LIFETIME_S = 60.0  # As often as client-go reads a token file again.
 CONNECTING = aiohttp.ClientTimeout(connect=3)
 TIMEOUT_S = 10.0
+WRITE_TIMEOUT_S = 40.0
+"""A write waits for admission webhooks, 10 s for each that hangs. The server itself gives up after 34 s."""
 WATCH_S = 20  # A quiet watch and a dead connection look alike until the watch is due to end.
 WATCH_TIMEOUT_S = WATCH_S + TIMEOUT_S
 
@@ -57,6 +59,9 @@ class ApiError(Exception):
         self.status = status
         self.wait_s = max(wait_s, failure.details.retry_after_seconds)
         """How long the server asked to be left alone."""
+        self.by_webhook = "denied the request" in failure.message
+        """An admission webhook has considered the request, and said no."""
+        self.by_budget = status == 429 and "disruption budget" in failure.message
         # A 404 that names no object comes from a wrong address, and says nothing of the target.
         self.gone = (status == 404 and bool(failure.details.name)) or any(
             cause.reason == "NamespaceTerminating" for cause in causes
@@ -192,14 +197,16 @@ class Api:
 
     async def evict(self, pod: Object, *, if_unchanged: bool = False) -> None:
         """`pod` is its metadata. Fails with 409 if it was replaced or, with `if_unchanged`, has changed."""
-        conditions = ("uid", "resourceVersion") if if_unchanged else ("uid",)
-        eviction = {
-            "apiVersion": "policy/v1",
-            "kind": "Eviction",
-            "metadata": {"name": pod["name"], "namespace": pod["namespace"]},
-            "deleteOptions": {"preconditions": {name: pod[name] for name in conditions}},
-        }
-        await self.create(f"api/v1/namespaces/{pod['namespace']}/pods/{pod['name']}/eviction", eviction)
+        await self.create(*_eviction(pod, ("uid", "resourceVersion") if if_unchanged else ("uid",)))
+
+    async def try_eviction(self, pod: Object) -> ApiError | None:
+        """A dry run, which returns what the server would answer. `pod` is its metadata."""
+        path, eviction = _eviction(pod, ("uid",))
+        try:
+            await self._call("POST", path, {"dryRun": "All"}, eviction)
+        except ApiError as error:
+            return error
+        return None
 
     async def write(self, collection: str, changed: Object) -> None:
         """Store an object. Fails with 409 if anyone else has changed or created it since it was read."""
@@ -213,7 +220,8 @@ class Api:
     async def _call(
         self, method: str, path: str, query: dict[str, str], body: Object | None = None
     ) -> Object:
-        async with self._answer(method, path, query, body) as response:
+        timeout_s = TIMEOUT_S if method == "GET" else WRITE_TIMEOUT_S
+        async with self._answer(method, path, query, body, timeout_s) as response:
             return msgspec.json.decode(await read_bounded(response, ANSWER_BYTES_MAX), type=Object)
 
     @contextlib.asynccontextmanager
@@ -256,6 +264,15 @@ class Api:
         if response.status == 401:
             raise Unreachable("the API server answered 401: it does not take the kubeconfig's credentials")
         raise ApiError(response.status, answer, retry_after_s(response.headers))
+
+
+def _eviction(pod: Object, conditions: tuple[str, ...]) -> tuple[str, Object]:
+    return f"api/v1/namespaces/{pod['namespace']}/pods/{pod['name']}/eviction", {
+        "apiVersion": "policy/v1",
+        "kind": "Eviction",
+        "metadata": {"name": pod["name"], "namespace": pod["namespace"]},
+        "deleteOptions": {"preconditions": {name: pod[name] for name in conditions}},
+    }
 
 
 class Connector:

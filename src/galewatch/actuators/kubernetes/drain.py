@@ -5,6 +5,10 @@ machines use the same one. A pod that tolerates the taint and comes back has a n
 
 An eviction cannot be made conditional on the node or on another pod. So evictions go one at a time, each
 straight after reads which show that the drain still stands, and that the pod's workload serves elsewhere.
+
+An operator may take the request to evict as its cue to move the pod: it denies the eviction, and starts a
+virtual machine's live migration. So an operator's last pod is asked for too, if a dry run is denied.
+A budget may be lifted between the two, so a budget's denial licenses a request only in the first round.
 """
 
 import asyncio
@@ -70,7 +74,7 @@ class Drain(_NodeChange):
             annotations(target)[PODS_ANNOTATION] = " ".join(pod["metadata"]["uid"] for pod in remaining)
             annotations(target)[TURN_ANNOTATION] = target["metadata"]["resourceVersion"]
             await self.api.write(self.collection, target)
-        return await self._evict_all(remaining, target)
+        return await self._evict_all(remaining, target, is_first=listed is None)
 
     async def cut_short(self, target: Object, reason: str) -> Reply:
         return _overruled(target) or Reply(Outcome.FAILED, f"aborted, and the node stays closed: {reason}")
@@ -97,7 +101,7 @@ class Drain(_NodeChange):
                 objections.append(f'these pods {harm}, and the param {param} is not "yes": {some_of(names)}')
         return "; ".join(objections)
 
-    async def _evict_all(self, pods: list[Object], target: Object) -> Reply:
+    async def _evict_all(self, pods: list[Object], target: Object, is_first: bool) -> Reply:
         peers, mark, obstacle = Peers(self.api, target), Mark.on(target), ""
         for pod in pods:
             if is_terminating(pod):
@@ -108,6 +112,9 @@ class Drain(_NodeChange):
                 continue
             needs_peer = family is not None and is_serving(pod)
             peer = await peers.peer_in(family) if family and needs_peer else None
+            if needs_peer and not peer and family and family.is_operators:
+                denial = await self.api.try_eviction(pod["metadata"])
+                needs_peer = not (denial and (denial.by_webhook or (denial.by_budget and is_first)))
             asked = time.monotonic()
             node, is_covered = await asyncio.gather(self.read(), peers.still_serves(peer))
             if Mark.on(node) != mark or _overruled(node):
@@ -125,9 +132,8 @@ class Drain(_NodeChange):
             except ApiError as error:
                 if error.gone or error.status == 409:
                     continue
-                if error.permanent:
-                    return Reply(Outcome.FAILED, f"could not evict {_name(pod)}: {error}")
-                obstacle = obstacle or f"; for {_name(pod)}, {error}"  # Usually a disruption budget.
+                # Usually a disruption budget or a webhook, which may relent. The other pods go meanwhile.
+                obstacle = obstacle or f"; for {_name(pod)}, {error}"
         note = f"waiting for {some_of([_name(pod) for pod in pods])}"
         return Reply(Outcome.RUNNING, f"{BLOCKED}{note}{obstacle}" if obstacle else note)
 

@@ -6,6 +6,7 @@ from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
 from galewatch.actuators.kubernetes.api import Api, ApiError, Object, Page
 from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, labels
 from galewatch.actuators.kubernetes.mark import is_running_on
+from galewatch.actuators.kubernetes.pools import Candidate, pools
 from galewatch.actuators.kubernetes.taint import is_closed
 
 PEERS_PAGE_SIZE = 20
@@ -30,6 +31,10 @@ def _turn_of(node: Object) -> int | None:
     return int(turn) if turn.isdecimal() else None
 
 
+def _single(workload: Object) -> str | None:
+    return workload["metadata"]["uid"] if workload["spec"]["replicas"] <= 1 else None
+
+
 class Family(NamedTuple):
     """The pods of one workload."""
 
@@ -39,6 +44,10 @@ class Family(NamedTuple):
     """The UIDs of their controllers. A Deployment has a ReplicaSet for each revision."""
     protected: str | None = None
     """The workload's own label."""
+    is_operators: bool = False
+    """Its owner is of an operator's own kind."""
+    single: str | None = None
+    """The workload's UID, if it wants one pod at most, and so may be in a pool."""
 
 
 class Peers:
@@ -104,7 +113,10 @@ class Peers:
         So a drain relies only on later ones: none rely on each other's pods, and none wait for each other.
         """
         if family not in self._found:
-            self._found[family] = await self._search(family)
+            peer = await self._search(family)
+            if peer is None and family.single and (pool := await self._pool_of(family)):
+                peer = await self._search(pool)
+            self._found[family] = peer
         return self._found[family]
 
     async def still_serves(self, peer: Object | None) -> bool:
@@ -128,6 +140,29 @@ class Peers:
                     return pod
         return None
 
+    async def _pool_of(self, family: Family) -> Family | None:
+        """The pods of all the workloads that stand in for this one."""
+        namespace, apps = family.namespace, f"apis/apps/v1/namespaces/{family.namespace}"
+        try:
+            budgets = await self._api.items(f"apis/policy/v1/namespaces/{namespace}/poddisruptionbudgets")
+        except ApiError as error:
+            if error.status != 403:
+                raise
+            return None
+        if not budgets:
+            return None
+        candidates = {
+            each["metadata"]["uid"]: Candidate(labels(each["spec"]["template"]), bool(_single(each)))
+            for plural in ("deployments", "statefulsets")
+            for each in await self._api.items(f"{apps}/{plural}")
+        }
+        found = pools((each["spec"].get("selector", {}) for each in budgets), candidates)
+        if not (members := {uid for pool in found if family.single in pool for uid in pool}):
+            return None
+        revisions = await self._api.items(f"{apps}/replicasets")
+        kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") in members}
+        return Family(namespace, "", frozenset(members | kin))
+
     async def _is_leaving(self, name: str) -> bool:
         """Whether that node was deleted, or has a drain which may be relying on this node's pods.
 
@@ -149,18 +184,21 @@ class Peers:
         """None if the owner is known to have been deleted."""
         apps, alone = f"apis/apps/v1/namespaces/{namespace}", frozenset([owner["uid"]])
         if owner["apiVersion"] != "apps/v1" or owner["kind"] not in ("ReplicaSet", "StatefulSet"):
-            return Family(namespace, "", alone)  # An operator's own kind, which the agent may not read.
+            return Family(namespace, "", alone, is_operators=True)  # The agent may not read it.
         found = await self._named(f"{apps}/{owner['kind'].lower()}s", owner)
         if found is None:
             return None
         parent = controller(found)
         if owner["kind"] == "StatefulSet" or not parent:
-            return Family(namespace, selector_of(found), alone, labels(found).get(PROTECTED_LABEL))
+            protected = labels(found).get(PROTECTED_LABEL)
+            return Family(namespace, selector_of(found), alone, protected, single=_single(found))
         deployment = parent["kind"] == "Deployment" and await self._deployment(apps, parent)
         selector = selector_of(deployment) if deployment else ""
         revisions = await self._api.items(f"{apps}/replicasets", labelSelector=selector)
         kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") == parent["uid"]}
-        return Family(namespace, selector, alone | kin, labels(deployment or found).get(PROTECTED_LABEL))
+        workload = deployment or found
+        protected = labels(workload).get(PROTECTED_LABEL)
+        return Family(namespace, selector, alone | kin, protected, single=_single(workload))
 
     async def _deployment(self, apps: str, reference: Object) -> Object | None:
         try:

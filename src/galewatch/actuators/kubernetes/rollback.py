@@ -16,7 +16,7 @@ from galewatch.actuators.kubernetes.change import (
     some_of,
 )
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
-from galewatch.actuators.kubernetes.templates import Template
+from galewatch.actuators.kubernetes.templates import PUSH_SEPARATOR, Template, before_any_push
 from galewatch.actuators.kubernetes.workloads import WORKLOADS, Leftover, Workload
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
@@ -165,14 +165,21 @@ class Rollback(Change):
 
     def _version(self, template: Object) -> str:
         found, attempt = Template.of(template), self.attempt
-        if found.suffixed_name in (self._bad, self._good, *attempt.known_bad):
-            return found.suffixed_name
-        return found.name(attempt.templates)
+        name = found.name(attempt.templates)
+        is_asked_for = found.suffixed_name in (self._bad, self._good, *attempt.known_bad)
+        return found.suffixed_name if is_asked_for and PUSH_SEPARATOR not in name else name
 
     def _template_to_restore(self, history: dict[int, Object | None], kind: str) -> Object:
         """Walks back from the newest revision, past only those that are known to be bad."""
         bad, good = self._bad, self._good
         versions = {number: self._version(template) for number, template in history.items() if template}
+        if good not in versions.values() and before_any_push(str(good)) in map(
+            before_any_push, versions.values()
+        ):
+            raise Declined(
+                f"the image's tag has been pushed again since version {good!r}, so no pod template can"
+                " bring that back: push the earlier image again, or deploy it by its digest"
+            )
         if good == bad or good not in versions.values():
             raise Declined(f"the {kind} has no earlier revision at version {good!r}")
         passed_over = {bad, *self.attempt.known_bad} - {good}

@@ -4,23 +4,29 @@ Each kind is watched apart, so any of them may be ahead of the others. `put` and
 object touches, and `find` works that out again. So a pod's change costs the same in a workload of any size.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from galewatch.actuators.kubernetes import PROTECTED_LABEL, is_protected
+from galewatch.actuators.kubernetes.pools import Candidate
 from galewatch.actuators.kubernetes.workloads import WORKLOADS
 from galewatch.discovery.kubernetes import objects
+from galewatch.discovery.kubernetes.budgets import Budgets
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.kubernetes.nodes import Nodes
 from galewatch.discovery.kubernetes.objects import WorkloadKey
 from galewatch.discovery.kubernetes.pods import Instances, Pod
 from galewatch.discovery.kubernetes.progress import Progress
+from galewatch.discovery.kubernetes.pushes import Pushes
 from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec
 from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found
 from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Rollout, Service, Tenant
 
+BUDGET = "PodDisruptionBudget"
 NAME_CHARACTERS_MAX = 1024
 DEPENDENCIES_MAX = 1000
 REVISIT_EVERY_S = 1.0
@@ -58,6 +64,9 @@ class Fleet:
         self._pods: dict[str, Pod] = {}
         self._pods_of = defaultdict[WorkloadKey, dict[str, Pod]](dict)
         self._pods_on = defaultdict[str, dict[str, Pod]](dict)
+        self._images_of = defaultdict[WorkloadKey, Counter[tuple[str, str]]](Counter)
+        """How many pods have each revision and images."""
+        self._budgets = Budgets()
         # What they have touched since the last `find`.
         self._changed = Changed()
         self._touched_namespaces: set[str] = set()
@@ -65,6 +74,7 @@ class Fleet:
         # What was made of them.
         self._table = Table()
         self._instances = defaultdict[str, Instances](Instances)
+        self._pushes = defaultdict[str, Pushes](Pushes)
         self._rollouts: dict[str, Progress] = {}
         """Of the services whose rollout has yet to complete."""
         self._timed: set[str] = set()
@@ -77,6 +87,8 @@ class Fleet:
     def keys(self, kind: str) -> set[str]:
         if kind == "Node":
             return set(self._nodes.by_name)
+        if kind == BUDGET:
+            return self._budgets.keys()
         if kind in ("Pod", "Namespace"):
             return set(self._pods if kind == "Pod" else self._namespaces)
         return {
@@ -104,9 +116,12 @@ class Fleet:
             ):  # A rollback would be refused, and so use up the attempts that it needs later.
                 says = "true"
             workload = _Workload(first(self._keys.group, labels), says, _needs(found), found.least_pods, spec)
+            self._budgets.set_workload((kind, key), Candidate(of_pods, spec.replicas <= 1))
             if workload != old:
                 self._workloads[kind, key] = workload
                 self._touch(key)
+        elif isinstance(found, objects.Budget):
+            self._budgets.set_budget(key, found.spec.selector)
         elif isinstance(found, objects.Node):
             self._nodes.put(found)
         else:
@@ -125,7 +140,10 @@ class Fleet:
         elif kind == "Namespace":
             self._namespaces.pop(key, None)
             self._touched_namespaces.add(key)
+        elif kind == BUDGET:
+            self._budgets.set_budget(key, None)
         elif kind in WORKLOADS:
+            self._budgets.set_workload((kind, key), None)
             self._workloads.pop((kind, key), None)
             self._touch(key)
         else:
@@ -140,10 +158,21 @@ class Fleet:
         if old := self._pods.pop(key, None):
             _unfile(self._pods_of, old.workload, key)
             _unfile(self._pods_on, old.node, key)
+            self._count_images(old, -1)
             self._touch(old.workload[1], key)
         if pod:
             self._pods[key] = self._pods_of[pod.workload][key] = self._pods_on[pod.node][key] = pod
+            self._count_images(pod, 1)
             self._touch(pod.workload[1], key)
+
+    def _count_images(self, pod: Pod, change: int) -> None:
+        if pod.images:
+            counts, key = self._images_of[pod.workload], (pod.revision, pod.images)
+            counts[key] += change
+            if not counts[key]:
+                del counts[key]
+            if not counts:
+                del self._images_of[pod.workload]
 
     def _set_revision(self, kind: str, key: str, found: objects.Revision | None) -> None:
         name = key.partition("/")[2]
@@ -174,6 +203,8 @@ class Fleet:
             del self._deleted_at[oldest]
         self._work_out_hosts()
         self._work_out_tenants()
+        for _, name in self._budgets.work_out():
+            self._touch(name)
         deploys = {
             name: deploy for name in self._changed.services if (deploy := self._work_out(name, logged, now))
         }
@@ -213,11 +244,12 @@ class Fleet:
         if key is None or namespace is None:
             if name in self._table.services:
                 self._deleted_at[name] = now
-            for kept in self._table.services, self._table.instances, self._instances, self._rollouts:
+            table = self._table
+            for kept in table.services, table.instances, self._instances, self._pushes, self._rollouts:
                 kept.pop(name, None)
             return None
         workload = self._workloads[key]
-        release = Release(workload.spec, self._revisions_of.get(key, {}), logged.services.get(name))
+        release = self._release(key, logged.services.get(name), now)
         census = self._work_out_instances(key, release, now)
         if census.total() >= workload.least_pods:
             self._table.vouched_for.add(name)
@@ -234,10 +266,28 @@ class Fleet:
             protected=is_protected(workload.protected, namespace.protected),
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
+            redundant=self._budgets.is_pooled(key),
         )
         if is_reinstalled or self._instances[name].ended or name in self._rollouts:
             self._timed.add(name)
         return None if release.deployed_at is None else Deploy(release.version, release.deployed_at)
+
+    def _release(self, key: WorkloadKey, logged: Service | None, now: float) -> Release:
+        """If its pods show that its tag was pushed again, its template gets a new name, which is a deploy."""
+        spec, revisions = self._workloads[key].spec, self._revisions_of.get(key, {})
+        release, pushes = Release(spec, revisions, logged), self._pushes[key[1]]
+        pods = [
+            (revisions[revision], images)
+            for revision, images in self._images_of.get(key, ())
+            if release.versions.get(revision) == release.version
+        ]
+        numbered = ((revision.number, images) for revision, images in pods)
+        pushed = pushes.find(release.version, numbered, {images for _, images in release.replaced})
+        if not (pushed and logged and logged.version == release.version):
+            return release
+        template, running = pods[0][0].template, {images for _, images in pods}
+        renamed = replace(logged, templates=template.after_push(release.owners, pushed, pushes.seen, running))
+        return Release(spec._replace(changed_at=now), revisions, renamed)
 
     def _work_out_instances(self, key: WorkloadKey, release: Release, now: float) -> Census:
         kind, name = key

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import field
 
-from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template
+from galewatch.actuators.kubernetes.templates import HASH_LABEL, Template, digest_of
 from galewatch.actuators.kubernetes.workloads import REVISION_LABEL
 
 DEADLINE_MARGIN_S = 30.0
@@ -89,7 +89,13 @@ class _PodSpec(Fields):
     node_name: str = ""
 
 
+class _ContainerStatus(Fields):
+    name: str = ""
+    image_id: str = field(default="", name="imageID")
+
+
 class _PodStatus(_Status):
+    container_statuses: list[_ContainerStatus] = []
     ip: str = field(default="", name="podIP")
 
 
@@ -118,10 +124,26 @@ class Pod(Object):
         return None
 
     @property
+    def images(self) -> str:
+        """A digest of what its containers run, from whichever registry. Empty until all have pulled."""
+        pulled = {one.name: one.image_id.rpartition(":")[2] for one in self.status.container_statuses}
+        return digest_of(pulled) if pulled and all(pulled.values()) else ""
+
+    @property
     def addresses(self) -> list[str]:
         ip = f"[{self.status.ip}]" if ":" in self.status.ip else self.status.ip
         ports = (port.container_port for container in self.spec.containers for port in container.ports)
         return [f"{ip}:{port}" for port in dict.fromkeys(ports)] if ip else []
+
+
+class _BudgetSpec(Fields):
+    selector: dict[str, Any] = {}
+
+
+class Budget(Object):
+    """A PodDisruptionBudget."""
+
+    spec: _BudgetSpec = field(default_factory=_BudgetSpec)
 
 
 class _RevisionAnnotations(Fields):

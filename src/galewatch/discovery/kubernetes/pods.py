@@ -28,6 +28,7 @@ class Pod(NamedTuple):
     node: str
     ready: bool
     aliases: tuple[str, ...]
+    images: str
 
     @classmethod
     def of(cls, found: objects.Pod) -> "Pod | None":
@@ -36,7 +37,8 @@ class Pod(NamedTuple):
             return None
         (kind, name), revision = origin
         kind, name, revision, node = map(sys.intern, (kind, name, revision, found.spec.node_name))
-        return cls((kind, name), revision, node, found.status.is_ready, tuple(found.addresses[:ALIASES_MAX]))
+        aliases = tuple(found.addresses[:ALIASES_MAX])
+        return cls((kind, name), revision, node, found.status.is_ready, aliases, sys.intern(found.images))
 
 
 class Instances:
@@ -46,7 +48,7 @@ class Instances:
         """Of those that have not ended."""
         self.ended: dict[str, float] = {}
         """Those that wait for a successor, oldest first, and until when."""
-        self._made_from: tuple[str, Mapping[str, str]] | None = None
+        self._made_from: tuple[str, Mapping[str, str], Mapping[tuple[str, str], str]] | None = None
 
     def update(
         self,
@@ -61,8 +63,8 @@ class Instances:
 
         Returns how many have joined on the present version. `release_ended` must follow.
         """
-        if self._made_from != (kind, release.versions):
-            self._made_from, self.census = (kind, release.versions), +self.census
+        if self._made_from != (made_from := (kind, release.versions, release.replaced)):
+            self._made_from, self.census = made_from, +self.census
             touched.update(pods, self.by_id)
         touched.update(self.ended)
         joined = 0
@@ -72,7 +74,7 @@ class Instances:
                 self.census[old.version, old.ready] -= 1
             if pod and pod.node in hosts:
                 # It has no version for a moment, if it is heard of before its revision.
-                version = release.versions.get(pod.revision)
+                version = release.replaced.get((pod.revision, pod.images), release.versions.get(pod.revision))
                 self.by_id[name] = Instance(name, pod.node, version, pod.ready, pod.aliases)
                 self.census[version, pod.ready] += 1
                 self.ended.pop(name, None)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes.rollback import LAST_ROLLBACK_LABEL, marks_rollback
-from galewatch.actuators.kubernetes.templates import Template
+from galewatch.actuators.kubernetes.templates import PUSH_SEPARATOR, Template
 from galewatch.discovery.kubernetes import objects
 from galewatch.discovery.kubernetes.progress import Progress, Stage
 from galewatch.policy.inventory import Rollout, Service
@@ -78,6 +78,13 @@ class Release:
         self.owners = _owners(known, logged)
         self.versions = {name: revision.template.name(self.owners) for name, revision in revisions.items()}
         """By the revision's name."""
+        self.replaced = {
+            (name, images): version
+            for name, revision in revisions.items()
+            if PUSH_SEPARATOR in self.versions[name]
+            for images, version in revision.template.replaced_images(self.owners).items()
+        }
+        """The versions of pods that still run what a tag was before a push, by revision and images."""
         self.version = current.name(self.owners) if current else logged.version if logged else ""
         self._logged_revision = max(
             (
@@ -144,6 +151,8 @@ def _owners(templates: list[Template], logged: Service | None) -> dict[str, str]
             name = version  # 0.6.0 gave it this one.
         if name:
             owners[name] = template.digest
+        if name and PUSH_SEPARATOR in name:
+            owners |= {former: before[former] for former in template.replaced_images(before).values()}
         if plain in before or not name:
             owners.setdefault(plain, before.get(plain, template.digest))
     return owners

@@ -292,7 +292,7 @@ class Holdings:
         services = topology.services_served_by(host)
         serves = _OUT[with_shadows] not in self._shares.get(target_key("host", host), _NO_SHARE).pools
         left = topology.serving_hosts.take(services) - self._out[with_shadows].take(services) - serves
-        return self._first(services[left < hosts_min])
+        return self._first_kept(services[left < hosts_min].tolist())
 
     def unconfirmed_service(self, host: str) -> str | None:
         """One that may have its last live instance there."""
@@ -300,8 +300,12 @@ class Holdings:
         if not topology.unconfirmed or host in topology.unready_hosts:
             return None
         services = topology.services_of("host", host).tolist()
-        names = self._world.catalog.services
-        return next((names[one] for one in services if one in topology.unconfirmed), None)
+        return self._first_kept([one for one in services if one in topology.unconfirmed])
+
+    def _first_kept(self, services: list[int]) -> str | None:
+        """The first that a `keep` rule guards."""
+        names, redundant = self._world.catalog.services, self._world.topology.redundant
+        return next((names[one] for one in services if one not in redundant), None)
 
     def _first(self, services: Numbers) -> str | None:
         return next(self._world.named("service", services[:1]), None)

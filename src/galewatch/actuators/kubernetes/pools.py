@@ -1,0 +1,47 @@
+"""Finds workloads of one pod that stand in for one another. Discovery and the actuator must agree. No IO.
+
+A storage operator runs each disk's daemon as a Deployment of its own, and covers them all with one disruption
+budget. Each daemon is its workload's last pod, so no node could ever be drained. The shared budget says that
+they are really the replicas of one thing: a *pool*.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple, TypeVar
+
+MEMBERS_MIN = 3
+"""Two under one budget are as likely to be an application and its database."""
+
+K = TypeVar("K")
+Selector = Mapping[str, Any]
+
+
+class Candidate(NamedTuple):
+    pod_labels: Mapping[str, str]
+    is_single: bool
+    """It wants one pod at most."""
+
+
+def pools(selectors: Iterable[Selector], workloads: Mapping[K, Candidate]) -> list[list[K]]:
+    """Of one namespace, from its budgets' selectors.
+
+    A budget that covers the whole namespace, or any workload with several pods, makes no pool.
+    """
+    found = []
+    for selector in selectors:
+        if selector.get("matchLabels") or selector.get("matchExpressions"):
+            members = [key for key, one in workloads.items() if _selects(selector, one.pod_labels)]
+            if len(members) >= MEMBERS_MIN and all(workloads[key].is_single for key in members):
+                found.append(members)
+    return found
+
+
+def _selects(selector: Selector, labels: Mapping[str, str]) -> bool:
+    return selector.get("matchLabels", {}).items() <= labels.items() and all(
+        _holds(term, labels) for term in selector.get("matchExpressions", ())
+    )
+
+
+def _holds(term: Selector, labels: Mapping[str, str]) -> bool:
+    is_among, exists = labels.get(term["key"]) in term.get("values", ()), term["key"] in labels
+    truths = {"In": is_among, "NotIn": not is_among, "Exists": exists, "DoesNotExist": not exists}
+    return truths.get(term["operator"], False)
