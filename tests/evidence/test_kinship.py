@@ -42,11 +42,16 @@ def written(stage, index, signal, value, labels):
 
 
 def send(stage, route, signal, values, name, address):
+    return send_labelled(stage, route, signal, values, {"disk": name, "instance": address})
+
+
+def send_labelled(stage, route, signal, values, labels):
     """As a replica gets them. Returns the host's state after each."""
-    index, states = SeriesIndex(stage.world.catalog, stage.world.policy.signals), []
+    policy, states = stage.world.policy, []
+    index = SeriesIndex(stage.world.catalog, policy.signals, policy.labels)
     for value in values:
         stage.time, stage.head = stage.time + 15, stage.head + 1
-        frame = pack_frame([route(stage, index, signal, value, {"disk": name, "instance": address})])
+        frame = pack_frame([route(stage, index, signal, value, labels)])
         entry = Entry(
             stage.head, 1, stage.head, 1, stage.time, stage.time, Kind.EVENTS, [Batch(1)], [], frame
         )

@@ -214,6 +214,7 @@ def test_a_world_of_0_5_0_keeps_its_meaning_and_gives_a_doubled_alias_to_its_las
     given["services"][0] |= {"gone": ["h1"], "aliases": {"pod": "h0"}}
     given["hosts"][9]["aliases"] = ["10.0.0.5", "nine"]
     policy = msgspec.to_builtins(POLICY)
+    del policy["follow_exporters"], policy["labels"]["device"]
     for action in policy["actions"].values():
         action.pop("notes", None)
     was = old.World.of(msgspec.convert(policy, old.Policy), msgspec.convert(given, old_schema.Inventory))

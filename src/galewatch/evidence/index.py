@@ -246,10 +246,13 @@ class SeriesIndex:
             if not self._shorthands.learn([events[row] for row in rows], series[rows], pods[rows]):
                 self._shorthands = None
 
-    def _plain_variants(self, details: list[Detail], count: int) -> tuple[Integers | None, Integers | None]:
+    def _plain_variants(
+        self, details: list[Detail], series: Integers
+    ) -> tuple[Integers | None, Integers | None]:
         """And their kinships. Labels tell apart the series of plain events too. One with an empty value is no
         label."""
         variants = kinships = None
+        count = len(series)
         for detail in details:
             if detail.key and detail.key[0] in self._facts:
                 variants = np.zeros(count, np.int64) if variants is None else variants
@@ -258,10 +261,16 @@ class SeriesIndex:
                 variants = np.zeros(count, np.int64) if variants is None else variants
                 if labels := {name: value for name, value in detail.labels.items() if value}:
                     scraper = {name: labels.pop(name) for name in self._scrapers.among(labels)}
+                    users = self._scrapers.users_among(labels)
+                    if users and self._is_of_host(detail, series.item(detail.row)):
+                        scraper |= {name: labels.pop(name) for name in users}
                     variants[detail.row] = variant(Origin.PLAIN, labels, None, scraper)
                     kinships = np.zeros(count, np.int64) if kinships is None else kinships
                     kinships[detail.row] = kinship(labels)
         return variants, kinships
+
+    def _is_of_host(self, detail: Detail, series: int) -> bool:
+        return (self._subjects[detail.key[0]] if detail.key else self.catalog.block_of(series).of) == "host"
 
     def _finish(
         self,
@@ -283,7 +292,7 @@ class SeriesIndex:
                     early.append(detail.row)
         kinships = None
         if source is None and variants is None:
-            variants, kinships = self._plain_variants(details, len(series))
+            variants, kinships = self._plain_variants(details, series)
         if early:
             variants = np.zeros_like(series) if variants is None else variants.copy()
             variants[early] = mark_early(variants[early])

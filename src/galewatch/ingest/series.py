@@ -21,6 +21,7 @@ from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
 from galewatch.ingest.subjects import NOBODY, Subjects, first
 from galewatch.native.library import Integers
+from galewatch.policy.label_names import Scrapers
 from galewatch.policy.schema import Policy, Signal
 
 PLACED_BYTES_MAX = 128 << 20
@@ -86,6 +87,7 @@ class SeriesReader:
         self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
         self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
+        self._scrapers = Scrapers(policy.labels)
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
@@ -177,6 +179,8 @@ class SeriesReader:
             if name != signal:  # Several metrics or alerts may be one signal.
                 labels["__name__"] = name
             scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
+            if declared.of == "host":
+                scraper |= {key: labels.pop(key) for key in self._scrapers.users_among(labels)}
             # One logger may report a fault and another its end, so only facts are told apart by theirs.
             scope = scope if origin != Origin.PLAIN or declared.role == "fact" else b""
             which = variant(origin, labels, replica, scraper)

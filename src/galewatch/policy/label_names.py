@@ -1,7 +1,7 @@
 """How the policy's labels may be spelt, and which labels only say where an exporter runs."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from galewatch.policy.schema import Labels
 
@@ -13,6 +13,12 @@ _NEW_AT_A_RESTART = (
     *("pod_template_hash", "pod_template_generation", "controller_revision_hash"),
 )
 """What SDKs, and Prometheus's usual relabelling, say of a process beside its pod and address."""
+_OF_A_DEVICES_USER = (
+    *("container", "container_name", "k8s.container.name", "pod_name", "pod_namespace", "pod_uid"),
+    *("hpc_job", "vgpu", "Hostname"),
+)
+"""What a device's exporter says of the workload that uses it, beside its pod and namespace. The last is how
+NVIDIA's exporter names its own pod."""
 _OWN_MARK = re.compile("galewatch[._]io[/_](attempt|last[-_]rollback)$")
 """The Kubernetes actuator labels what it acts on, and a scraper may copy an object's labels to its series."""
 
@@ -32,6 +38,17 @@ class Scrapers:
     def __init__(self, names: Labels) -> None:
         moving = names.host, names.node, names.address, names.pod
         self._keys = {*(key for keys in moving for key in spelt(keys)), *_NEW_AT_A_RESTART}
+        self._devices = frozenset(spelt(names.device))
+        self._users = frozenset(spelt([*names.namespace, *names.pod, *_OF_A_DEVICES_USER]))
 
     def among(self, keys: Iterable[str]) -> tuple[str, ...]:
         return tuple(key for key in keys if key in self._keys or _OWN_MARK.search(key))
+
+    def users_among(self, labels: Mapping[str, str]) -> list[str]:
+        """Of a host's series: those that name the workload on its device, which a drain evicts.
+
+        A series that names no device has none. There a namespace may be all that tells two exporters apart.
+        """
+        if not any(labels[key] for key in self._devices.intersection(labels)):
+            return []
+        return [key for key in labels if key in self._users]

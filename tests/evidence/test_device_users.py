@@ -1,0 +1,65 @@
+"""A GPU's series names the pod that uses it, so a drain changes its labels."""
+
+import pytest
+
+from galewatch.evidence.variants import Origin, variant
+from tests.evidence.stage import Stage, edited
+from tests.evidence.test_debts import scrape
+from tests.evidence.test_kinship import posted, send_labelled, written
+
+GPU = {"job": "dcgm", "instance": "10.0.0.1:9400", "gpu": "0", "UUID": "GPU-1"}
+USER = {"pod": "train-x7k2p", "namespace": "ml", "container": "trainer"}
+EXPORTER = {"pod": "dcgm-m9q4z", "namespace": "gpu-operator", "container": "exporter"}
+EXPORTED = EXPORTER | {f"exported_{key}": value for key, value in USER.items()}
+ROUTES = pytest.mark.parametrize("route", [posted, written])
+
+
+def recovers(route, before, after, stage=None):
+    stage = stage or Stage()
+    assert send_labelled(stage, route, "hw_errors", [50] * 5, before)[-1] == "firing"
+    is_clear = "clear" in send_labelled(stage, route, "hw_errors", [0] * 15, after)
+    assert bool(stage.seen.lost_firing(stage.time)) != is_clear
+    return is_clear
+
+
+@ROUTES
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (USER, {}),
+        (USER, dict.fromkeys(USER, "")),
+        (USER, EXPORTER),
+        (EXPORTED, EXPORTER),
+        (USER | {"Hostname": "dcgm-m9q4z"}, {"Hostname": "dcgm-b2c4d", "instance": "10.0.0.2:9400"}),
+    ],
+)
+def test_a_device_recovers_without_the_workload_that_used_it(route, before, after):
+    assert recovers(route, GPU | before, GPU | after)
+
+
+@ROUTES
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (GPU | USER, GPU | {"gpu": "1"}),
+        (GPU | USER, GPU | {"job": "other"}),
+        ({"job": "node"} | USER, {"job": "node"} | EXPORTER),
+    ],
+    ids=["another device", "another job", "no device"],
+)
+def test_nothing_else_pays_for_it(route, before, after):
+    assert not recovers(route, before, after)
+
+
+@ROUTES
+def test_the_policy_says_which_labels_name_a_device(route):
+    stage = Stage(edited(("format: 1", "format: 1\nlabels: {device: [fpga]}")))
+    assert recovers(route, {"fpga": "0"} | USER, {"fpga": "0"}, stage)
+
+
+@pytest.mark.parametrize("origin", [Origin.SCRAPE, Origin.RULE])
+def test_a_row_of_an_earlier_release_takes_its_new_family_when_it_is_heard(origin):
+    stage, device = Stage(), {"gpu": "0"}
+    scrape(stage, {variant(origin, device | USER): 50}, times=5, gap_s=15)
+    scrape(stage, {variant(origin, device, None, USER): 50}, gap_s=15)
+    assert scrape(stage, {variant(origin, device): 0}, times=15, gap_s=15) == "clear"
