@@ -110,3 +110,29 @@ def test_a_folders_own_way_to_a_worker_is_kept(tmp_path):
     for index in 1, 2:
         roster.write(site, scene.listing(*FOUNDERS, "n6", index=index))
         assert roster.locate(site, in_log) == in_folder
+
+
+@pytest.mark.parametrize("is_told_at_first", [True, False])
+def test_a_machine_that_starts_empty_from_an_old_bundle_learns_of_the_move(
+    tmp_path, monkeypatch, is_told_at_first
+):
+    scene, tasks = Scene(tmp_path), []
+    site, moved = scene.sites["n1"], move_n6(scene)
+    newest = scene.listing(*FOUNDERS, "n6", index=5)
+    # The peer has had a new bundle since, so its own folder does not have the old address.
+    peer = replace(site, cluster=msgspec.structs.replace(site.cluster, machines=newest.machines))
+    roster.write(peer, newest)
+    peers_list = roster.read(peer)
+    site.roster.unlink()
+
+    async def run():
+        backend = SimpleNamespace(site=site, settings=newest)
+        monkeypatch.setattr(machines, "ROSTER_EVERY_S", 0.05)
+        monkeypatch.setattr(machines, "settings_at_head", lambda _: asyncio.sleep(0, newest))
+        tasks.append(asyncio.create_task(machines.keep_roster(backend)))
+        if not is_told_at_first:
+            await until(lambda: roster.read(site).index)
+        scene.answer(tasks, "n3", listed=peers_list)
+        await until(lambda: roster.locate(site, moved) == moved, 20)
+
+    asyncio.run(run())

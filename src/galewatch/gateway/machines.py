@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import STARTED_WITH, ZONES, Machine, Port
+from galewatch.cluster.config import STARTED_WITH, ZONES, Machine, Port, Site
 from galewatch.cluster.folder import check_machines, parse_machine
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
@@ -164,7 +164,9 @@ async def keep_roster(backend: Backend) -> NoReturn:
     while True:
         await asyncio.sleep(ROSTER_EVERY_S)
         with contextlib.suppress(Unavailable, OSError):
-            if written.index and not written.unmet and backend.settings.machines == written.machines:
+            retired = await _retired_by_others(site, supervisors, written)
+            is_settled = written.index and not (written.unmet or retired)
+            if is_settled and backend.settings.machines == written.machines:
                 continue
             settings = await settings_at_head(backend)  # A gate that is catching up lists retired machines.
             index, machines = settings.index, settings.machines
@@ -175,9 +177,24 @@ async def keep_roster(backend: Backend) -> NoReturn:
             placed = [one for one in workers if one in written.unmet or roster.locate(site, one) == one]
             met = await supervisors.ask(placed, supervisor_api.STATUS, None)
             unmet = [one for one in workers if one.name not in met]
-            if not written.index or (machines, unmet) != (written.machines, written.unmet):
-                await asyncio.to_thread(roster.write, site, listed := roster.Roster(index, machines, unmet))
-                written = listed
+            if not written.index or retired or (machines, unmet) != (written.machines, written.unmet):
+                await asyncio.to_thread(roster.write, site, roster.Roster(index, machines, unmet, retired))
+                written = roster.read(site)
+
+
+async def _retired_by_others(site: Site, supervisors: Fanout, own: roster.Roster) -> list[Machine]:
+    """Retired entries that this machine's roster lacks, as after a start with an empty data folder.
+
+    Without them, an old bundle's address for a worker that has moved would pass for a proxy's, and win.
+    """
+    workers = (one for one in own.machines if not one.holds_log)
+    if own.index and all(roster.locate(site, one) == one for one in workers):
+        return []
+    told = await supervisors.ask([one for one in own.machines if one.holds_log], supervisor_api.STATUS, None)
+    heard = [one for status in told.values() if status.roster for one in status.roster.retired]
+    if not own.index:
+        return heard
+    return [one for one in site.cluster.machines if one in heard and one not in (*own.retired, *own.machines)]
 
 
 async def _enlisted(backend: Backend) -> dict[str, Machine]:
