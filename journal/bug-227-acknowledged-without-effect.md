@@ -34,15 +34,15 @@ There is a new risk: the frame is now read. Exceptions are caught, but a fault t
 **Deploy notices in a frame that is set aside** were lost, so the next rollback skipped their version. They are now taken one by one, like facts. One that fails again leaves a
 [hole](holes-in-a-history.md) in its service's history, and a frame that cannot be decoded leaves one in every service's. `tests/gate/test_holes.py` holds it.
 
-| Still open | Why |
-|---|---|
-| A forgotten producer's first batch is stored twice | To tell a repeat from a new producer's batch is to test membership in a set that grows without limit. Bounded memory must err, by storing twice or by refusing new producers. Fingerprints would only move the limit |
-| The samples of a batch that is set aside count for nothing | The log acknowledges it with no gate, as it must, and the gates cannot fold it. Actions stop, and a person is paged |
+**A forgotten producer's first batch** was stored twice, and so was its first patch. A producer that is pushed out of the 65,536 now keeps its last number, in 16 bytes (`log/dormant.py`).
+Its next batch is taken, and a repeat gets `too_old`. Keeping only a hash of the name would halve that, but would refuse the next batch of every producer that had merely been quiet.
+The table holds about two million, in 34 MB: a snapshot travels in one message, so it cannot grow for ever. Producers that 0.7.0 had forgotten stay so.
+`tests/log/test_producers.py` and `tests/gateway/test_once.py` hold it. The limit that remains is in the manual.
 
-For producers, a client was tried that asks before it resends a batch 1. It sends a number that cannot be next, and raises `BatchInDoubt` if the `gap` says that the producer may be forgotten.
+Before that, a client was tried that asks before it resends a batch 1. It sends a number that cannot be next, and raises `BatchInDoubt` if the `gap` says that the producer may be forgotten.
 It ran against the client tests' stand-in, which judges with the log's code:
 
-| Batch 1 | Today | Asking first |
+| Batch 1 | In 0.7.0 | Asking first |
 |---|---|---|
 | Answer lost, producer forgotten, resent in a later call | Stored twice | Stored once |
 | The same, resent within one call | Stored twice | Stored twice |

@@ -73,7 +73,9 @@ def test_as_many_producers_of_patches_are_remembered_as_of_events(rig):
     fold_quickly(rig, (records.Change(empty, f"p{number}", 1) for number in range(65_536)))
     assert fold_quickly(rig, [change("p0", 1)]).position == start + 1
     assert not fold_quickly(rig, [change("p0", 2), change("one more", 1)]).error
-    assert [fold_quickly(rig, [change(name, 2)]).error for name in ("p0", "p1")] == [None, "gap"]
+    assert not fold_quickly(rig, [change("p0", 2)]).error
+    # The one that was pushed out has lost its answer, and kept its number.
+    assert [fold_quickly(rig, [change("p1", seq)]).error for seq in (1, 3, 2)] == ["too_old", "gap", None]
 
 
 def test_a_stream_of_patches_does_not_make_the_gate_forget_an_order(rig, monkeypatch):

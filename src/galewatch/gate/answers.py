@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
 from galewatch.gate.memory import Answer, Memory, Receipt, remember
+from galewatch.log import dormant
 from galewatch.log.ledger import BATCHES_REMEMBERED, out_of_turn
 from galewatch.log.orders import content_hash
 from galewatch.log.settings import Settings
@@ -62,7 +63,7 @@ class Answers:
             if receipt := receipts.get(known_as):
                 return receipt.answer
         # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
-        if producer is not None and seq != (last := memory.last_numbers.get(producer, 0)) + 1:
+        if producer is not None and seq != (last := self._last_number(producer)) + 1:
             refused = out_of_turn(producer, seq, last, len(memory.last_numbers) >= PRODUCERS_MAX)
             raise Refusal(refused.code, refused.message)
         answer = self._obeyed(obey)
@@ -81,6 +82,10 @@ class Answers:
         except InvalidInput as error:
             return _refusal(error)
 
+    def _last_number(self, producer: str) -> int:
+        memory = self._memory
+        return memory.last_numbers.get(producer) or dormant.last_number(memory.dormant_producers, producer)
+
     def _count(self, producer: str, seq: int) -> None:
         """Notes a producer's newest number. The one that has been silent the longest makes room."""
         numbers, receipts = self._memory.last_numbers, self._memory.patch_receipts
@@ -89,6 +94,7 @@ class Answers:
         receipts.pop(patch_name(producer, seq - BATCHES_REMEMBERED), None)
         if len(numbers) > PRODUCERS_MAX:
             last = numbers.pop(oldest := next(iter(numbers)))
+            dormant.keep(self._memory.dormant_producers, oldest, last)
             for old in range(max(0, last - BATCHES_REMEMBERED), last):
                 receipts.pop(patch_name(oldest, old + 1), None)
 

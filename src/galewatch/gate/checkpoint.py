@@ -40,6 +40,7 @@ _BULK = (
         "memory.receipts",
         "memory.patch_receipts",
         "memory.last_numbers",
+        "memory.dormant_producers",
         "arbiter.targets",
         "arbiter.cases",
     ),

@@ -12,6 +12,7 @@ from galewatch.gate.clock import Clock
 from galewatch.gate.controls import Controls
 from galewatch.gate.pages import PageState
 from galewatch.gate.roster import Roster
+from galewatch.log.dormant import Dormant
 from galewatch.policy.schema import Target
 
 K = TypeVar("K")
@@ -67,6 +68,8 @@ class Memory(msgspec.Struct, dict=True):
     patch_receipts: dict[str, Receipt] = {}
     last_numbers: dict[str, int] = {}
     """Of each producer of patches. In these three tables the oldest comes first, and is forgotten first."""
+    dormant_producers: Dormant = {}
+    """The numbers that `last_numbers` has had no room for."""
     retractions: dict[int, Retraction] = {}
     """The latest, by position."""
     chores_steady: float = 0
