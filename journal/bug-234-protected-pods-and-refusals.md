@@ -23,6 +23,9 @@ Galewatch itself cordons. From 0.8.0 a drain sets the taint `galewatch.io/draine
 person's. A taint beside a cordon would not do: `kubectl cordon` would still send nothing. The price is that `kubectl
 uncordon` no longer reopens a drained node, and that DaemonSets need a toleration. A node that 0.7.0 cordoned is undrained as before.
 
+A wrong guess: that a daemon's pod on a tainted node would use up its surge under a throttle. The real controller deletes
+that pod when the update begins, so nothing was needed.
+
 ## Test
 
 `tests/actuators/kubernetes/test_drain.py::test_a_persons_cordon_is_never_lifted`,

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -120,6 +121,28 @@ def test_a_loss_in_two_steps_is_held_back_across_a_failover(cluster, file):
 
     assert "15 of 80 hosts" in eventually(lambda: troubles(cluster).get("inventory_held"), "the trouble")
     assert len(listed(cluster, "hosts")) == 80
+
+
+def test_a_loss_that_has_grown_since_its_page_is_not_accepted(cluster, file):
+    def loses(count):
+        inventory = small_inventory()
+        inventory["hosts"] += [{"id": f"old{n}", "rack": "r0"} for n in range(60 - count)]
+        write(file, inventory)
+
+    def paged(count):
+        loses(count)
+        eventually(lambda: f" {count} of 100 hosts" in troubles(cluster).get("inventory_held", ""), "a page")
+        return re.search(r"accept (\w+)`", troubles(cluster)["inventory_held"])[1]
+
+    loses(0)
+    eventually(lambda: len(listed(cluster, "hosts")) == 100, "the hosts")
+    first, second = paged(30), paged(55)
+
+    for words in [first], []:
+        refusal = galewatch("inventory", "accept", *words, "-c", cluster.folder)
+        assert refusal.returncode and second in refusal.stderr
+    assert len(listed(cluster, "hosts")) == 100
+    assert "55 of 100 hosts" in ok(cluster, "inventory", "accept", second)
 
 
 def test_a_drained_host_that_misses_a_listing_stays(cluster, file):

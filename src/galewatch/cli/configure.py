@@ -113,9 +113,13 @@ def show_inventory(cluster: ClusterOption = HERE, token: TokenOption = None) -> 
 
 
 @inventory.command("accept")
-def accept_inventory(cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
-    """Say that a large loss, which discovery is holding back, is real."""
-    say(f"Removed {ask(cluster, token, 'POST', '/v1/inventory/accept')['removed']}.")
+def accept_inventory(
+    loss: Annotated[str | None, Argument(help="Its name, from the page or from `status`.")] = None,
+    cluster: ClusterOption = HERE,
+    token: TokenOption = None,
+) -> None:
+    """Say that a large loss, which discovery is holding back, is real. Any other loss is refused."""
+    say(f"Removed {ask(cluster, token, 'POST', '/v1/inventory/accept', {'loss': loss})['removed']}.")
 
 
 @inventory.command("check")

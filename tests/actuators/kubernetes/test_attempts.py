@@ -18,6 +18,7 @@ from tests.actuators.kubernetes.scene import (
     finish_rollout,
     pod,
     quota,
+    reply,
     serve_v2,
     settle,
     tend,
@@ -155,12 +156,13 @@ def test_a_write_that_a_busy_server_turns_away_is_tried_again(plane, name, monke
     async def turned_away(self, *_):
         monkeypatch.undo()
         self.may_have_written = True
-        raise api.ApiError(status, b"")
+        raise api.ApiError(status, b"", wait_s=7)
 
     monkeypatch.setattr(Api, "write", turned_away)
     drain = action("drain_host", name)
 
-    assert [execute(plane, drain), settle(plane, drain)] == [Outcome.LOST, Outcome.VOID]
+    answer = reply(plane, "execute", drain)
+    assert [answer.outcome, answer.wait_s, settle(plane, drain)] == [Outcome.LOST, 7, Outcome.VOID]
     assert execute(plane, replace(drain, attempt=2)) == Outcome.RUNNING
 
 

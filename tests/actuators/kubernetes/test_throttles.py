@@ -1,6 +1,5 @@
 """A throttle keeps a namespace from growing and lets rollouts through, though others take its room."""
 
-import asyncio
 import json
 import time
 from contextlib import contextmanager
@@ -8,21 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from galewatch.actuators.base import Outcome, Withheld
-from galewatch.actuators.kubernetes.api import Connector
-from galewatch.actuators.kubernetes.demands import demands_in
-from tests.actuators.kubernetes.scene import (
-    abort,
-    action,
-    drained,
-    execute,
-    fences,
-    mark_ready,
-    pod,
-    quota,
-    roll_back,
-    settle,
-    tend,
-)
+from tests.actuators.kubernetes.scene import abort, action, execute, pod, quota, roll_back, settle, tend
 from tests.kubelet import images_of, pods_in, running_pods, serving, workload
 from tests.kubernetes import RBAC
 from tests.programs import eventually
@@ -317,44 +302,3 @@ def test_a_stalled_rollout_leaves_other_pods_their_own_room(plane, name, monkeyp
 
     eventually(lambda: tend(plane, throttle) or not add_task(plane, name, "second").returncode, "room")
     assert "exceeded quota" in add_task(plane, name, "third").stderr
-
-
-def test_a_daemons_pod_on_a_drained_node_does_not_use_up_its_surge(plane, name):
-    def counts():
-        """A taint does not wake the controller, but an annotation does."""
-        plane.kubectl("annotate", "daemonset/web", "-n", name, "--overwrite", f"woken={next(fences)}")
-        status = plane.get("daemonset/web", "-n", name)["status"]
-        return (
-            status["desiredNumberScheduled"],
-            status["numberMisscheduled"],
-            status.get("observedGeneration"),
-        )
-
-    async def owed():
-        async with Connector(plane.agent_config).session() as api:
-            return (await demands_in(api, name))["daemonset/web"].owed(2)
-
-    plane.create_node(other := f"{name}-b")
-    plane.kubectl("label", "node", name, other, f"pair={name}")
-    manifest = workload(name, "web", "web:v1", 0, "DaemonSet")
-    del manifest["spec"]["replicas"]
-    manifest["spec"]["updateStrategy"] = {"rollingUpdate": {"maxSurge": 1, "maxUnavailable": 0}}
-    manifest["spec"]["template"]["spec"] |= {
-        "nodeSelector": {"pair": name},
-        "tolerations": [{"key": "node.kubernetes.io/not-ready", "operator": "Exists"}],
-    }
-    plane.create(manifest)
-    eventually(lambda: len(pods_in(plane, name)) == 2, "the pods")
-    for one in pods_in(plane, name):
-        path = f"api/v1/namespaces/{name}/pods/{one['metadata']['name']}"
-        affinity = one["spec"]["affinity"]["nodeAffinity"]["requiredDuringSchedulingIgnoredDuringExecution"]
-        (node,) = affinity["nodeSelectorTerms"][0]["matchFields"][0]["values"]
-        plane.call("POST", f"{path}/binding", {"metadata": one["metadata"], "target": {"name": node}})
-        mark_ready(plane, name, one["metadata"]["name"])
-    drained(plane, other)
-    eventually(lambda: counts()[:2] == (1, 1), "the taint to count")
-    throttled(plane, name)
-    release(plane, name, "daemonset")
-
-    eventually(lambda: counts() == (1, 1, 2), "the release")
-    assert (len(pods_in(plane, name)), asyncio.run(owed())) == (2, 1)

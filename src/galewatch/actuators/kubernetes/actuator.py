@@ -120,7 +120,7 @@ async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
         if error.permanent:
             return Reply(Outcome.REFUSED, str(error))
         # A proxy's 502, or a 429 to the library's resend, may follow a write that was made.
-        return Reply(Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error))
+        return Reply(Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error), error.wait_s)
 
 
 async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply:
@@ -135,7 +135,7 @@ async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply
     except ApiError as error:
         if error.gone:
             return _NOTHING_TO_UNDO if change.is_undo else change.once_deleted
-        return Reply(Outcome.LOST, str(error))
+        return Reply(Outcome.LOST, str(error), error.wait_s)
 
 
 async def _tend(standing: Standing, api: Api) -> str | None:

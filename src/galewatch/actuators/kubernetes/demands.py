@@ -73,8 +73,7 @@ async def demands_in(api: Api, namespace: str, pods: list[Object] | None = None)
         demand, status = demands[f"daemonset/{each['metadata']['name']}"], each["status"]
         demand.desired, has = status["desiredNumberScheduled"], status["currentNumberScheduled"]
         if surge := _surge(each):
-            # Its status counts nodes. A pod on a drained node whose taint it does not tolerate is not wanted.
-            demand.revisions, has = 2, await _pods_of(api, each) - status["numberMisscheduled"]
+            demand.revisions, has = 2, await _pods_of(api, each)  # Its status counts nodes.
         demand.add(collection, each, has, demand.desired + surge, each["metadata"]["generation"])
     return demands
 
