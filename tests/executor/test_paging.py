@@ -3,6 +3,7 @@
 import asyncio
 import builtins
 import errno
+import itertools
 import os
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -79,9 +80,16 @@ def is_resolved(pager):
     return pager.taken and datetime.fromisoformat(pager.taken[-1][0]["endsAt"]) < datetime.now(UTC)
 
 
-def test_a_page_is_resolved_though_its_executor_died_the_moment_it_was_sent(tmp_path):
+def test_a_page_is_resolved_though_its_executor_died_the_moment_it_was_sent(tmp_path, monkeypatch):
+    monkeypatch.setattr(paging, "SAVE_PATIENCE_S", 30)
+    present, looks = [], itertools.count()
+
+    def is_sent():
+        present[:] = DOWN * (next(looks) > 2)  # The trouble begins between two savings.
+        return pager.taken
+
     with running_receiver() as pager:
-        run_executor(tmp_path, pager, DOWN, lambda: pager.taken)
+        run_executor(tmp_path, pager, present, is_sent)
         run_executor(tmp_path, pager, [], lambda: is_resolved(pager))
 
 
