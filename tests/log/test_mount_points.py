@@ -4,6 +4,7 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.log import object_store
+from galewatch.log.archive import Archive
 from tests.log.test_archive_moves import play  # noqa: F401
 
 
@@ -29,15 +30,18 @@ def test_no_archive_is_begun_under_a_mount_point_until_it_is_mounted(tmp_path, m
     assert create(place)
 
 
-def test_segments_leave_the_datas_own_disk_for_the_roots_only_once_it_fills(play, caplog):  # noqa: F811
+def test_segments_leave_for_the_roots_disk_only_once_their_own_fills(play, caplog, monkeypatch):  # noqa: F811
+    rounds, device = [], Archive.device
+    monkeypatch.setattr(Archive, "device", lambda archive: rounds.append(archive) or device(archive))
+
     async def script(scene):
         scene.start_archivers(root_device=scene.folder.stat().st_dev)
         scene.set("never-mounted")
         earlier = scene.markers()
         for _ in range(200):
             scene.stage.write()
-        await scene.until(lambda: caplog.text.count("is on the root file system") == 3)
-        assert scene.markers() == earlier
+        await scene.until(lambda: len(rounds) >= 60 or scene.markers() != earlier)
+        assert scene.markers() == earlier and "is on the root file system" in caplog.text
         for disk in scene.stage.disks.values():
             disk.capacity //= 5
         await scene.fill(1)
