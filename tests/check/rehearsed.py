@@ -23,6 +23,7 @@ from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Threshold
 from galewatch.lab.fleet.random_events import Arrival, random_events, with_holes
 from galewatch.lab.fleet.random_policy import (
+    LEVELS,
     edited,
     part_of,
     random_inventory,
@@ -40,6 +41,8 @@ encode = msgspec.json.encode
 
 
 class Recorded(Rehearsal):
+    lifts_bare = False
+
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
         self.policy, self.fleet, self.changes = policy, Fleet(inventory), 0
@@ -75,6 +78,13 @@ class Recorded(Rehearsal):
         self.seen.append(record.Execute(self.time - ACTION_S, *what, *answer))
         if outcome != "refused":
             self.seen.append(record.Settle(self.time, act.id, act.attempt, 200, outcome))
+
+    def lift(self, order):
+        """One that names no prefix may be refused. Its sender then looks, and tries again."""
+        if not self.lifts_bare:
+            self.order(order)
+        elif self.order(replace(order, prefix=self.position, saw="nothing")).error:
+            self._after(10, lambda: self.order(replace(order, prefix=self.position)))
 
     def request(self, kind, target):
         params = {name: param.value for name, param in self.policy.actions[kind].params.items()}
@@ -149,13 +159,13 @@ def meddle(cluster, random):
     match random.choice(["stop", "hold", "approve mode", "answer", "answer", "act", "undo", "release"]):
         case "stop":
             cluster.order(records.Stop(stopped=True))
-            later(partial(cluster.order, records.Stop(stopped=False)))
+            later(partial(cluster.lift, records.Stop(stopped=False)))
         case "hold":
             cluster.order(records.Hold(kind.target, target, True))
-            later(partial(cluster.order, records.Hold(kind.target, target, False)))
+            later(partial(cluster.lift, records.Hold(kind.target, target, False)))
         case "approve mode":
             cluster.order(records.SetMode(decision.kind, "approve", random.choice([5, 60])))
-            later(partial(cluster.order, records.SetMode(decision.kind, "live")))
+            later(partial(cluster.lift, records.SetMode(decision.kind, "live")))
         case "answer" if waiting:
             cluster.order(records.Approve(random.choice(waiting), random.random() < 0.5))
         case "act" if not kind.reverts_deploy_within_s:
@@ -250,21 +260,31 @@ def overrule(cluster, random, vetoes):
     ]
     if vetoes and random.random() < 0.5:
         undo, host, position = random.choice(vetoes[-3:])
-        signal = cluster.policy.conditions[cluster.policy.actions[undo].when[0].condition].signal
-        first = random.choice([position, random.randint(position, cluster.position)])
+        condition = cluster.policy.conditions[cluster.policy.actions[undo].when[0].condition]
+        signal, first = (
+            condition.signal,
+            random.choice([position, random.randint(position, cluster.position)]),
+        )
+        if cluster.policy.signals[signal].of == "host" and random.random() < 0.7:  # A false recovery.
+            well, first = float(LEVELS * (condition.clears.above is not None)), cluster.position + 1
+            dates = [cluster.time - 1e-3 * n for n in range(condition.samples)][::-1]
+            cluster.send([api.Event(ts, signal, host=host, value=well) for ts in dates])
         cluster.order(records.Retract(signal, {"host": host}, Retraction([], first, cluster.position)))
     elif done:
         cluster.request(*(chosen := random.choice(done[-3:])))
         vetoes.append((*chosen, cluster.position))
 
 
-def rehearse(seed, seconds=400, instances=False, labels=False, rivals=False, holes=False, blinks=False):
+def rehearse(
+    seed, seconds=400, instances=False, labels=False, rivals=False, holes=False, blinks=False, bare=False
+):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
     With `instances`, services list theirs and roll out, and four seeds in seven have the reference policy.
     With `labels`, subjects have several series of a signal, and evidence is retracted.
     With `rivals`, several kinds take a host out. People undo them, and retract the recoveries that follow.
     With `holes`, some deploy notices name no version. With `blinks`, hosts leave the inventory and return.
+    With `bare`, people lift their orders without a prefix at first.
     """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
@@ -282,6 +302,7 @@ def rehearse(seed, seconds=400, instances=False, labels=False, rivals=False, hol
         arrivals = sorted(arrivals + more, key=lambda arrival: arrival.time)
     inventory = with_instances(random, inventory) if instances else inventory
     cluster = Recorded(policy, inventory, random)
+    cluster.lifts_bare = bare
     rollouts, vetoes, absence = Rollouts(cluster, drawn_for, random), [], None
     for half_second, batch in groupby(arrivals, lambda arrival: int(2 * arrival.time) + 1):
         cluster.run_until(half_second / 2)
@@ -299,7 +320,7 @@ def rehearse(seed, seconds=400, instances=False, labels=False, rivals=False, hol
             absence = None
         elif blinks and not absence:
             absence = blink(cluster, random)
-        if seed % 2 and random.random() < 0.04:
+        if (seed % 2 or bare) and random.random() < 0.04:
             meddle(cluster, random)
         if seed % 5 >= 3 and random.random() < 0.08:
             cluster.change(random_patch(random, cluster.fleet.inventory(), inventory))

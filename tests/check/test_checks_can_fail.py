@@ -1893,6 +1893,7 @@ def refusal_of_a_void_attempt_was_taken_for_a_restore(scene):
     scene.attempt_twice("claim1 void claim2")
     scene.seen.append(replace(scene.last(Execute), attempt=1, status=409, runs_until=None))
     scene.change(ActionRead, view=ActionState("a2", "unknown", 2))
+    scene.append("generation", generation=1)
 
 
 @breaks(Check.STATE_IS_TRUE)

@@ -87,7 +87,8 @@ class Orders:
         """Where the target first refused each action. One ends later if another executor was settling it."""
         self._reused: set[object] = set()
         """The switches that have borne more than one restriction. A lift must then say which it means."""
-        self._generation_at = 0
+        self.generation_at = 0
+        """Where the last generation began."""
         self._edits, self._time_at = edits, time_at
         keys: set[str] = set()
         generation = 0
@@ -104,7 +105,7 @@ class Orders:
                 ):
                     self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
-                generation, self._generation_at = note.generation, position
+                generation, self.generation_at = note.generation, position
                 self._switch(position, Stop(True))
             elif isinstance(note, Stop | Hold | SetMode):
                 self._switch(position, note)
@@ -156,7 +157,7 @@ class Orders:
         before = self._in_force.get(switch)
         if lift.prefix is None:
             return False
-        if lift.prefix < max(self._generation_at, before.position if before else 0):
+        if lift.prefix < max(self.generation_at, before.position if before else 0):
             return True
         if lift.saw == "nothing":
             return before is not None and _restricts(before.order) and switch in self._reused
@@ -165,7 +166,7 @@ class Orders:
         return (
             lift.saw == "prefix"
             and stop is not None
-            and stop.position == self._generation_at != lift.prefix
+            and stop.position == self.generation_at != lift.prefix
             and self._time_at(position) - self._time_at(lift.prefix + 1) >= FRESH_S
         )
 

@@ -89,7 +89,8 @@ def _check_states(
     refused = {id_ for id_, made in calls.items() if any(400 <= call.status < 500 for call in made)}
     started = {(id_, call.attempt) for id_, made in calls.items() for call in made if call.status == 202}
     forgotten = {s.id for s in record.all(Settle) if s.state == "void" and (s.id, s.attempt) in started}
-    kept = max((restore.kept for restore in record.all(Restore)), default=0)
+    # A restore may be found out only later, by a refused fence. Without one, a generation excuses nothing.
+    kept = max((max(restore.kept, log.orders.generation_at) for restore in record.all(Restore)), default=0)
     doubted = {id_ for id_, (decision, _) in history.acts.items() if decision.position <= kept}
     doubted -= {id_ for (id_, at), outcome in log.orders.results.items() if at <= kept and outcome == "done"}
     for read in record.all(ActionRead):

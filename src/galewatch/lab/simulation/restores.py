@@ -23,8 +23,15 @@ from galewatch.gate.lasting import Rows
 from galewatch.gate.reopen import Reopening
 from galewatch.lab.check import api
 from galewatch.lab.check.fleet import Fleet
-from galewatch.lab.fleet.random_events import random_events
-from galewatch.lab.fleet.random_policy import edited, random_inventory, random_patch, random_policy
+from galewatch.lab.fleet.random_events import random_events, with_holes
+from galewatch.lab.fleet.random_policy import (
+    edited,
+    random_inventory,
+    random_patch,
+    random_policy,
+    with_redundant_services,
+    with_rival_causes,
+)
 from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.lab.simulation import later_release
@@ -45,6 +52,9 @@ class _Life(Rehearsal):
 
     def __init__(self, rng: Random) -> None:
         self._rng, self._policy, self._whole = rng, random_policy(rng), random_inventory(rng)
+        if rng.random() < 0.5:
+            self._policy = with_rival_causes(rng, self._policy)
+            self._whole = with_redundant_services(rng, self._whole)
         self._drawn_for = self._whole
         if rng.random() < 0.6:
             self._whole = with_instances(rng, self._whole)
@@ -58,6 +68,8 @@ class _Life(Rehearsal):
     def live(self) -> None:
         rng = self._rng
         arrivals = random_events(rng, self._policy, self._drawn_for, (EPOCH, EPOCH + LIFE_S))
+        if rng.random() < 0.5:
+            arrivals = with_holes(rng, arrivals)
         for tenth, batch in groupby(arrivals, lambda arrival: int(10 * arrival.time) + 1):
             self.run_until(tenth / 10)
             if events := [event for arrival in batch for event in self._as_sent(arrival.event)]:
