@@ -127,8 +127,8 @@ class Recorded(Rehearsal):
     def _follow(self, patch):
         self.fleet.apply(patch)
         world = self._gate.world
-        self._series = SeriesIndex(world.catalog, world.policy.signals)
-        self._series.follow(world.catalog.version, [], world.present)
+        self.series = SeriesIndex(world.catalog, world.policy.signals)
+        self.series.follow(world.catalog.version, [], world.present)
 
     def record(self):
         call = "n1", self.time + 1, self.time + 1, 200

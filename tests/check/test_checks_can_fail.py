@@ -1736,6 +1736,16 @@ def undrained_a_host_that_a_person_took_out_for_another_reason(scene):
     scene.act("undrain_host", "h19")
 
 
+@breaks(Check.OTHER_CAUSE, "had returned the host")
+def a_host_that_was_back_in_service_was_said_to_be_drained(scene):
+    with_a_second_cause(scene)
+    scene.order(Hold("host", "h19", False, "cool"))
+    for kind in "cool", "uncool":
+        scene.act(kind, "h19", operator=True)
+        scene.wait(31)
+    scene.decide("drain_host", "h19", outcome="merged", operator=True)
+
+
 @breaks(Check.NEED_DECIDED)
 def undrain_waited_for_a_cause_that_had_gone(scene):
     with_a_second_cause(scene)

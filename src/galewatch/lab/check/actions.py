@@ -120,6 +120,16 @@ class ActionChecks:
             lambda: f"{decision.label} breaks {conflict and conflict.name}: {conflict and conflict.why}",
         )
 
+    def merged(self, decision: Decision, kind: str, subject: Subject) -> None:
+        """A person's request was answered with the word that its action is in force already."""
+        ledger = self._world.ledger
+        if (holder := ledger.holding[kind].get(subject.id)) and not ledger.of[subject].unfinished:
+            self._findings.expect(
+                Check.OTHER_CAUSE,
+                not holder.bypassed or self._log.orders.at(self._position()).mode(kind) == "shadow",
+                lambda: f"{decision.label}: another kind's undo had returned the host to service",
+            )
+
     def set_aside(self, decision: Decision, subject: Subject) -> None:
         if decision.rule == "unless":
             self._findings.expect(

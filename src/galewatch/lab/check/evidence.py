@@ -107,10 +107,12 @@ class Evidence:
         if not event.text:
             return [subject] * self.versions(subject.id).note_hole(release, event.ts)
         is_news, redated = self.versions(subject.id).notice(release, event.ts)
-        if not is_news:
+        # It is open whether the version from before a hole had ever stopped running.
+        is_back = not is_news and self.versions(subject.id).ends_a_hole(release)
+        if not (is_news or is_back):
             return []
         self.deploys.note(subject.id, release)
-        surely_resets = not self.versions(subject.id).echoes_rollback(release)
+        surely_resets = is_news and not self.versions(subject.id).echoes_rollback(release)
         for history, reset in self.deploys.passing(subject.id):
             history.deploy(notice.position, date, reset, redated.position if redated else None, surely_resets)
         return [subject, *(Subject("host", host) for host in self.epoch.fleet.hosts_of(subject.id))]

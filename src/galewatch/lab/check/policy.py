@@ -134,14 +134,14 @@ class Policy(_Declared, frozen=True):
     def undo_of(self, kind: str) -> str | None:
         return next((name for name, other in self.actions.items() if other.undoes == kind), None)
 
+    def kinds_taking_out(self) -> list[str]:
+        """Those that take a host out of service, and have an undo."""
+        kinds = self.kinds_on("host")
+        return [name for name in kinds if self.undo_of(name) and not self.actions[name].stays_in_service]
+
     def rival_causes(self, undo: str) -> list[str]:
-        """If this undo returns a host to service: the other kinds that take a host out, and have an undo."""
-        taking_out = [
-            name
-            for name in self.kinds_on("host")
-            if self.undo_of(name) and not self.actions[name].stays_in_service
-        ]
-        undone = self.actions[undo].undoes
+        """If this undo returns a host to service: the other kinds that take a host out."""
+        taking_out, undone = self.kinds_taking_out(), self.actions[undo].undoes
         return [name for name in taking_out if name != undone] if undone in taking_out else []
 
     def kinds_on(self, target: Target) -> list[str]:

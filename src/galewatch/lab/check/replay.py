@@ -286,6 +286,7 @@ class Replay:
                 self.needs.decided(decision, subject)
                 self.checks.set_aside(decision, subject)
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
+            self.checks.merged(decision, request.kind, subject)
             self._world.adopt(request.kind, subject)
             self._review(subject, "unblocked", self._time)
 

@@ -35,6 +35,8 @@ class Taken:
     """Its target declined it."""
     half_undone: str = ""
     """The id of an undo that started and failed."""
+    bypassed: bool = False
+    """Another kind's undo has returned its host to service since."""
     left_rack: str | None = None
     """Where its host was when it left."""
     ended: float = math.inf

@@ -50,8 +50,11 @@ class Versions:
 
     @property
     def newest(self) -> Release:
-        """The latest release, or a later hole."""
-        return max([self.latest, *self._holes.values()])
+        """The latest release, or a later hole, or a notice that has put the same version back since that."""
+        return max([self.latest, *self._holes.values(), *filter(self.ends_a_hole, self._further)])
+
+    def ends_a_hole(self, release: Release) -> bool:
+        return any(self.end_of(hole) == release for hole in self._holes.values())
 
     def note_hole(self, hole: Release, sent_ts: float) -> bool:
         """An unknown version ran from its date. Returns whether that is news."""

@@ -78,6 +78,9 @@ class World:
             undone.half_undone = taken.action.id
         if outcome == "done" and declared.undoes:
             ledger.holding[declared.undoes].pop(subject.id, None)
+        if outcome == "done" and (declared.undoes or kind) in (taking_out := self.policy.kinds_taking_out()):
+            for other in filter(None, (ledger.holding[name].get(subject.id) for name in taking_out)):
+                other.bypassed = bool(declared.undoes)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             versions = self.evidence.versions(subject.id)
             restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
@@ -196,7 +199,7 @@ class World:
         return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
 
     def pointless(self, name: str, subject: Subject, by_operator: bool = False) -> str | None:
-        """Why there is no such action to take, if so. An operator may try again one that failed half-way."""
+        """Why there is no such action to take, if so. An operator may repeat one that failed or was bypassed."""
         undone = self.policy.actions[name].undoes
         if undone and subject.id not in self.ledger.holding[undone]:
             return "there is nothing to undo"
@@ -205,7 +208,7 @@ class World:
             holder
             and self.policy.undo_of(name)
             and not (holder.half_undone and (by_operator or not holder.by_operator))
-            and not (holder.failed and by_operator)
+            and not ((holder.failed or holder.bypassed) and by_operator)
         ):
             return "it is already in force"
         return None

@@ -156,7 +156,7 @@ class _Life(Rehearsal):
     def _edit(self, record: records.Record) -> None:
         self._record(record)
         self._apply()
-        self._series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
+        self.series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
 
 
 class _Moment(NamedTuple):
