@@ -199,7 +199,7 @@ class World:
         return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
 
     def pointless(self, name: str, subject: Subject, by_operator: bool = False) -> str | None:
-        """Why there is no such action to take, if so. An operator may repeat one that failed or was bypassed."""
+        """Why there is no such action to take, if so. A person may repeat a failed or bypassed one."""
         undone = self.policy.actions[name].undoes
         if undone and subject.id not in self.ledger.holding[undone]:
             return "there is nothing to undo"
