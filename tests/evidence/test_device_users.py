@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.evidence.variants import Origin, variant
+from galewatch.evidence.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage, edited
 from tests.evidence.test_debts import scrape
 from tests.evidence.test_kinship import posted, send_labelled, written
@@ -63,3 +63,13 @@ def test_a_row_of_an_earlier_release_takes_its_new_family_when_it_is_heard(origi
     scrape(stage, {variant(origin, device | USER): 50}, times=5, gap_s=15)
     scrape(stage, {variant(origin, device, None, USER): 50}, gap_s=15)
     assert scrape(stage, {variant(origin, device): 0}, times=15, gap_s=15) == "clear"
+
+
+def test_a_host_does_not_count_as_silent_while_the_new_series_makes_its_first_run():
+    """Prometheus sends a scrape's new series before the stale markers of those that have gone."""
+    stage, (used, idle) = Stage(), (variant(Origin.SCRAPE, {"gpu": "0"}, None, one) for one in (USER, None))
+    scrape(stage, {used: 50}, times=5, gap_s=15)
+    assert scrape(stage, {idle: 0, used | ENDED: None}, gap_s=15) == "unknown"
+    assert stage.reading().may_resume
+    assert scrape(stage, {idle: 5}, times=9, gap_s=15) == "unknown"
+    assert not stage.reading().may_resume

@@ -63,8 +63,8 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     alerted_ts: float = -math.inf
     """If it fires by alerts alone: when the last of them began. Infinity if samples make it fire."""
     may_resume: bool = False
-    """It is unknown only for a stale marker, missed scrapes or an alert that may be a late copy, and the
-    silence limit has not passed."""
+    """It is unknown only for a stale marker, a successor's first run, missed scrapes or an alert that may be
+    a late copy, and the silence limit has not passed."""
 
 
 def reading_of(raw: RawReading) -> Reading:

@@ -38,6 +38,14 @@ static void take_run(struct reading *out, const struct table *t, const struct ro
     out->interval_s = gap_s < INFINITY ? gap_s : 0;
 }
 
+// Whether a row has yet to make its first run in the place of one of its family that ended while it owed one.
+static bool is_taking_over(const struct table *t, const struct row *row) {
+    if (row->state != UNKNOWN || !t->owing[row->slot]) return false;
+    FOR_ROWS(old, t, row->slot)
+        if (old->flags & OWES && old->flags & ENDED && old->pod == row->pod && are_kin(t, old, row->variant, row->kinship)) return true;
+    return false;
+}
+
 static struct reading combine(const struct table *t, const struct question *q, int64_t pod) {
     const struct series *series = &t->series[q->slot];
     struct reading out = {
@@ -49,7 +57,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
     struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
     double firing_dated = -INFINITY, clear_dated = -INFINITY;
     int64_t cleared_at = series->recovered;
-    int live = 0, firing = 0, unclear = 0, clearing = 0, paused = 0, doubted = 0, lost_for_good = 0;
+    int live = 0, firing = 0, unclear = 0, clearing = 0, paused = 0, doubted = 0, taking_over = 0, lost_for_good = 0;
     FOR_ROWS(row, t, q->slot) {
         const bool is_counted = is_counted_pod(t, row, q), is_silent = silent_after(t, row) < q->time;
         if (pod <= 0 || row->pod == pod) paused += !is_silent && (row->flags & ENDED || (row->pod && !is_counted));
@@ -76,6 +84,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         out.lost |= owes && !is_live, lost_for_good += owes && is_silent;
         if (!is_live) continue;
         live++, unclear += state != CLEAR, doubted += !!(row->flags & DOUBTED), clearing += row->toward == CLEAR;
+        taking_over += is_taking_over(t, row);
         if (is_resolved(row)) out.resolved_ts = larger(out.resolved_ts, row->heard);
         // A recovery is dated by the last row to clear. Another may rest between the thresholds for ever.
         // Its run says when that was. `since` also moves when a scrape fails.
@@ -89,7 +98,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
     const bool fits = pod > 0 || overflows_until(t, q->slot) < q->time;
     const bool is_clear = live && !unclear && !out.lost && fits;
     out.state = firing ? FIRING : is_clear || is_new ? CLEAR : UNKNOWN;
-    out.may_resume = out.state == UNKNOWN && (paused || doubted) && unclear == doubted && !lost_for_good && fits;
+    out.may_resume = out.state == UNKNOWN && (paused || doubted) && unclear == doubted + taking_over && !lost_for_good && fits;
     out.dated = firing ? firing_dated : is_clear ? clear_dated : -INFINITY;
     // The run that would change the state: the first to fire, or the last to clear.
     const struct reading *run = !firing && rising.run ? &rising : unclear && clearing == unclear ? &falling : NULL;
