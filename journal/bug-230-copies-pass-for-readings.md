@@ -15,7 +15,7 @@ that would add to a run within one interval of its neighbour. With no such list 
 
 **Test.** `tests/ingest/test_scrape_intervals.py`, and `tests/stack/test_followed_intervals.py` with a real Prometheus.
 
-**Cost.** A lone server's scrape that comes over 1% of an interval sooner after a late one is dropped, which delays that run by one scrape. Not measured.
+**Cost.** After a scrape that is late by over 0.1 s and over 1% of the interval, a lone server's next is dropped, which delays that run by a scrape or two. Not measured.
 
 ## Why the samples alone cannot tell
 

@@ -78,3 +78,7 @@ def test_a_healthy_copy_still_breaks_a_run():
 def test_another_jobs_interval_or_one_that_the_policy_overrides_delays_nothing():
     readings, policy = [(50, 1)] * 3, policy_with() + b"\nscrape_interval_s: 1\n"
     assert states("30s", readings, job="other")[-1] == states("30s", readings, policy=policy)[-1] == "firing"
+
+
+def test_a_late_scrape_costs_a_busy_server_no_sample():
+    assert states("1s", [(0, 1), (50, 1.08), (50, 0.92), (50, 1)])[-1] == "firing"

@@ -227,7 +227,9 @@ static inline bool is_repeat(const struct row *row, const struct sample *s) {
 static inline bool is_same_scrape(const struct table *t, const struct row *row, const struct sample *s) {
     const int leads = leads_to(&t->rule, s->value);
     if (!s->scrape_ms || t->rule.scrape_s || leads == NEITHER || leads == row->state) return false;
-    const double *ts = BUFFER_TS(t, row), scrape_s = 0.99 * s->scrape_ms / 1000;
+    // A busy server dates a scrape late, and so the next one seems early.
+    const double *ts = BUFFER_TS(t, row), interval_s = s->scrape_ms / 1000.0;
+    const double scrape_s = interval_s - larger(0.01 * interval_s, smaller(0.1 * interval_s, BUSY_JITTER_S));
     int next = 0;
     while (next < DEPTH && ts[next] <= s->ts) next++;
     for (int place = next ? next - 1 : 0; place <= next && place < DEPTH; place++)
