@@ -18,4 +18,5 @@ or is a resolved alert that is still unproven. The arbiter adds people's drains 
 
 **Cost.** None with one kind of drain. With more, each change to one of a host's drains reads all their undos again.
 
-**What is left.** Once one undo has returned the host, the other drain stays in force until its own undo, a hold-down later. If its symptom comes back within that time, it is not taken again.
+**Between the two undos** the host serves while the second drain is still in force. If that symptom comes back then, `back in service KIND` pages, and a person's request for the drain is not merged.
+Having the agent drain again was the other option. But an actuator may keep a separate mark for each kind, and would then get the same effect twice.

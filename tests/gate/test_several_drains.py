@@ -130,6 +130,22 @@ def test_a_pending_undo_is_cancelled_if_the_other_cause_comes_before_its_claim(r
     assert (act.state, act.note) == ("cancelled", "the symptom of drain_ecc on h5 still fires")
 
 
+def test_a_cause_that_comes_back_between_the_two_undos_pages_and_a_person_can_drain_again(rig):
+    ecc(rig, 9, 9, 9)
+    rig.do("drain_ecc", "h5")
+    rig.wait(31)
+    ecc(rig, 0, 0, 0)
+    assert undo(rig) == "act"
+    rig.finish()
+    assert not rig.pages
+    ecc(rig, 9, 9, 9)
+    rig.wait(31)
+    assert list(rig.pages) == ["back in service drain_ecc"]
+    assert rig.request("drain_ecc", "h5").outcome == "act"
+    rig.finish()
+    assert not rig.pages
+
+
 def test_a_kind_in_shadow_mode_holds_back_no_real_undo(rig):
     ecc(rig, 9, 9, 9)
     assert undo(rig) == WAITS

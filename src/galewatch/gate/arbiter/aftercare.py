@@ -44,6 +44,7 @@ class Aftercare:
             self._targets.put(key, replace(state, in_force=in_force, past=past))
         time, (causes, wake_at) = self._clock.time, self._unknowns(target, in_force)
         wake_at = min([wake_at, *(time + left_s for left_s in lefts_s if left_s >= 0)])
+        causes += self._bypassed(target, in_force)
         if undone := self._still_undone(key):
             # A person who has repaired the target may undo the action before the samples show it.
             if time < undone.time + SHOULD_HELP_IN_S:
@@ -67,6 +68,19 @@ class Aftercare:
                     )
                 )
         return causes, wake_at
+
+    def _bypassed(self, host: str, in_force: dict[str, Force]) -> list[Cause]:
+        """The agent takes no action twice while it is in force, so only a person can take this host out."""
+        return [
+            Cause(
+                f"back in service {kind}",
+                f"{host} needs {kind}, which counts as in force, but another kind's undo has returned the"
+                f" host. If it is serving, run `galewatch act {kind} {host}`",
+                {"action": force.action, "target": host},
+            )
+            for kind, force in in_force.items()
+            if force.is_bypassed and not force.shadow and self._cases[Need(kind, host)].level.symptoms
+        ]
 
     def _still_undone(self, key: str) -> Undone | None:
         state = self._targets[key]

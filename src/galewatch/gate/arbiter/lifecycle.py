@@ -123,6 +123,8 @@ class Lifecycle:
                 if force.half_done and not last.shadow and act.kind in self._world.undos:
                     force = replace(force, over=last.over or last)
             in_force[act.kind] = replace(force, rollback=rollback) if force.half_done else force
+        if declared and effect == "all" and not is_shadow:
+            in_force |= self._other_drains(in_force, declared.undoes or act.kind, bool(declared.undoes))
         if rollback and effect == "all":
             state = state.rolled_back(rollback, act.kind if is_shadow else None)
         ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force)
@@ -144,6 +146,12 @@ class Lifecycle:
                 finished_position=clock.position,
             )
         )
+
+    def _other_drains(self, in_force: dict[str, Force], kind: str, is_undone: bool) -> dict[str, Force]:
+        """A host's other drains, once one kind has taken the host out or its undo has returned it."""
+        drains = self._world.drains
+        others = [other for other in in_force if other != kind and other in drains and kind in drains]
+        return {other: replace(in_force[other], is_bypassed=is_undone) for other in others}
 
     def _rollback_of(self, act: Act) -> Rollback | None:
         """As of now. If its claimant's own result did not come, it may have ended at any time since."""

@@ -117,7 +117,11 @@ class Requests:
             self._targets.changed.add(key)
             self._veto_what_it_undoes(need, by)
             return True
-        is_whole = force and not (force.half_done or force.half_undone) and is_alike(force.params, params)
+        is_whole = (
+            force
+            and not (force.half_done or force.half_undone or force.is_bypassed)
+            and is_alike(force.params, params)
+        )
         if force and is_whole and not (act and act.kind == self._world.undos[need.kind]):
             self._targets.put(
                 key, replace(state, in_force=state.in_force | {need.kind: replace(force, by=by)})

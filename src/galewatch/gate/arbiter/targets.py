@@ -51,6 +51,8 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its undo has been decided in shadow mode, which undoes nothing real, and is not decided again."""
     half_undone: str = ""
     """The id of an undo that started and failed. It still counts, but may no longer have its effect."""
+    is_bypassed: bool = False
+    """It took a host out of service, and another kind's undo has since returned the host."""
     rollback: Rollback | None = None
     """If it is a half-done one: what it becomes once a person has finished it."""
     params: Params = {}
