@@ -50,7 +50,7 @@ class Counted:
 class Cluster(Rehearsal):
     def send_lines(self, body):
         count = body.count(b"\n")
-        self._append(Kind.EVENTS, pack_frame([self._series.rows_of_lines(body)]), count, [Batch(count)], [])
+        self._append(Kind.EVENTS, pack_frame([self.series.rows_of_lines(body)]), count, [Batch(count)], [])
 
 
 def run(options, seed):
