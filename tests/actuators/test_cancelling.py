@@ -28,7 +28,7 @@ async def to_kubernetes(url, folder):
     }
     (folder / "kubeconfig").write_text(yaml.safe_dump(config))
     async with Connector(folder / "kubeconfig").session() as api:
-        await api.watch("api/v1/nodes", "1", print)
+        await api.watch("api/v1/nodes", "1", print, print)
 
 
 @pytest.mark.parametrize("call", [over_http, to_kubernetes])
