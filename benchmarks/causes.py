@@ -17,7 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.lab.bench.causes import Score, score
 from galewatch.lab.bench.figures import spread
 from galewatch.lab.fleet.feed import Feed

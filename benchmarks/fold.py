@@ -9,8 +9,8 @@ import time
 import msgspec
 import numpy as np
 
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.samples import Samples
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World

@@ -9,8 +9,8 @@ import time
 
 import msgspec
 
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, hosts_of
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World

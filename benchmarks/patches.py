@@ -14,9 +14,9 @@ import msgspec
 
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate import records
-from galewatch.gate.clock import Clock
 from galewatch.gate.gate import Gate
-from galewatch.gate.roster import Roster
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.roster import Roster
 from galewatch.lab.fleet.inventory import Fleet
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy import inventory as schema

@@ -25,7 +25,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World

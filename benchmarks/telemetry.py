@@ -23,7 +23,7 @@ from google.protobuf import json_format
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.client.access import Access
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import decode_metrics
 from galewatch.ingest.recording_rules import RuleDetector

@@ -19,7 +19,7 @@ A model-run review compared them on 4,480 arrivals of a simpler model, with lags
 
 ## What was built
 
-Each input is only recorded: notices, the inventory's changes (`evidence/ledger.py`), and five dated stretches in each row
+Each input is only recorded: notices, the inventory's changes (`evidence/deploys/ledger.py`), and five dated stretches in each row
 (`native/trace.h`). `timeline.py` derives the order from the records. `verdicts.py` judges each version at the next step, and again
 while samples are awaited. The verdict is stored, because traces blur. Rollbacks stay in the arbiter, and enter at reading.
 
@@ -51,7 +51,7 @@ A page before the right rollback comes when listed instances fail and fall silen
 ### Samples before their instance
 
 Nearly all of those pages needed an inventory that lagged by 40 s or more. A sample that came before its instance was listed was unmatched,
-so a short-lived version left no trace. `evidence/unlisted.py` now keeps such samples by the id that they name. When the instance joins they
+so a short-lived version left no trace. `evidence/deploys/unlisted.py` now keeps such samples by the id that they name. When the instance joins they
 become the beginning of its trace. That alone took the pages from 19 to 3 on seeds 0 to 999.
 
 To fold them into the instance's row would have been less code. But they would then fire conditions, also those of drains, and a sample would

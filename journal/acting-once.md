@@ -18,7 +18,7 @@ These were weighed on paper. Only the last can keep the promise, so there was no
 
 ## What the simple version got wrong
 
-Each of these was found by walking through interleavings before the first run. `tests/gate/test_actions.py` holds them.
+Each of these was found by walking through interleavings before the first run. `tests/gate/actions/test_actions.py` holds them.
 
 - **A refusal can mean two things.** Executor A pauses, B has the attempt voided, A wakes and is refused. If A's
   `failed` reaches the log before B's `void`, an action that never ran ends as failed. Settling on every 4xx is no

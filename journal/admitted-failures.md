@@ -18,7 +18,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 7 | `recover` loses what only lost disks held | Impossible | The bytes exist nowhere. It says what may be lost, and starts stopped |
 | 8 | A batch is stored twice | Tried, open | [227](bug-227-acknowledged-without-effect.md). With no `producer`, a resend is the same request as a new batch. A forgotten producer's later batches are fixed (`test_a_batch_in_doubt_is_not_stored_again_once_its_producer_is_forgotten`). For its first the log holds the answer, and nothing was built |
 | 9 | An entry that is set aside has no effect | Tried, open | Patches are fixed. A batch of events is not, and stops all actions with a page ([227](bug-227-acknowledged-without-effect.md)) |
-| 10 | Facts of subjects that have not joined are dropped | Fixed | [464](bug-464-notices-push-out-a-fact.md), `tests/evidence/test_early_facts.py`. Only 20,000 other look-alikes push one out, and then a subject that joins starts in doubt, which holds and pages. A subject that returns is a new one, and its actions in force page `returned` |
+| 10 | Facts of subjects that have not joined are dropped | Fixed | [464](bug-464-notices-push-out-a-fact.md), `tests/evidence/facts/test_early_facts.py`. Only 20,000 other look-alikes push one out, and then a subject that joins starts in doubt, which holds and pages. A subject that returns is a new one, and its actions in force page `returned` |
 | 11 | Pages of a 0.4.0 log hash differently | Not tried, open | On the fixture it is `1.0` shown as `1`, and numbers are promised equal, not spelt alike. The run under load was not traced |
 | 12 | A rollback to a version whose samples came late | Fixed | [152](bug-152-samples-after-their-instances-left.md), `test_samples_count_for_their_version_after_its_instances_have_left` |
 | 13 | An action against the script, never traced | Tried, open | [229](bug-229-untraced-actions.md). The overtaken samples are [152](bug-152-samples-after-their-instances-left.md). The run at twice the fleet was not repeated |
@@ -42,7 +42,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 31 | An alert that fires again waits for a repeat | Impossible | It is the same notification as a late copy. It pages if no repeat comes. A running Grafana has not been tried |
 | 32 | A number passes for another series | Fixed | [227](bug-227-acknowledged-without-effect.md), `test_a_number_never_means_another_series_among_restores_that_share_a_tag`. 64-bit numbers are safe to 28 bits. Restores that 0.6.0 made keep their old chance |
 | 33 | A subject that changes group within the feeder's lag | Not tried, open | Later samples and grafts repair the replicas, and the gate, which misses nothing, checks every premise. It was not reproduced |
-| 34 | A replica votes on a partial view | Fixed | [233](bug-233-votes-on-a-partial-view.md), `tests/replica/test_hearing_witnesses.py`. Peers are trusted not to lie |
+| 34 | A replica votes on a partial view | Fixed | [233](bug-233-votes-on-a-partial-view.md), `tests/replica/causes/test_hearing_witnesses.py`. Peers are trusted not to lie |
 | 35 | Fixed thresholds on public traces | No broken promise | It did what those policies declare |
 | 36 | Old members act after `recover` | Impossible | Three that hear nothing of the recovery are in the same state as a lawful majority. Those that can hear stand down ([105](bug-105-old-members-miss-a-recovery.md)) |
 | 37 | 0.5.0 starts on a member that missed the upgrade | Fixed | [228](bug-228-old-release-on-a-member-that-missed-the-upgrade.md), `test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out` |

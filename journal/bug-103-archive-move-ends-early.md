@@ -21,7 +21,7 @@ member is down.
 The first version took a former archive's error for "no such name", as a model-run tester read in the code. An error now
 counts as "maybe", except at an archive that an earlier move has drained, which the ledger also keeps.
 
-**Tests.** `tests/log/test_archive_moves.py` runs real archivers beside staged members, with 24 seeds of restores, cut
+**Tests.** `tests/log/archive/test_archive_moves.py` runs real archivers beside staged members, with 24 seeds of restores, cut
 copies and changes of leader, and checks every member's markers at the moment that `gathered` is proposed.
 `tests/gateway/test_status.py` has the status. The five cases pass.
 

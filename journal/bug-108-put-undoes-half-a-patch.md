@@ -7,7 +7,7 @@
 **Cause.** The gateway took the difference from a copy, and the gate applied it to whatever the inventory had become.
 
 **The fix.** The gateway reads the patches that were logged meanwhile, and sets everything that they name as the given
-inventory has it (`gateway/replacement.py`). The record carries a basis, so the leader takes it only if no patch has come
+inventory has it (`gateway/api/replacement.py`). The record carries a basis, so the leader takes it only if no patch has come
 since. When the leader declines one, it makes patches wait for up to a second, so that a stream of them cannot starve it.
 
 | Option | Why not |

@@ -5,7 +5,7 @@ Found by a model-run tester of suspected losses, after the manual had admitted i
 **Why no member can tell.** Take two histories. In one, the machines lose power at T1 and start at T2. In the other they are snapshotted at T1, run on, and are put back at T2.
 Every bit that a member can read at T2 is the same in both, and the first must go on with no person. So only something outside can tell.
 
-**Fix.** A worker and the archive each keep a *sighting*: the generation, index and time of a committed entry (`log/sightings.py`). If the log lacks that entry, or has another there,
+**Fix.** A worker and the archive each keep a *sighting*: the generation, index and time of a committed entry (`log/archive/sightings.py`). If the log lacks that entry, or has another there,
 the leader begins a generation, which stops all actions and pages. A worker then restarts its processes, which may have read what is gone.
 With neither, any gap of over 5 s in the log pages `away`, and says what to check. It stops nothing. That is longer than a failover, and shorter than two boots.
 
@@ -16,7 +16,7 @@ With neither, any gap of over 5 s in the log pages `away`, and says what to chec
 | The target's answer to a reused key | No key is reused, so it sees nothing amiss |
 
 **Ahead of any action.** The lookouts ran beside the gates, so an action could come first. Now each log process, once it has a quorum, reads the archive's sighting and asks
-each listed worker for its own (`log/start_check.py`). Until it has compared them, and any generation has begun, it declines claims if it leads. The hold is in the leader,
+each listed worker for its own (`log/server/start_check.py`). Until it has compared them, and any generation has begun, it declines claims if it leads. The hold is in the leader,
 and not in the executors, because a worker's executor does not restart with the members.
 
 **Kubernetes.** An object bears the id and fence of the last action on it. Before editing over them, the executor looks that id up (`executor/forgotten.py`). If it is this cluster's,
@@ -32,9 +32,9 @@ other thing that a webhook keeps: its highest fence. A model-run reviewer saw th
 The archive's sighting, and a restarted worker's, can be a minute old, unless there has been a stop or an election. Snapshots that include memory restart no process, so only the lookouts and the labels see them.
 Kubernetes objects are not searched at a start, so an action on an untouched one can run under a stop that was lost.
 
-**Tests.** `tests/system/test_snapshots.py`, which also checks that a power cut begins no generation, `tests/log/test_start_check.py`, `tests/actuators/kubernetes/test_forgotten_actions.py`
+**Tests.** `tests/system/test_snapshots.py`, which also checks that a power cut begins no generation, `tests/log/archive/test_start_check.py`, `tests/actuators/kubernetes/test_forgotten_actions.py`
 and `test_a_log_that_was_away_pages_and_stops_nothing`. The hold, the labels and the future generation each have a test on real processes that failed with that fix taken out.
-The webhook's part has `tests/gate/test_fences.py`, a test in `test_snapshots.py`, and the simulator's `snapshots_are_put_back`.
+The webhook's part has `tests/gate/actions/test_fences.py`, a test in `test_snapshots.py`, and the simulator's `snapshots_are_put_back`.
 
 **Cost.** Each worker, and the leader if there is an archive, makes two barriers and four small reads a second. The archive gets one small write a minute. Every power cut pages once, and so can a majority's restart if one of them then leads, or a step of three clocks by over 5 s.
 With a dead worker or archive, a leader that has just started holds actions for about 5 s, or 10 s if a sighted entry cannot be read either. An action on a Kubernetes object that bears an earlier one

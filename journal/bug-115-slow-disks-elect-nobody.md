@@ -17,7 +17,7 @@ entry were 0.7 and 0.7 s with syncs of 0.05 s, 3.4 and 3.8 s at 0.3 s, 9 and 10 
 Counting the last write up to 2 s was tried first. It was better at 2.5 s (28 and 40), and worse for a restart of all
 five at 0.3 s (12.6 against 9.9).
 
-**Tests.** `tests/log/test_slow_disks.py`: four faults, two to five slow disks, syncs of 0.1 to 2.5 s. Both cases pass:
+**Tests.** `tests/log/storage/test_slow_disks.py`: four faults, two to five slow disks, syncs of 0.1 to 2.5 s. Both cases pass:
 evidence was stored again after 7.2 s with syncs of 0.25 s, at a load average of 71, where 0.6.0 had no leader after 90
 s.
 

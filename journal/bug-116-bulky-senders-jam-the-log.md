@@ -8,7 +8,7 @@ and stops got 503.
 **Cause.** The leader queued 64 MiB, far more than commits in a caller's 2.3 s. Every append timed out, committed anyway
 and was sent again.
 
-**Fix.** Frames wait outside the log (`log/admission.py`), and are let in by what committed in the last second. Small
+**Fix.** Frames wait outside the log (`log/raft/admission.py`), and are let in by what committed in the last second. Small
 ones go first, and one that has waited 1.5 s is declined, unstored. A caller keeps waiting while its leader keeps
 committing, so a single entry that takes longer than 2.3 s is no longer stored twice. A stop is never declined for
 overload, and has a connection without bulk. A gateway sends bulky requests in frames of their own.

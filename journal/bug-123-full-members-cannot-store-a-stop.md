@@ -10,7 +10,7 @@
 snapshot in place of sealed entries. A larger reserve was the other way, but it would need two segments, and small disks
 do not have that.
 
-**Tests.** `tests/log/test_full_backlog.py`. The case passes.
+**Tests.** `tests/log/storage/test_full_backlog.py`. The case passes.
 
 **Cost.** Up to eight times as many segments while a disk is full, which was not timed. The mark is part of the format:
 0.6.0 does not end a segment there. A snapshot that is itself larger than the reserve still does not fit.

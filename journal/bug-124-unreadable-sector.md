@@ -10,7 +10,7 @@
 linearizable read. Otherwise the process exits with the file's name, and tries again. Setting it aside at once would
 have turned a moment's error on shared storage into the loss of the log's end on all five.
 
-**Tests.** `tests/log/test_bad_sectors.py`, for the open segment, the promises, the snapshot and the witness. The case
+**Tests.** `tests/log/storage/test_bad_sectors.py`, for the open segment, the promises, the snapshot and the witness. The case
 passes.
 
 **Cost.** None on a sound disk. If three members have unreadable files at once, a person must set them aside.

@@ -9,7 +9,7 @@ down.
 
 **Fix.** A segment stays until the two newest seals have passed it, unless the disk is full.
 
-**Tests.** `tests/log/test_archive_moves.py::test_segments_stay_on_disk_until_two_seals_have_passed_them`. The case can
+**Tests.** `tests/log/archive/test_archive_moves.py::test_segments_stay_on_disk_until_two_seals_have_passed_them`. The case can
 no longer be staged: it waits for a segment to go before a seal comes.
 
 **Cost.** Members keep about 20 s more of a burst, and everything while no seal is made. That was not measured.

@@ -7,7 +7,7 @@ stop` gave up.
 
 **Cause.** Only bodies were counted, and the server keeps a connection for an hour.
 
-**The fix.** Every connection passes through `gateway/connections.py`. Headers have 60 s. Headers, pipelined requests,
+**The fix.** Every connection passes through `gateway/http/connections.py`. Headers have 60 s. Headers, pipelined requests,
 trailers and bodies that nothing reads yet share 64 MiB. A new connection displaces an old one at 10,000, or at half of the
 descriptors.
 

@@ -11,7 +11,7 @@ The gate judges this, so no gateway's copy of the controls can be out of date. T
 **Tried before.** 0.7.0 wanted a prefix only within 60 s of a lift, and only between orders that differed, so that old scripts would go on working. That took two tables and three methods,
 and still let a late request through. A redirect that supplies the `prefix` would tell a live sender from a dead one, but curl and urllib follow none for a POST.
 
-**Tests.** `tests/gate/test_late_lifts.py`, and `test_a_delayed_resume_never_lifts_a_stop_that_followed_its_retry`.
+**Tests.** `tests/gate/orders/test_late_lifts.py`, and `test_a_delayed_resume_never_lifts_a_stop_that_followed_its_retry`.
 
 **Cost.** A script that stops and resumes twice must send a prefix. The gate keeps the names of 4,096 such switches, and past that wants a prefix for all.
 

@@ -10,6 +10,6 @@ and the rollback ran.
 **The fix.** It is known by the least position at which anything named it, which no later event can lower. A redeploy is known by
 the end of the rollback before it.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_no_further_notice_of_a_deploy_lifts_its_veto`.
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_no_further_notice_of_a_deploy_lifts_its_veto`.
 
 **Cost.** None that is known. Not timed.

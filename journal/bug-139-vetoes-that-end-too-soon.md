@@ -13,6 +13,6 @@ until a whole run of newer samples confirms it. An empty target confirms nothing
 Letting the partitions read the vetoes would be shorter, but they may run ahead of the arbiter. Following every recovery for one
 more run would need no dates, but would delay the end of every veto by that run.
 
-**Tests.** `tests/gate/test_end_of_a_veto.py`. `old_samples_end_a_veto` and `empty_service_ends_a_veto` pass.
+**Tests.** `tests/gate/orders/test_end_of_a_veto.py`. `old_samples_end_a_veto` and `empty_service_ends_a_veto` pass.
 
 **Cost.** A recovery whose samples are over a second late is read again until its next whole run, at gaps that grow from 1 s to 10 s. Not timed.

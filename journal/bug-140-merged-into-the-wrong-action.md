@@ -9,6 +9,6 @@ part way left no mark.
 **Fix.** Only an action with alike parameters merges, and only if it is running its course or is wholly in force. Any other request is
 judged as a new action. A force keeps its parameters, and is marked when its undo fails part way.
 
-**Tests.** `tests/gate/test_merges.py`. The three cases pass.
+**Tests.** `tests/gate/inventory/test_merges.py`. The three cases pass.
 
 **Cost.** More answers are `blocked`. 0.6.0 kept no parameters with a force, so the upgrade reads them from the history (bug 460). Not timed.

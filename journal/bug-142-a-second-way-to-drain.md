@@ -7,6 +7,6 @@
 **Fix.** `counted_kinds` is the one answer to which kinds a budget is about, for charging, checking and `why`. It covers budgets with `within_s` too.
 Shadows have queues of their own, since a budget's queue may now hold several kinds.
 
-**Tests.** `tests/gate/test_budgets.py`. The case passes.
+**Tests.** `tests/gate/actions/test_budgets.py`. The case passes.
 
 **Cost.** Such a kind now waits where it did not. Not timed.

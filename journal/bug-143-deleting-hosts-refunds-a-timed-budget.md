@@ -8,6 +8,6 @@ budgets, and on the places that departed hosts keep in the others.
 **Fix.** What a target has spent outlasts it and its kind's name, with its rack, until the window ends. Refusing such a rename was tried first,
 and broke the documented way of retiring a host and then renaming.
 
-**Tests.** The seeded one in `tests/gate/test_budgets.py` mixes kinds, departures, renames and restores. The case passes.
+**Tests.** The seeded one in `tests/gate/actions/test_budgets.py` mixes kinds, departures, renames and restores. The case passes.
 
 **Cost.** One small row for each such action, for the length of its window. What 0.6.0 had refunded stays refunded. Not timed.

@@ -11,6 +11,6 @@ the position before which votes are void. Shadows no longer push real rollbacks 
 shadows rest on, and each update tells the replicas which. A first attempt missed the check of a committed action, which then cancelled what
 the slot committed, without end. Both must read the same standing.
 
-**Tests.** `tests/gate/test_shadows.py`, whose seeded test runs each story with and without shadows. The three cases pass.
+**Tests.** `tests/gate/orders/test_shadows.py`, whose seeded test runs each story with and without shadows. The three cases pass.
 
 **Cost.** Updates carry a second standing for targets that have shadows. Not timed.

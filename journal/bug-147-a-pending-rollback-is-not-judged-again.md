@@ -7,6 +7,6 @@
 **Fix.** It is planned again, by the function that allowed it, at each review and at its claim. A timer cancels it when its window ends.
 The deploy then pages, since an action that is still pending no longer counts as its remedy.
 
-**Tests.** The first three in `tests/gate/test_waiting_actions.py`. Both cases pass.
+**Tests.** The first three in `tests/gate/actions/test_waiting_actions.py`. Both cases pass.
 
 **Cost.** An approval can come too late for a rollback. Not timed.

@@ -11,7 +11,7 @@ undated notice had the right answer, and the dated one replaced it.
 **The fix.** An instance that leaves keeps its trace in the service's ledger, and the verdict is read from the traces at the
 notice's date. See [the ledger](a-ledger-of-versions.md).
 
-**Tests.** In `tests/gate/test_versions.py`: `test_a_notice_that_follows_its_rollout_still_finds_the_old_version_failing` and
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_a_notice_that_follows_its_rollout_still_finds_the_old_version_failing` and
 `test_the_same_holds_for_instances_with_no_listed_version`.
 
 **Cost.** Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.

@@ -9,7 +9,7 @@ v2.
 
 **The fix.** A row's trace outlasts silence and restarts, and its last stretch is what counts.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_a_version_that_failed_and_fell_silent_is_passed_over`.
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_a_version_that_failed_and_fell_silent_is_passed_over`.
 
 **Cost.** If its instances were listed and have left, their silence may be a delay. The rollback then waits until two minutes
 after their last samples, and may page first.

@@ -11,7 +11,7 @@ without its host.
 **The fix.** The ledger keeps a copy of a leaver's rows for two minutes, and the same C files late samples in it. A gateway finds
 a departed instance by its id. Until the samples have come, the version is unknown.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_samples_count_for_their_version_after_its_instances_have_left`.
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_samples_count_for_their_version_after_its_instances_have_left`.
 
 **Cost.** The fold returns to Python for each such sample. Samples that name a leaver only by an alias are still unmatched, and
 then a person is paged. Not timed.

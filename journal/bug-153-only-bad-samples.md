@@ -9,7 +9,7 @@
 **The fix.** An instance is well on a version only if it had a sample there that was not bad. Otherwise the version is unknown,
 and `deploy cannot tell` pages.
 
-**Tests.** In `tests/gate/test_versions.py`:
+**Tests.** In `tests/gate/deploys/test_versions.py`:
 `test_a_version_whose_few_samples_were_all_bad_is_not_gone_back_to_and_a_person_is_told`.
 
 **Cost.** A page in place of a rollback. Not timed.

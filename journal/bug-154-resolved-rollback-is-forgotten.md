@@ -10,6 +10,6 @@ to v2.
 **The fix.** The half-done record carries the rollback, and `resolve done` records it. One that was left half done under 0.6.0 has
 no such record.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_a_half_done_rollback_that_a_person_finishes_is_remembered`.
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_a_half_done_rollback_that_a_person_finishes_is_remembered`.
 
 **Cost.** One more optional field in the lasting state. Not timed.

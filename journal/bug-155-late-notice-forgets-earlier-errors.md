@@ -9,6 +9,6 @@ late, and it was rolled back to v1.
 
 **The fix.** Each row keeps five dated stretches. When they no longer reach a notice's date, the version is unknown.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_a_late_notice_finds_errors_that_have_since_cleared_and_come_back`.
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_a_late_notice_finds_errors_that_have_since_cleared_and_come_back`.
 
 **Cost.** 160 bytes more for each row. Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.

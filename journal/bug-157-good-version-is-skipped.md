@@ -11,14 +11,14 @@ present.
 **The fix.** A verdict is taken again while samples are awaited. A retraction also names the series of instances that have left,
 and the ledger keeps it.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_healthy_samples_count_for_their_version_after_the_next_notice` and
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_healthy_samples_count_for_their_version_after_the_next_notice` and
 `test_a_retraction_reaches_instances_that_have_been_replaced`.
 
 **Cost.** A retraction looks through the catalog's retired slots. Not timed.
 
 **Behind an inventory that lags.** A sample that came before its instance was listed counted for nothing, so a version could leave no
 trace and be passed over. Such samples are now kept for the verdict: see [the ledger](a-ledger-of-versions.md#samples-before-their-instance).
-`tests/gate/test_unlisted_instances.py` holds it, and so do seeds 3517 and 11459 in `tests/evidence/test_any_order.py`.
+`tests/gate/deploys/test_unlisted_instances.py` holds it, and so do seeds 3517 and 11459 in `tests/evidence/test_any_order.py`.
 
 ## The last four of 54,000 histories
 
@@ -81,7 +81,7 @@ The instance's only bad run began before it was listed and ended after. It then 
 samples gave way to the bound of 128. Keeping the date of the healthy run in each row was proposed. That changes the stored rows, and the trace already shows such a run
 unless it has been merged, so it was not built.
 
-**Tests.** The last two of `tests/gate/test_unlisted_instances.py`.
+**Tests.** The last two of `tests/gate/deploys/test_unlisted_instances.py`.
 
 **Cost.** A healthy instance with a spike just as it was listed is in doubt while all its healthy runs are merged. [The counts](holes-in-a-history.md#counts) have what that costs.
 

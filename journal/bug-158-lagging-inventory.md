@@ -9,7 +9,7 @@
 **The fix.** The inventory's changes are recorded apart, and each notice explains one of them, in order. The same holds for an
 inventory that shows a rollback only after the next deploy.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_an_inventory_that_lags_by_a_deploy_does_not_undate_the_next` and
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_an_inventory_that_lags_by_a_deploy_does_not_undate_the_next` and
 `test_an_inventory_that_shows_a_rollback_only_after_the_redeploy_does_not_undate_that`.
 
 **Cost.** Its share of [the ledger](a-ledger-of-versions.md)'s cost. This path alone was not timed.

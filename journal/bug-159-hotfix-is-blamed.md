@@ -11,7 +11,7 @@ errors were held against the newest notice's version at the time of the patch.
 **The fix.** A rollback needs alerts that began after the deploy. A machine keeps its date until it clears. Lingering errors are
 kept under the version that the pod passed to.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_an_alert_that_began_before_a_hotfix_is_not_blamed_on_it`,
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_an_alert_that_began_before_a_hotfix_is_not_blamed_on_it`,
 `test_an_edit_of_the_threshold_does_not_pass_old_pods_to_a_hotfix` and
 `test_a_rules_errors_linger_though_the_notice_follows_the_pods`.
 

@@ -10,6 +10,6 @@
 **The fix.** A rollback that was settled or resolved also has the time of its claim. A notice of the undone version between the
 two counts as a redeploy. It may have been a mere repeat, so that version is unknown to the next deploy.
 
-**Tests.** In `tests/gate/test_versions.py`: `test_a_notice_while_a_rollbacks_result_is_outstanding_may_be_a_redeploy`.
+**Tests.** In `tests/gate/deploys/test_versions.py`: `test_a_notice_while_a_rollbacks_result_is_outstanding_may_be_a_redeploy`.
 
 **Cost.** Two more optional fields in the lasting state. Not timed.

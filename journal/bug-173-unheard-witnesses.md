@@ -14,7 +14,7 @@ only if each foreign series was answered for within 1.5 s of log time, so a froz
 lacks is asked of all other zones. Meanwhile the replica abstains, and takes back a yes. A worker that is new to its series abstains
 until it has them from an established worker, or from two other new zones (a whole restart), or has run for a minute.
 
-**Tests.** `tests/replica/test_hearing_witnesses.py`. Both cases of 173 pass. 233 was not staged on real processes: its test drives
+**Tests.** `tests/replica/causes/test_hearing_witnesses.py`. Both cases of 173 pass. 233 was not staged on real processes: its test drives
 the real `Peers` over links in memory, and on the old code fails for want of the new calls.
 
 **Cost.** Offers have three more fields, and workers 16 more bytes a series. With no peer reachable, a restarted worker gives no

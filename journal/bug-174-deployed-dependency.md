@@ -9,7 +9,7 @@ the suspect's own series, where the reason for its failure does not matter.
 
 **Fix.** A failing dependency is a cause whether or not it was deployed. The dependant is excused until the dependency is well.
 
-**Tests.** `test_a_dependencys_bad_deploy_clears_its_only_dependant`, in `tests/replica/test_suspects.py`. An older test there
+**Tests.** `test_a_dependencys_bad_deploy_clears_its_only_dependant`, in `tests/replica/causes/test_suspects.py`. An older test there
 required the dependants' rollbacks at once. It now requires them once the dependency has recovered. The case passes.
 
 **Cost.** When a service and its dependency both have bad deploys, the rollbacks come one after the other.

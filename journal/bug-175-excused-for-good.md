@@ -14,7 +14,7 @@ host. In a cycle that would have rolled back an innocent deploy, so a dependant 
 
 Two more of the kind: an alert that had stood for hours excused its dependants, and a resolved alert never ended an excuse.
 
-**Tests.** `tests/replica/test_alerts_as_witnesses.py`, and `test_nothing_that_a_deploy_breaks_excuses_it` on random graphs. The three cases pass.
+**Tests.** `tests/replica/causes/test_alerts_as_witnesses.py`, and `test_nothing_that_a_deploy_breaks_excuses_it` on random graphs. The three cases pass.
 
 **Cost.** One walk of a failing service's dependants, kept for 30 s or until a patch. It was not timed by itself. In a cycle, an
 innocent deploy whose errors begin within one sample of its dependency's is taken for the cause.

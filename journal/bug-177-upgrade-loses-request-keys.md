@@ -10,6 +10,6 @@ generation's tag into series numbers.
 
 **Fix.** An order is also looked up in the forms that 0.5.0 would have kept. The conversion notes the generation that was current, and numbers in that one carry no tag.
 
-**Test.** `tests/formats/test_repeats_across_an_upgrade.py`, with the real 0.5.0. Both scripts pass.
+**Test.** `tests/formats/state/test_repeats_across_an_upgrade.py`, with the real 0.5.0. Both scripts pass.
 
 **Cost.** Two more hashes for a hold. Not timed. A retraction with `last` that is resent across that upgrade is still logged twice, over the same positions.

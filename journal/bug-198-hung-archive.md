@@ -11,7 +11,7 @@ from being used.
 **Fix.** Every call has a deadline and a thread that can be left behind. After one is missed, calls to that address fail
 at once, while probes look for its return. Moving and gathering are separate tasks.
 
-**Tests.** `tests/log/test_archive_moves.py::test_a_mount_that_hangs_is_a_trouble_and_keeps_nobody_from_a_new_archive`,
+**Tests.** `tests/log/archive/test_archive_moves.py::test_a_mount_that_hangs_is_a_trouble_and_keeps_nobody_from_a_new_archive`,
 which was not run on 0.6.0, where it would hang. Both cases pass: the slowest read of the newest position took 0.03 s.
 
 **Cost.** An archive that needs over 5 s to look up an object, or moves under 256 KiB/s, counts as failing. In the first

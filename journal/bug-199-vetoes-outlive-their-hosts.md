@@ -9,7 +9,7 @@
 **Fix.** An expired approval is nobody's wish, so its veto ends when the target leaves. Any other must outlast a host that is removed and added again,
 so it is forgotten after 30 days away, as a departure is.
 
-**Tests.** Two in `tests/gate/test_end_of_a_veto.py`. `vetoes_outlive_their_hosts` passes.
+**Tests.** Two in `tests/gate/orders/test_end_of_a_veto.py`. `vetoes_outlive_their_hosts` passes.
 
 **Cost.** One pass over the holds each hour. Not timed.
 
@@ -27,7 +27,7 @@ blocks first. A block records when it was freed, so all that already guards a re
 | Free a block at the edit that drops its signal | Every rename would store a catalog, and give 32-bit clients 409 for the new name |
 | Keep the numbers, and only drop their names from the gateway's table | It slows the growth, which still ends at the limit of 30 million series |
 
-**Tests.** `tests/gate/test_dropped_signals.py`, with a seeded test of edits, patches and overtaken frames. All 8 fail if nothing is freed, and 7 if a block forgets when it was.
+**Tests.** `tests/gate/orders/test_dropped_signals.py`, with a seeded test of edits, patches and overtaken frames. All 8 fail if nothing is freed, and 7 if a block forgets when it was.
 `dropped_signals_keep_their_series` passes: those 30 edits now add 2 or 3 MB.
 
 **Cost.** Up to twice the live series are kept. A series that gets a reused number needs `columns.v2`. In that case's run, at a load of 84, an edit and five requests took 1.4 to 1.9 s.

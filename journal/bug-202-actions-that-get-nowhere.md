@@ -8,6 +8,6 @@ the note, such as a count in the API server's refusal.
 **Fix.** The first counts from the first action of the episode. The second ignores whatever follows a semicolon, and a drain's note names
 its remaining pods before that.
 
-**Tests.** Two in `tests/gate/test_waiting_actions.py`. The three cases pass.
+**Tests.** Two in `tests/gate/actions/test_waiting_actions.py`. The three cases pass.
 
 **Cost.** More pages. Not timed.

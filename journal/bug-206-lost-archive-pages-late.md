@@ -8,6 +8,6 @@
 
 **Fix.** Each member looks for one object every 2 s, and the 10 s count from the last call that worked.
 
-**Tests.** `tests/log/test_archive_moves.py::test_an_idle_archive_is_looked_at_in_every_round`. There is no case.
+**Tests.** `tests/log/archive/test_archive_moves.py::test_an_idle_archive_is_looked_at_in_every_round`. There is no case.
 
 **Cost.** About 216,000 `HEAD` requests a day for five members, where there were about 58,000 requests.

@@ -7,6 +7,6 @@ a host's signal about a service.
 
 **Fix.** A budget counts only targets of its own type. `why` shows the premise without samples if its signal is not about the kind's present target.
 
-**Tests.** One in `tests/gate/test_budgets.py`, and the last in `tests/operations/test_why.py`. Both cases pass.
+**Tests.** One in `tests/gate/actions/test_budgets.py`, and the last in `tests/operations/test_why.py`. Both cases pass.
 
 **Cost.** None known. Not timed.

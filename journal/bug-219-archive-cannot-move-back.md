@@ -10,7 +10,7 @@ copied.
 **Fix.** Every change of address makes the cluster's place anew. Gathering goes on past a failure, names it in
 `archive_failing`, and keeps the move open.
 
-**Tests.** `tests/log/test_archive_moves.py`. Both cases pass.
+**Tests.** `tests/log/archive/test_archive_moves.py`. Both cases pass.
 
 **Cost.** A move back to a mount that is missing makes a folder under the mount point, as a first setting does. No
 segment goes there unless a majority shares it.

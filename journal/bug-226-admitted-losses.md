@@ -11,7 +11,7 @@ could upload different bytes under one name.
 **Fix.** Every write syncs the witness before it is acknowledged. Every archived segment is named for its content, as
 those of later generations already were. Markers with plain names still work.
 
-No archive is begun under a mount point that `/etc/fstab` lists and that is not mounted (`tests/log/test_mount_points.py`).
+No archive is begun under a mount point that `/etc/fstab` lists and that is not mounted (`tests/log/archive/test_mount_points.py`).
 
 **Backups.** Sealing renames a file that `cp` has listed, so a copy could lack entries that were acknowledged before it began.
 The manual's backup is now `galewatch backup`. It opens the snapshot and the open segments together, tries again if the
@@ -24,7 +24,7 @@ newer than its listing, and still misses a segment that is archived meanwhile. L
 
 **A bare mount point that fstab does not list.** For five members on one host, every system call answers as for a folder that is meant as the archive,
 and that must work. So it cannot be refused, and the fix is to make the mistake lose nothing. It loses data when the folder is on the root's file system and the data on a volume that outlives it.
-There, members now keep their segments while over a quarter of their disk is free (`tests/log/test_mount_points.py`). Past that they archive, since a full disk stops the log.
+There, members now keep their segments while over a quarter of their disk is free (`tests/log/archive/test_mount_points.py`). Past that they archive, since a full disk stops the log.
 
 Keeping segments also when the archive shares the data's file system was proposed, and rejected. Such an archive lasts exactly as long as the data, and the rule would turn archiving off
 for every cluster on one disk. A disk that is mounted over it hides the segments and pages `archive_failing`, and they are still beneath it.
@@ -36,7 +36,7 @@ or the disk fills. So no layout makes every such copy whole. Without an archive,
 
 **Tests.**
 `tests/log/test_starting.py::test_an_acknowledged_entry_that_a_power_cut_takes_does_not_pass_for_a_torn_write` and
-`tests/log/test_archive.py::test_two_copies_that_upload_one_segment_at_once_do_not_overwrite_each_other`.
+`tests/log/archive/test_archive.py::test_two_copies_that_upload_one_segment_at_once_do_not_overwrite_each_other`.
 
 **Cost.** Two syncs in a row for each write. In three alternate runs of `experiments/log_rounds` at 225 entries a second
 and a load average near 58, the median was 7.0, 7.8 and 6.6 ms before and 8.1, 6.2 and 4.5 ms after, and the cores 0.76

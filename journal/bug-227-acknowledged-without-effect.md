@@ -32,9 +32,9 @@ Passing such an entry took 0.6 ms of CPU. It now takes 2 ms with one fact, 6 ms 
 There is a new risk: the frame is now read. Exceptions are caught, but a fault that kills or hangs the process in the decoder or in the facts' code would do so again at that entry. None is known.
 
 **Deploy notices in a frame that is set aside** were lost, so the next rollback skipped their version. They are now taken one by one, like facts. One that fails again leaves a
-[hole](holes-in-a-history.md) in its service's history, and a frame that cannot be decoded leaves one in every service's. `tests/gate/test_holes.py` holds it.
+[hole](holes-in-a-history.md) in its service's history, and a frame that cannot be decoded leaves one in every service's. `tests/gate/deploys/test_holes.py` holds it.
 
-**A forgotten producer's first batch** was stored twice, and so was its first patch. A producer that is pushed out of the 65,536 now keeps its last number, in 16 bytes (`log/dormant.py`).
+**A forgotten producer's first batch** was stored twice, and so was its first patch. A producer that is pushed out of the 65,536 now keeps its last number, in 16 bytes (`log/ledger/dormant.py`).
 Its next batch is taken, and a repeat gets `too_old`. Keeping only a hash of the name would halve that, but would refuse the next batch of every producer that had merely been quiet.
 The table holds about two million, in 34 MB: a snapshot travels in one message, so it cannot grow for ever. Producers that 0.7.0 had forgotten stay so.
 `tests/log/test_producers.py` and `tests/gateway/test_once.py` hold it. The limit that remains is in the manual.

@@ -13,10 +13,10 @@ rollbacks were not looked for.
 | A notice of v2. Two hosts join and never report. The others stay healthy. v3 fails | v2 never started, and the others still ran v1 | v2 went to the others in place, and two new hosts are broken |
 
 **Fix.** In both, hosts join after the notice. The gate now reads such a deploy both ways: by all entries, and by those that joined
-(`evidence/newcomers.py`, and `_where_they_agree` for verdicts). If the readings disagree it does not act, and pages `deploy cannot tell`. Replicas
+(`evidence/deploys/newcomers.py`, and `_where_they_agree` for verdicts). If the readings disagree it does not act, and pages `deploy cannot tell`. Replicas
 vote as before, so their votes are ready when a new host does fail.
 
-**Tests.** `tests/gate/test_newcomers.py`, and `tests/fleet/test_scripted_rollbacks.py`, which showed it.
+**Tests.** `tests/gate/deploys/test_newcomers.py`, and `tests/fleet/test_scripted_rollbacks.py`, which showed it.
 
 **Cost.** A rollback waits while most new hosts show no errors. With half of the bad deploys moved host by host while they fail, as in `bench --churn`,
 none of 298 was lost or delayed in the gate. The ledger keeps a new host's date until its deploy has been judged. With a quarter of

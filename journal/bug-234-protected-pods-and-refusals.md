@@ -30,7 +30,7 @@ that pod when the update begins, so nothing was needed.
 
 `tests/actuators/kubernetes/test_drain.py::test_a_persons_cordon_is_never_lifted`,
 `tests/actuators/kubernetes/test_last_pod.py::test_only_a_persons_drain_evicts_a_protected_pod`, and
-`tests/gate/test_refusals.py::test_refused_rollbacks_do_not_use_up_the_attempts_of_another_deploy`.
+`tests/gate/orders/test_refusals.py::test_refused_rollbacks_do_not_use_up_the_attempts_of_another_deploy`.
 
 ## Cost
 

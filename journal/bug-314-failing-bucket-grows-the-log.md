@@ -12,6 +12,6 @@ collects.
 The same tester then saw descriptors pile up. The thread that gives a call its deadline kept the error in a future, which
 made a cycle that held the client, and with it any segment being uploaded. It now keeps only the message.
 
-**Tests.** `tests/log/test_failing_bucket.py`.
+**Tests.** `tests/log/archive/test_failing_bucket.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ instances had failed.
 **The fix.** Such a need is `blocked` by that action. After a rollback ends, the next deploy's page waits a minute for a run of
 its own.
 
-**Tests.** In `tests/gate/test_versions.py`:
+**Tests.** In `tests/gate/deploys/test_versions.py`:
 `test_a_bad_deploy_behind_an_unfinished_rollback_is_blocked_by_it_and_then_rolled_back`.
 
 **Cost.** None that is known. Not timed.

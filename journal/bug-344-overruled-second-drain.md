@@ -18,7 +18,7 @@ A webhook cannot be tended. So the gate itself ends the first action when a seco
 ## Test
 
 `test_an_uncordon_during_a_second_drain_undoes_the_first_too` in `tests/actuators/kubernetes/test_tending.py`, and
-`test_a_person_who_overrules_a_second_drain_has_undone_the_first` in `tests/gate/test_second_action.py`.
+`test_a_person_who_overrules_a_second_drain_has_undone_the_first` in `tests/gate/actions/test_second_action.py`.
 
 ## Cost
 

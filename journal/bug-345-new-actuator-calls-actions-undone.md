@@ -23,4 +23,4 @@ mark, so a new kubeconfig for the same cluster still works.
 
 A new optional field in the gate's state and in `in_force` of `/v1/overview`. Earlier releases did not record it, which at first
 left a deleted quota of theirs unnoticed, though 0.6.0 had noticed that. So the upgrade gives their actions the present actuator, unless the cluster was founded with
-another: those still need the mark. `tests/formats/test_actuators_of_old_actions.py` and the fixtures of 0.6.0 show it. It is one pass over the actions in force.
+another: those still need the mark. `tests/formats/state/test_actuators_of_old_actions.py` and the fixtures of 0.6.0 show it. It is one pass over the actions in force.

@@ -8,6 +8,6 @@
 
 **Fix.** It checks the address as a setting is checked. One that fails is not used, and standard error gives the reason.
 
-**Test.** `tests/log/test_first_archive.py`. In the tester's script the key is in no member's log.
+**Test.** `tests/log/archive/test_first_archive.py`. In the tester's script the key is in no member's log.
 
 **Cost.** One check at each start, not timed. A key that is in a log already stays there.

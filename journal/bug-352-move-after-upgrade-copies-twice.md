@@ -10,6 +10,6 @@ might hold either name of a segment, and both were written.
 
 **Fix.** If the last move has ended when a new one begins, all earlier archives count as finished with.
 
-**Test.** `tests/log/test_first_archive.py`. In the tester's script no segment is copied twice.
+**Test.** `tests/log/archive/test_first_archive.py`. In the tester's script no segment is copied twice.
 
 **Cost.** None is expected. It was not timed.

@@ -11,6 +11,6 @@ v1's last stretch then spoke for v2.
 **The fix.** The ledger keeps that date for as long as the instance keeps the version. It is not known for a change made under
 0.6.0.
 
-**Tests.** In `tests/gate/test_version_cohorts.py`: `test_instances_that_pass_to_a_version_in_place_bring_no_samples_along`.
+**Tests.** In `tests/gate/deploys/test_version_cohorts.py`: `test_instances_that_pass_to_a_version_in_place_bring_no_samples_along`.
 
 **Cost.** One number for each such instance. Not timed.

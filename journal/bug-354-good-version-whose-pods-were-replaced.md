@@ -9,6 +9,6 @@
 **The fix.** A new instance that has shown nothing gives its place to one that it replaced, well or failing. One with no listed
 version must have been started under that version. Instances that have left are kept for five minutes, which bounds this.
 
-**Tests.** In `tests/gate/test_version_cohorts.py`: `test_successors_that_never_started_leave_the_word_to_those_they_replaced`.
+**Tests.** In `tests/gate/deploys/test_version_cohorts.py`: `test_successors_that_never_started_leave_the_word_to_those_they_replaced`.
 
 **Cost.** Instances that joined under a version are read up to three times for its verdict. Not timed.

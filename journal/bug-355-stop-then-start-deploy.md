@@ -11,7 +11,7 @@ found it.
 **The fix.** They are awaited for two minutes. The wait has no end only if the patch that removed it changed the service's
 aliases, or if an instance has samples from before it was listed. So pods with aliases and no stale marker are still only paged.
 
-**Tests.** In `tests/gate/test_version_cohorts.py`:
+**Tests.** In `tests/gate/deploys/test_version_cohorts.py`:
 `test_healthy_instances_that_stopped_before_a_deploy_are_waited_for_only_so_long`. `tests/known_bugs/test_stop_then_start.py`
 shows what is left.
 
@@ -20,7 +20,7 @@ shows what is left.
 **Late samples that name only a host which the service has left** were lost, so a version that had failed was gone back to. An entry of `hosts`
 now keeps its rows for two minutes after it leaves, as a listed instance does, and the rollback goes to the right version. A listed instance
 cannot be found by its host once it has left. So if its samples named no instance and its last ones are overdue, the version is unknown, and
-pages. `tests/gate/test_samples_by_host.py` has both. Each entry that leaves keeps about 1 KB more for those two minutes.
+pages. `tests/gate/deploys/test_samples_by_host.py` has both. Each entry that leaves keeps about 1 KB more for those two minutes.
 
 **Why the rest is paged.** A series that names its pod only by an alias has no service once the alias has gone, and the gateway drops it. The
 log is then the same whether the old pods stopped while healthy, or failed with their samples delayed. A fix needs the inventory to keep a

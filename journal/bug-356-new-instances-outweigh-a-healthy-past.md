@@ -10,6 +10,6 @@ deploy. The failing deploy was only paged.
 **The fix.** That of bug 354. Also, if all the others were well, an instance that was listed for less than a run of samples is not
 waited for. The seeded histories 0 to 999 end as before: none wrong or silent, and 19 paged with lags to 120 s.
 
-**Tests.** In `tests/gate/test_version_cohorts.py`: the two that have `cast_no_doubt` in their names.
+**Tests.** In `tests/gate/deploys/test_version_cohorts.py`: the two that have `cast_no_doubt` in their names.
 
 **Cost.** As for bug 354.

@@ -9,6 +9,6 @@ to v2.
 
 **The fix.** A stint that ends failing, crashed or in doubt takes that standing away.
 
-**Tests.** In `tests/gate/test_version_cohorts.py`: `test_a_version_that_failed_has_not_served_by_that_when_it_is_tried_again`.
+**Tests.** In `tests/gate/deploys/test_version_cohorts.py`: `test_a_version_that_failed_has_not_served_by_that_when_it_is_tried_again`.
 
 **Cost.** Not timed.

@@ -10,7 +10,7 @@ which had left, so the only pod passed for a canary.
 
 **Fix.** Instances of other versions that have left make up no more than the service's size when the version was replaced.
 
-**Test.** `tests/gate/test_shrunk_services.py`. Both cases fail without the fix. Seeds 200 to 999 of `tests/evidence/histories.py` give
+**Test.** `tests/gate/deploys/test_shrunk_services.py`. Both cases fail without the fix. Seeds 200 to 999 of `tests/evidence/histories.py` give
 the same outcomes before and after: 786 right, and 14 paged.
 
 **Cost.** Not measured.

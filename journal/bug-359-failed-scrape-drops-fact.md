@@ -7,7 +7,7 @@ host was drained. The fix of bug 171 brought it.
 
 **Fix.** A successor must have first spoken after the old series last did. And a new exporter that could stand for several ended ones takes the place of one that said what it says.
 
-**Tests.** A seeded test of exporters side by side, and one of a move, in `tests/evidence/test_fact_successors.py`. `failed_scrape_drops_fact` passes.
+**Tests.** A seeded test of exporters side by side, and one of a move, in `tests/evidence/facts/test_fact_successors.py`. `failed_scrape_drops_fact` passes.
 
 **Cost.** A move in which the old exporter is still scraped after the new one looks like two exporters. Its fact then holds, and pages `outlived`.
 Not timed.

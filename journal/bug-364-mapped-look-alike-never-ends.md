@@ -7,6 +7,6 @@
 **Fix.** If the edit maps one name to the other, each old variant may be taken over by a new one. The hashes do not say which is which, so variants that held nothing back leave
 blanks, which go first. The doubts are thus over only when as many variants have spoken as there were, and an idle test's 0 cannot end a running one.
 
-**Tests.** The two on mappings in `tests/evidence/test_fact_successors.py`. `mapped_rename_never_undrains` passes with `FACT=1`.
+**Tests.** The two on mappings in `tests/evidence/facts/test_fact_successors.py`. `mapped_rename_never_undrains` passes with `FACT=1`.
 
 **Cost.** If one of the old variants never speaks again and had no stale marker, the look-alike holds, and pages `outlived`. A fact has one more field. Not timed.

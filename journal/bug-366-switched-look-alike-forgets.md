@@ -6,6 +6,6 @@
 
 **Fix.** `facts.inherited` merges them variant by variant. A doubt is left out only if the same labels have spoken under the new name since they last did under the old, or hold there too.
 
-**Tests.** Those on switched and merged look-alikes in `tests/evidence/test_fact_successors.py`. `switched_fact_forgets_running_test` passes.
+**Tests.** Those on switched and merged look-alikes in `tests/evidence/facts/test_fact_successors.py`. `switched_fact_forgets_running_test` passes.
 
 **Cost.** None in formats. Not timed.

@@ -8,6 +8,6 @@
 
 **The fix.** That of bug 358.
 
-**Tests.** In `tests/gate/test_version_cohorts.py`: `test_a_failing_version_is_passed_over_though_it_was_scaled_down_to_one`.
+**Tests.** In `tests/gate/deploys/test_version_cohorts.py`: `test_a_failing_version_is_passed_over_though_it_was_scaled_down_to_one`.
 
 **Cost.** None beyond that fix.

@@ -8,7 +8,7 @@
 
 **Fix.** An instance that fails with its host counts if its service has since been seen well elsewhere.
 
-**Test.** `test_a_racks_outage_excuses_a_service_that_its_neighbours_depend_on`, in `tests/replica/test_dependants_as_witnesses.py`. The tester's scene comes out right on real processes, in one run.
+**Test.** `test_a_racks_outage_excuses_a_service_that_its_neighbours_depend_on`, in `tests/replica/causes/test_dependants_as_witnesses.py`. The tester's scene comes out right on real processes, in one run.
 
 **Cost.** A bad deploy that breaks only the dependants on its own hosts looks like those hosts' failure, and can be paged instead of rolled back. It was not timed. No format changes.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Once the dependency has recovered, a dependant is no witness if a chain of failing dependencies leads from it to a fresh deploy.
 
-**Test.** `test_an_outage_is_over_though_a_bad_deploy_still_breaks_a_dependant`, in `tests/replica/test_dependants_as_witnesses.py`. The tester's scene comes out right on real processes, in one run.
+**Test.** `test_an_outage_is_over_though_a_bad_deploy_still_breaks_a_dependant`, in `tests/replica/causes/test_dependants_as_witnesses.py`. The tester's scene comes out right on real processes, in one run.
 
 **Cost.** One walk of each failing witness's failing dependencies. It was not timed. No format changes.

@@ -6,6 +6,6 @@ Found by a model-run tester of the gate's rules. The host was still drained, but
 
 **Fix.** A half-done action keeps the one that it was laid over, which stands again if it is resolved as `failed`.
 
-**Test.** `tests/gate/test_second_action.py`.
+**Test.** `tests/gate/actions/test_second_action.py`.
 
 **Cost.** One optional field in the snapshot. Not timed. No tester has tried this fix.

@@ -6,6 +6,6 @@ Found by the project's own tests of restores, after the [new verdicts on version
 
 **Fix.** It is `0.0`, there and in the conversion of stored notices.
 
-**Test.** `tests/simulation/test_restores.py` and `tests/gate/test_random_orders.py` failed on four seeds.
+**Test.** `tests/simulation/test_restores.py` and `tests/gate/orders/test_random_orders.py` failed on four seeds.
 
 **Cost.** None.

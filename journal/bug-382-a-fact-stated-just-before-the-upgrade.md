@@ -9,6 +9,6 @@ that it began from. A fact whose labels cannot be read now ends only at a statem
 
 A first attempt did the same to deploy notices, so a gate and its reopening differed. `tests/simulation/test_restores.py` caught that.
 
-**Tests.** The two on such facts in `tests/formats/test_pooled_facts.py`. The one that had any labels end an unread fact is replaced.
+**Tests.** The two on such facts in `tests/formats/state/test_pooled_facts.py`. The one that had any labels end an unread fact is replaced.
 
 **Cost.** An unread fact takes a person. Not timed. A replica that is fed those last entries has no details, so it may vote for an action that the gate then refuses.

@@ -10,6 +10,6 @@ failed too, it was rolled back to v0. Likewise, a bad deploy was only paged if i
 **The fix.** A pod's version is dated no earlier than the pod itself: in the census, in the verdict once it has a bad run of its own, and
 where a deploy's reset spares old pods. A row from 0.6.0 is dated no later than its firing.
 
-**Tests.** The two `test_the_heirs_of_failing_instances_*` in `tests/gate/test_version_cohorts.py`.
+**Tests.** The two `test_the_heirs_of_failing_instances_*` in `tests/gate/deploys/test_version_cohorts.py`.
 
 **Cost.** Two more numbers in a stored trace. Not timed.

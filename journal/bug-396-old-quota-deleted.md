@@ -16,7 +16,7 @@ The upgrade fills that in, as 345's entry says.
 
 ## Test
 
-`tests/formats/test_actuators_of_old_actions.py`, and the fixtures of 0.6.0.
+`tests/formats/state/test_actuators_of_old_actions.py`, and the fixtures of 0.6.0.
 
 ## Cost
 

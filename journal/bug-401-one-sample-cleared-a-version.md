@@ -10,7 +10,7 @@ When v3 failed, it was rolled back to v2.
 **The fix.** They speak until it has had as many as make a run. They also speak beside others that are all failing, as they did beside
 others that were all well.
 
-**Tests.** `test_successors_of_failing_instances_clear_their_version_only_by_a_healthy_run` in `tests/gate/test_version_cohorts.py`.
+**Tests.** `test_successors_of_failing_instances_clear_their_version_only_by_a_healthy_run` in `tests/gate/deploys/test_version_cohorts.py`.
 The test after it is for the same tester's next lead: two of three failing pods gave way to unready ones. That led to no rollback, or to
 one to the failing version if it had once been healthy.
 

@@ -10,6 +10,6 @@ rolled back to v0.
 **The fix.** A version that was failing is unknown until a sample that is not bad is dated after it came back. That was already so of one
 that had been rolled back.
 
-**Test.** `test_a_version_that_failed_is_unknown_until_it_has_been_well_again` in `tests/gate/test_version_cohorts.py`.
+**Test.** `test_a_version_that_failed_is_unknown_until_it_has_been_well_again` in `tests/gate/deploys/test_version_cohorts.py`.
 
 **Cost.** A page in place of a rollback, if the inventory dates the return later than all of its samples. Not timed.

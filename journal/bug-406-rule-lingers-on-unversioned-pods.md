@@ -10,7 +10,7 @@
 counts once its name returns, for any deploy after it fired. So the notice may come before the patches or after, and a restart on the same version delays nothing.
 For `hosts` the notice makes it, if a rule shows enough of them failing for a rollback. The ledger now keeps 256 such pods, where it kept 16.
 
-**Tests.** The two `test_a_rules_errors_linger_on_*` in `tests/gate/test_rollouts.py`.
+**Tests.** The two `test_a_rules_errors_linger_on_*` in `tests/gate/deploys/test_rollouts.py`.
 
 **Cost.** In these shapes a bad hotfix is rolled back five minutes later, and `deploy too soon` pages meanwhile. The ledger has one more optional field.
 A notice of a service that lists `hosts` takes one more pass over them. That was not timed.
@@ -18,4 +18,4 @@ A notice of a service that lists `hosts` takes one more pass over them. That was
 **A rule by host.** If the rule is `by (service, node)`, the errors also passed to pods with new names on the same hosts. To match every successor by
 host would have delayed rollbacks under a rule by pod. A frame already marks a sample that names no instance, so the fold now keeps that mark
 in the row (`BY_HOST`), and the ledger calls such a pod by its host. Its successor may come in the same patch, a later one or an earlier one.
-`tests/gate/test_samples_by_host.py` holds it. One such successor is enough to make the whole version wait five minutes, as with a StatefulSet.
+`tests/gate/deploys/test_samples_by_host.py` holds it. One such successor is enough to make the whole version wait five minutes, as with a StatefulSet.

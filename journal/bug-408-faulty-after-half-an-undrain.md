@@ -8,6 +8,6 @@
 
 **Fix.** A target's standing names what is half undone, and both that action and its undo are admissible. It is listed as half done, and is resolved under either id. The checker follows.
 
-**Test.** The three tests of half an undrain in `tests/gate/test_second_action.py`. The tester's script passes.
+**Test.** The three tests of half an undrain in `tests/gate/actions/test_second_action.py`. The tester's script passes.
 
 **Cost.** One more field in a standing. 0.6.0 did not record a failed undo, so the upgrade reads it from the history (bug 460). Not timed.

@@ -14,7 +14,7 @@
 
 The upgrade marks the rows and facts that 0.6.0 kept, and the first scope to speak takes each over, as in [372](bug-372-labels-after-an-upgrade.md).
 
-**Tests.** `tests/evidence/test_scopes.py`.
+**Tests.** `tests/evidence/facts/test_scopes.py`.
 
 **Cost.** Two scopes of one series share a hash once in 8,191 times. A sender whose series fired under 0.6.0, and whose first sample after the upgrade has a new `process.pid`
 or the like, is not recognised: the subject stays unknown and a person is paged. A scope that cannot be parsed now costs its points.

@@ -7,6 +7,6 @@
 **Fix.** A statement is also a copy if, by its sender's dates, it lies among dropped repeats of its value, or up to two minutes before all that is kept. Ignoring everything that is
 older as sent was rejected: one writer's fast clock would then silence another writer.
 
-**Tests.** A seeded one of lagging copies, and one of a clock that is put back, in `tests/evidence/test_facts.py`.
+**Tests.** A seeded one of lagging copies, and one of a clock that is put back, in `tests/evidence/facts/test_facts.py`.
 
 **Cost.** A fast clock that is put back can go unheard for up to two minutes. None in formats.

@@ -9,6 +9,6 @@ well, and a rollback went to it.
 
 **The fix.** A series whose past is forgotten outranks a healthy one. The instance is then in doubt, so the earlier verdict stands.
 
-**Test.** `test_a_healthy_series_does_not_speak_for_a_failing_sibling_whose_past_has_blurred` in `tests/gate/test_version_cohorts.py`.
+**Test.** `test_a_healthy_series_does_not_speak_for_a_failing_sibling_whose_past_has_blurred` in `tests/gate/deploys/test_version_cohorts.py`.
 
 **Cost.** A page in place of a rollback, if the notice comes only after the trace has blurred. Not timed.

@@ -58,7 +58,7 @@ during its trial stays until that ends. A slow leader also stays if its follower
 handover at 5.8 s. In a storm with no fault, at a load of 42, no commit took over 0.05 s. So the wait was not needed to tell a fault from a
 busy host, but only to spare a cluster whose links are all full. A link that was full half of the time never moved the lead.
 
-**Fix.** The leader now asks for evidence (`log/race.py`). It challenges a follower to send two others, in 0.15 s, what the leader commits in
+**Fix.** The leader now asks for evidence (`log/raft/link_race.py`). It challenges a follower to send two others, in 0.15 s, what the leader commits in
 0.5 s, and gives way only to a winner. With that, half a second of a standing queue of bytes is enough. A starved leader still takes 4 s.
 The trials stay, for links that allow short bursts and so mislead a race.
 

@@ -9,6 +9,6 @@ generation, and paged that its log had lost entries.
 
 **Fix.** A sighting has the cluster's id. One from another cluster proves nothing, and the first look replaces it.
 
-**Test.** `tests/log/test_sightings.py`.
+**Test.** `tests/log/archive/test_sightings.py`.
 
 **Cost.** A few bytes in a file that no release has written. Not timed.

@@ -7,7 +7,7 @@
 **Cause.** After the wait the executor asked the log only for its newest stop.
 
 **Fix.** The log's head also has the index of the newest hold, cancel or resolve, for each of 32 hashes of a target's or an action's name
-(`log/restraints.py`). The executor checks again if its own is newer than its view.
+(`log/ledger/restraints.py`). The executor checks again if its own is newer than its view.
 
 **Attempts that lost.**
 - Checking again after any wait of over 2 s. It missed a hold in a shorter wait, and a machine whose gate stayed 2 s behind made no calls.

@@ -6,7 +6,7 @@
 
 **Cause.** Each sample was kept in Python, with no ration. Finding the oldest also walked over a dictionary's deleted entries.
 
-**The fix.** `evidence/unlisted.py` has rations by log time, which checkpoints keep. 2,000 samples a second are kept. Of 1,000 more, only
+**The fix.** `evidence/deploys/unlisted.py` has rations by log time, which checkpoints keep. 2,000 samples a second are kept. Of 1,000 more, only
 the service is noted. Past that, the rest of the log entry is not looked at, and the gap is of every service. An instance that joins within five
 minutes of a gap gets a trace that is unclear, and that its later samples do not clear. Being pushed out by 20,000 others leaves a gap too.
 Only strays with names are counted, since those reach every replica.
@@ -14,7 +14,7 @@ Only strays with names are counted, since those reach every replica.
 **Failed attempt.** Noting the service of every sample that was not kept left drains at up to 28 s (load average 151). Two rations of
 5,000 a second left them at up to 24 s (load average 192).
 
-**Tests.** In `tests/gate/test_unlisted_instances.py`: `test_a_flood_is_kept_only_as_far_as_its_ration` and
+**Tests.** In `tests/gate/deploys/test_unlisted_instances.py`: `test_a_flood_is_kept_only_as_far_as_its_ration` and
 `test_what_is_left_out_leaves_the_version_unknown`.
 
 **Cost.** During such a flood, and for five minutes after it, a version whose instances join is unknown, even if they were listed in time.

@@ -13,6 +13,6 @@ edit a kind keeps its failures, and a new kind takes those of the nearest share.
 **The same mistake elsewhere.** `Verdict.calm_to` pooled the conditions. So healthy latencies, which only a shadow read, vouched for a version
 whose error samples were all bad. It is now kept by condition.
 
-**Tests.** `tests/gate/test_several_rollback_kinds.py`.
+**Tests.** `tests/gate/deploys/test_several_rollback_kinds.py`.
 
 **Cost.** A verdict holds one small table more, and `Standing.unheeded` holds pairs.

@@ -10,7 +10,7 @@ on latency read as disagreement, so the new pods counted.
 
 **The fix.** `Judge._speakers` chooses them for each condition by itself.
 
-**Test.** `tests/gate/test_several_rollback_kinds.py`.
+**Test.** `tests/gate/deploys/test_several_rollback_kinds.py`.
 
 **Cost.** With several such conditions, the choice is made once for each. Not timed.
 

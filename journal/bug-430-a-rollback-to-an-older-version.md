@@ -11,7 +11,7 @@ left is judged in its place (docs/rollbacks.md). So the gate found v273 failing 
 The checker counted only the pods that were listed at the next deploy, and so knew v273 only as good or unknown.
 
 **Fix.** `Deploys._with_stand_ins` adds that reading, if every listed instance is failing or new with no whole run. The checker allows
-it and does not require it, so a gate that went back to v273 would still pass. `tests/gate/test_version_cohorts.py` holds the gate to it.
+it and does not require it, so a gate that went back to v273 would still pass. `tests/gate/deploys/test_version_cohorts.py` holds the gate to it.
 The run's saved record had three violations before, and has none.
 
 **Test.** `test_a_pod_that_left_is_judged_in_the_place_of_one_with_no_whole_run` in `tests/check/test_instances.py`. Two cases failed

@@ -13,7 +13,7 @@ gate used 123 s of CPU where 0.6.0 used 18 s. At a load of 195, three unrelated 
 
 **The fix.**
 
-- A repeat is only noted, with a stand-in verdict, if the last one was calm and no symptom has fired since (`evidence/repeats.py`).
+- A repeat is only noted, with a stand-in verdict, if the last one was calm and no symptom has fired since (`evidence/deploys/repeats.py`).
   Late samples or a retraction still have it judged in full.
 - Stand-ins also outlast a review, unless something has lately fired. Before, each instance that moved had 23 verdicts taken.
 - A gateway remembers each service's last version, and books a repeat at half the price of a new version. The ration's credit covers
@@ -30,7 +30,7 @@ CPU time in one gate for a repeat and all that follows from it, in µs. There we
 On real processes, 14 scrapes of 40,000 versions and error rates were each stored within 1.2 to 6.3 s of being due, with no 503.
 Unrelated drains took 1.0 to 3.7 s, and a gate used 31 s of CPU in 210 s. The load rose from 20 to 48. That is one run.
 
-**Tests.** `tests/gate/test_scraped_versions.py` counts the work, and compares generated histories with and without the shortcut.
+**Tests.** `tests/gate/deploys/test_scraped_versions.py` counts the work, and compares generated histories with and without the shortcut.
 So did 478 more histories, with no difference. `test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits` in
 `tests/gateway/test_statements.py` holds the ration.
 

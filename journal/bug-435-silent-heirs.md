@@ -11,7 +11,7 @@ errors were dated after the rollback.
 
 **Fix.** `_word_of_samples` dates the failure anew only if the heir has been heard. With that line alone, the seed passes at 56e9890.
 
-**Test.** `test_heirs_that_sent_nothing_do_not_fail_for_the_restored_version` in `tests/gate/test_version_cohorts.py`. Both cases
+**Test.** `test_heirs_that_sent_nothing_do_not_fail_for_the_restored_version` in `tests/gate/deploys/test_version_cohorts.py`. Both cases
 failed before.
 
 **Cost.** One comparison, which was not timed. No format changes.

@@ -8,7 +8,7 @@
 
 **Fix.** Lacking instances give way after 30 s if as many have come in the last ten minutes, serve, and have been in sight ever since. A restart of Prometheus
 takes them out of sight, so 410's late job still stays. Wherever that does not settle it, as with a narrower green or a new follower, the deploy pages after a minute:
-most of its instances are unready or failing (`evidence/scrapes.py`).
+most of its instances are unready or failing (`evidence/deploys/scrapes.py`).
 
 **Tests.** In `tests/discovery/test_unheard_services.py`, a seeded test draws widths, jobs, pods, overlaps and failovers for four kinds of bad deploy. Each must be
 proposed for a rollback or page, and a good one neither.

@@ -6,7 +6,7 @@
 
 **Cause.** The follower keeps a host's id only while it is held or acted on. Otherwise it removes one host and adds another, and the fact goes with the first.
 
-**Fix.** The fold hands a host's facts, and its instances', to the host that has its id as an alias (`evidence/renames.py`). It does so when the alias is given, and again
+**Fix.** The fold hands a host's facts, and its instances', to the host that has its id as an alias (`evidence/facts/renames.py`). It does so when the alias is given, and again
 when the old host leaves, since the guard may hold a large renaming back. A plain event that states a fact under the old id now counts too, or the test's end would go unheard. Having the follower ask for facts first would race with a test that is just beginning.
 
 **Test.** `test_a_host_under_test_is_not_drained_when_a_target_gives_it_a_name` in `tests/discovery/test_unheard_services.py`.

@@ -9,7 +9,7 @@ past that version, as if it had never served. Its verdict should have been unkno
 
 **Fix.** Those that have been heard from come first.
 
-**Test.** `test_a_departed_pod_that_never_spoke_does_not_hide_the_only_sample_of_a_version`, in `tests/gate/test_shrunk_services.py`, and the seed.
+**Test.** `test_a_departed_pod_that_never_spoke_does_not_hide_the_only_sample_of_a_version`, in `tests/gate/deploys/test_shrunk_services.py`, and the seed.
 
 **Cost.** One sort of a verdict's departed instances. Generated histories 0 to 1,499, with lags of up to 120 s, end alike before and after: 1,497 right and 3 paged.
 They took 173 and 179 s of CPU, one run each, at a load average near 40.

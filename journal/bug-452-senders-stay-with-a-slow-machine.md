@@ -8,7 +8,7 @@ no difference whether that machine had ever led. With the lead handed over in 2 
 **Cause.** A client stays with the machine that last answered, and tries another only after four times its usual wait. That wait grows with
 the machine's slowness. A dead machine loses its senders at once, and a slow one kept them.
 
-**Fix.** A gateway times each numbered batch's arrival (`gateway/crowding.py`). After three slow ones in a row, and if another producer is slow
+**Fix.** A gateway times each numbered batch's arrival (`gateway/intake/crowding.py`). After three slow ones in a row, and if another producer is slow
 there too, the next gets 503 unread, and the client moves on. The client and the benchmark are unchanged.
 
 **Tests.** `tests/gateway/test_crowding.py` holds the rule. Bug 417 has the storms.

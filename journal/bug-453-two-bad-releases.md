@@ -10,4 +10,4 @@ A bad release is replaced by another before it has had three scrapes. The story 
 **Why it is not fixed.** A good release whose first two samples show errors, as it warms up, gives the same log. The policy's three samples exist to tell those apart. A rollback must go to
 such a release, and must pass over a bad one, so either target is wrong in one of the two histories. The page is what the evidence allows.
 
-**Tests.** `tests/known_bugs/test_brief_releases.py` is expected to fail. `tests/gate/test_version_cohorts.py` holds the page, and the rollback after three samples.
+**Tests.** `tests/known_bugs/test_brief_releases.py` is expected to fail. `tests/gate/deploys/test_version_cohorts.py` holds the page, and the rollback after three samples.

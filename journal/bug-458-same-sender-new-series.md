@@ -9,7 +9,7 @@
 **Fix.** Which labels are hashed no longer depends on nearness. `Subjects.read` also reads an OTLP series' labels as one flat list, as 0.6.0 did, and hashes what that leaves if it names the same subject.
 A `tenant` label that repeats the tenant is left out, and a `host` beside an `exported_instance` that names a host is kept, both as in 0.6.0.
 
-**Tests.** `tests/formats/test_series_identity.py`. The tester's script passes with the real 0.6.0. Random label sets were also read by both releases: of those with the same subject, 600 in 19,331 had
+**Tests.** `tests/formats/state/test_series_identity.py`. The tester's script passes with the real 0.6.0. Random label sets were also read by both releases: of those with the same subject, 600 in 19,331 had
 another variant before the fix, and 24 in 36,613 denser ones after it. Each of the 24 names one thing under three labels or more, or mixes `exported_` labels with a point's own, or has `host` beside
 a pod's `host.name`. Those still start afresh at the upgrade, and page.
 

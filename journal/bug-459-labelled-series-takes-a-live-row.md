@@ -8,7 +8,7 @@
 
 **Fix.** A row that fires after the hand-over awaits labels no longer (`settle` in `native/table.h`), so its debt is its own variant's. That holds for an OTLP series with no scope too.
 
-**Test.** `test_a_series_that_fires_after_the_upgrade_pays_its_own_debt`, in `tests/formats/test_pooled_debts.py`. The tester's script passes with the real 0.6.0.
+**Test.** `test_a_series_that_fires_after_the_upgrade_pays_its_own_debt`, in `tests/formats/state/test_pooled_debts.py`. The tester's script passes with the real 0.6.0.
 
 **Cost.** It is one more comparison where a state changes, and was not timed. It also stranded series that first fired in what 0.6.0 stored after its last confirmed entry,
 which may be 30 s of events: see bug 497.

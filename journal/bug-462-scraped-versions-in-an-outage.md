@@ -7,8 +7,8 @@ no deploy. None of eight unrelated faulty hosts was drained within 20 s, and all
 failing and no notices, each drain took 0.2 s or less. 800 failing services were enough, and with none the drains took under 1 s.
 The load was 50 to 90 on 32 cores.
 
-**Cause.** A repeat for a failing service is not idle (`evidence/repeats.py`), so its review judged all the kept repeats again: about 12
-verdicts. The ration prices it at 50 µs, and small requests of repeats never pay for an overrun (`gateway/statements.py`).
+**Cause.** A repeat for a failing service is not idle (`evidence/deploys/repeats.py`), so its review judged all the kept repeats again: about 12
+verdicts. The ration prices it at 50 µs, and small requests of repeats never pay for an overrun (`gateway/intake/statements.py`).
 
 **Fix, in part.** A review that only a repeat has asked for leaves earlier repeats' plain verdicts alone, unless instances have lately come or gone. A repeat then takes one verdict.
 With 2,000 of the 6,000 failing, the tester's script now has its drains in 0.8 to 3.1 s, where the code before it still fails (one run each, at loads of 21 and 27).
@@ -22,4 +22,4 @@ arbiter, which alone knows whether it follows a rollback and so is a deploy. Hav
 
 The three shortcuts for repeats were not merged. `take_if_idle` spares the new repeat. `is_well` and `only_repeats` spare the earlier ones, when an instance has moved or errors come and go.
 
-**Tests.** `tests/gate/test_failing_scrapes.py`, which also compares noted repeats with judged ones over seeded histories. `tests/known_bugs/test_failing_scrapes.py` is expected to fail.
+**Tests.** `tests/gate/deploys/test_failing_scrapes.py`, which also compares noted repeats with judged ones over seeded histories. `tests/known_bugs/test_failing_scrapes.py` is expected to fail.

@@ -19,7 +19,7 @@
 **Fix.** Subjects whose facts hold an action back have a room of their own, and a subject's statements that hold go last. If a look-alike must still go, its family is remembered. Every subject that joins
 within 15 minutes of it starts in doubt for that family: it is held back, and `outlived` pages if it has a symptom.
 
-**Tests.** `tests/evidence/test_early_facts.py`, one of them seeded.
+**Tests.** `tests/evidence/facts/test_early_facts.py`, one of them seeded.
 
 **Cost.** Twice the bound on memory, and two fields in the checkpoint. An early fact takes 11 µs of CPU among 1,000 subjects, where it took 7 or 8, and 20 to 25 among 60,000, where it took 13 to 15, at a load of 24 to 30.
 While over 20,000 unlisted hosts are under test, a host that joins must state the fact before it is drained.
@@ -37,6 +37,6 @@ a new name for the signal of deploys.
 **Fix.** A service that joins within 15 minutes of a dropped notice starts with a [hole](holes-in-a-history.md). Repeats keep only their first and last, and what waits
 is carried through a rename.
 
-**Tests.** In `tests/gate/test_holes.py`, under "Before the service joins".
+**Tests.** In `tests/gate/deploys/test_holes.py`, under "Before the service joins".
 
 **Cost.** While over 20,000 unlisted services send notices, each service that joins has its first bad deploy paged, and not rolled back.

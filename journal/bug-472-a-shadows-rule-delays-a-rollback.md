@@ -10,7 +10,7 @@ condition, even one that no rule reports.
 
 **Fix.** Each wait carries its condition, and a kind heeds only those of its own. A condition that a new policy brings takes over all waits, since it may read the same rule. A wait from 0.6.0 holds for every condition.
 
-**Tests.** `tests/gate/test_shadow_echoes.py`: entries of `hosts`, and pods with and without versions, all of which failed before. Another test holds the wait through a rename. The tester's script passes, in 4 s.
+**Tests.** `tests/gate/orders/test_shadow_echoes.py`: entries of `hosts`, and pods with and without versions, all of which failed before. Another test holds the wait through a rename. The tester's script passes, in 4 s.
 
 **Cost.** Stored notices and ledgers have another layout than earlier builds of 0.7.0. The same traces are read as before, and the time was not measured.
 

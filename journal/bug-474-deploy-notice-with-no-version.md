@@ -11,7 +11,7 @@ An OTLP `deploy` record had its version in an attribute, and no body. It got a p
 That left the next rollback to skip its version. So the notice now leaves a [hole](holes-in-a-history.md), which no rollback crosses. Refusing it would cost the other
 events of its batch on `/v1/events`, and OTLP exporters only log a refusal.
 
-**Test.** `tests/gateway/test_notices_without_versions.py` and `tests/gate/test_holes.py`.
+**Test.** `tests/gateway/test_notices_without_versions.py` and `tests/gate/deploys/test_holes.py`.
 
 **Cost.** One more pass over the details of a request that has deploy notices.
 A rollback next to a blank notice becomes a page.

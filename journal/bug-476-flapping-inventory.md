@@ -10,6 +10,6 @@
 15 minutes, `deploy cannot tell` pages. It is not rolled back: the log is the same if a person went to v3 and rolled that back to v2 with no notices, and a person's rollback
 is never undone.
 
-**Test.** `tests/gate/test_flapping_inventory.py`.
+**Test.** `tests/gate/inventory/test_flapping_inventory.py`.
 
 **Cost.** None in stored state. The timeline and the verdicts are as they were.

@@ -8,6 +8,6 @@ The last two notifications were the second peer's late firing and the third's re
 
 **Fix.** Any resolved ends a firing that is in doubt. If the alert really fires, the first peer says so again at once, for the same reason. A fact ignores an old resolved only if the alert began after every end that is known.
 
-**Tests.** `test_an_alert_that_fired_twice_ends_clear_though_its_last_resolved_is_of_the_first_time`, and its like in `tests/evidence/test_facts.py`. Both replay what the real peers sent.
+**Tests.** `test_an_alert_that_fired_twice_ends_clear_though_its_last_resolved_is_of_the_first_time`, and its like in `tests/evidence/facts/test_facts.py`. Both replay what the real peers sent.
 
 **Cost.** None.

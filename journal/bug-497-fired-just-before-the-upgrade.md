@@ -12,7 +12,7 @@ After 120 s rollbacks work again, and `lost` pages. With no labels, or the same 
 The log has no scopes. So at `decides_after`, `await_scopes` marks the scraped rows that have begun to owe and have no kinship, which only an earlier release omits.
 Neither step has state of its own, so a gate that restarts in between agrees.
 
-**Test.** `tests/gate/test_last_entries_before_an_upgrade.py`.
+**Test.** `tests/gate/upgrade/test_last_entries_before_an_upgrade.py`.
 
 **Cost.** The labels of those entries are decoded and hashed once, which lengthens the hand-over by 2.7 µs of CPU for each labelled plain event (in frames of 1,000 and of 50,000, at a load average near 30).
 A scoped series that fires there on a condition that an undo reads, and is healthy from its first sample after the upgrade, still pages `lost`: the log cannot tell it from a healthy neighbour.

@@ -11,7 +11,7 @@ Failures still count from the rollback's end, the earliest that it may have come
 
 That alone was not safe. The doubt had been hiding [504](bug-504-failure-through-a-rollback.md) wherever repeats were merged, so the two were fixed together.
 
-**Test.** `tests/gate/test_scraped_redeploys.py`. It includes a seeded comparison with a fold that never merges: merging may cost a rollback, but never changes where one goes.
+**Test.** `tests/gate/deploys/test_scraped_redeploys.py`. It includes a seeded comparison with a fold that never merges: merging may cost a rollback, but never changes where one goes.
 The tester's script passes on real processes. 3,000 fresh seeds of `tests.evidence.histories` give no wrong rollback, though they have no redeploy that is well.
 
 **Cost.** One more pass over a verdict's failures, for a version that came again. No stored state changes.

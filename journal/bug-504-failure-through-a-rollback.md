@@ -8,6 +8,6 @@
 
 **Fix.** For such a version, a failure that began in its first deploy or since, and lasts to its end, puts it in doubt. So a person is paged.
 
-**Test.** `test_pods_that_failed_right_through_the_rollback_count_against_its_version`, in `tests/gate/test_scraped_redeploys.py`.
+**Test.** `test_pods_that_failed_right_through_the_rollback_count_against_its_version`, in `tests/gate/deploys/test_scraped_redeploys.py`.
 
 **Cost.** A page in place of a rollback, if those pods did run the restored version and were still most of the service at the next deploy.

@@ -14,7 +14,7 @@
 | `fewest_copies` | The members are asked for each request. It used to count a wiped disk for up to 3 s |
 | `ready`, and the end of `machine replace` | Unchanged. The first is about the member's own disk, and the second rests on a committed entry |
 
-**Tests.** `tests/system/test_safe_to_delete.py`, `tests/gateway/test_status.py` and `tests/log/test_late_archive_setting.py`.
+**Tests.** `tests/system/test_safe_to_delete.py`, `tests/gateway/test_status.py` and `tests/log/archive/test_late_archive_setting.py`.
 
 **Cost.** Each `/v1/status` makes a barrier and four small calls between members, and may wait 0.6 s for them. `/metrics` makes none.
 With no quorum, `archive_moving` is true even in a cluster that never had an archive.

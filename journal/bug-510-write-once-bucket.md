@@ -9,6 +9,6 @@ bisecting, since the archive's keys need not allow a listing. If a sighting can 
 
 Always taking a new number is simpler, but would leave 525,000 files a year in every shared folder. The other objects are named for their content, and are never replaced unless damaged.
 
-**Tests.** `tests/log/test_refused_sighting.py`.
+**Tests.** `tests/log/archive/test_refused_sighting.py`.
 
 **Cost.** About eight small calls a minute where there was one. After a year on write-once storage, a search takes about 40 more.

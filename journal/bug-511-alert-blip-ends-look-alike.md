@@ -10,7 +10,7 @@ since every tested host of a fleet that sends only alerts would otherwise be hel
 
 `PEERS_LAG_S` now has one definition, in `native/fold.c`. The two rules for a late "resolved" stay apart: a condition doubts a repeated firing, because firing causes an action, and a fact believes it at once, because firing prevents one.
 
-**Tests.** `tests/evidence/test_resolved_facts.py`, and `tests/stack/test_look_alike_alert.py` with a real Prometheus and Alertmanager.
+**Tests.** `tests/evidence/facts/test_resolved_facts.py`, and `tests/stack/test_look_alike_alert.py` with a real Prometheus and Alertmanager.
 
 **Cost.** Such look-alikes last five minutes longer. Waits are in a heap, so a step looks only at those that are due. Not timed.
 

@@ -4,12 +4,12 @@
 
 **Cause.** A subject that left was forgotten with its facts. And an edit that renamed a fact's signal passed it on only for listed subjects.
 
-**Fix.** `evidence/absent.py` keeps a leaver's facts if one of them holds, and statements that come meanwhile are folded in. An edit passes on those, and the ones that wait for a subject
+**Fix.** `evidence/facts/absent.py` keeps a leaver's facts if one of them holds, and statements that come meanwhile are folded in. An edit passes on those, and the ones that wait for a subject
 to join, by the same function as a listed subject's. A listed host that is given an alias gets what was kept under it.
 
 The first sketch put the last statement in the waiting room. That lost labels and doubts, and ended a hold after 15 minutes with no statement. So whole facts are kept, for the 30 days
 in which a drained host's return pages. The name may be another machine's by then, so a returned fact that stays silent pages `outlived` when it holds back a symptom.
 
-**Tests.** `tests/evidence/test_absent_facts.py`, one of them seeded.
+**Tests.** `tests/evidence/facts/test_absent_facts.py`, one of them seeded.
 
 **Cost.** Up to 20,000 leavers of each signal in the checkpoint. A reused name starts held if its last owner left under test. Not timed.

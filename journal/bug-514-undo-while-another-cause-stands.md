@@ -14,7 +14,7 @@ or is a resolved alert that is still unproven. The arbiter adds people's drains 
 - A kind in shadow mode holds back no real undo, because no real action may wait for a shadow.
 - A person's undo does not wait. Two people's drains would otherwise hold each other for ever.
 
-**Tests.** `tests/gate/test_several_drains.py`.
+**Tests.** `tests/gate/actions/test_several_drains.py`.
 
 **Cost.** None with one kind of drain. With more, each change to one of a host's drains reads all their undos again.
 

@@ -15,7 +15,7 @@ The gate refuses a prefix from before the generation began. A stop, a hold, a ca
   The usual test of freshness was no use there: on a quiet cluster its 500 entries last for about a minute.
 - Having the gate compare generations would leave nobody able to resume if the gate ever missed a generation's record.
 
-**Tests.** `tests/gate/test_late_lifts.py` and `tests/operations/test_late_orders.py`. The simulator's operator names the generation after each disaster.
+**Tests.** `tests/gate/orders/test_late_lifts.py` and `tests/operations/test_late_orders.py`. The simulator's operator names the generation after each disaster.
 
 **Cost.** The client reads the head before an approval, a resolution, a setting and a retraction too.
 

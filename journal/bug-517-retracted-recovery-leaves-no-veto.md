@@ -10,6 +10,6 @@ A retraction that reaches into those restores the veto (`gate/hindsight.py`), un
 **Options.** Restoring at every overlap is simpler, but retracting the first three of a hundred healthy samples would then hold back the action for a later, real fault.
 Restoring before the arbiter has heard the step's levels misses a recovery that comes just before its retraction.
 
-**Tests.** The last part of `tests/gate/test_end_of_a_veto.py`.
+**Tests.** The last part of `tests/gate/orders/test_end_of_a_veto.py`.
 
 **Cost.** Work only at a retraction. A trace keeps five stretches, so after much flapping it may no longer prove a run, and the veto then errs by standing.

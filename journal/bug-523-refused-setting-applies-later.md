@@ -5,7 +5,7 @@
 **Cause.** Only the gate keeps receipts, and a gateway refused this by itself. Policies and inventories had their own way round that. Settings, retractions, machines, large patches,
 acceptances and orders about an unknown action had none.
 
-**Fix.** One record, `Refused`, wraps any order and gives it its receipt (`gateway/orders.py`). If a copy took effect before, the gate gives that answer instead.
+**Fix.** One record, `Refused`, wraps any order and gives it its receipt (`gateway/api/orders.py`). If a copy took effect before, the gate gives that answer instead.
 A setting is known by a keyed digest of its value, so a refused value is never logged. An order that the gateway carries out itself, an acceptance or a member's replacement, first logs an `Intent`,
 to which the gate says only whether a copy was refused.
 

@@ -7,6 +7,6 @@
 **Fix.** A level is blind only if the samples have stopped. Otherwise it is *unsettled*, and a drained host that stays so for 60 s pages `unsettled under KIND`.
 No page at all would have been true too, but the host would then stay drained with nobody told.
 
-**Tests.** `tests/gate/test_unsettled_targets.py`.
+**Tests.** `tests/gate/actions/test_unsettled_targets.py`.
 
 **Cost.** An unsettled need is read again every 10 s, and a blind one of a kind with an undo every 30 s, because samples between the thresholds change no state.

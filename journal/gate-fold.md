@@ -34,7 +34,7 @@ Two things would have made the result depend on how entries were cut into runs.
   a majority has held is now computed when asked, as the k-th smallest of the instances' own. It needs no state, and
   a flap in an instance that the majority does not need voids nothing.
 
-`tests/gate/test_actions.py` replays one log in random pieces with a checkpoint between each, and compares digests.
+`tests/gate/actions/test_actions.py` replays one log in random pieces with a checkpoint between each, and compares digests.
 
 ## Readings that the contract left open
 

@@ -10,7 +10,7 @@ makes hundreds of deploys look bad at once, each of which would cost three to fi
 - **Ask at once, and hold the vote.** The call runs while the witnesses are awaited. The vote is released when guilt is knowable, if the survey still has the bearing that
   the call was asked on. Otherwise it is withdrawn and asked again. In the usual case, where the witnesses turn out well, waiting hides the call entirely.
 - **One call for each culprit.** Needs whose surveys implicate the same culprit wait for the call in flight, and reuse its answer if it blames that culprit. In
-  `tests/replica/test_causes.py`, eight deploys in one outage take at most five calls, one for each replica. If two calls in a row do not blame it, as a real model may not, needs stop waiting for one another.
+  `tests/replica/causes/test_causes.py`, eight deploys in one outage take at most five calls, one for each replica. If two calls in a row do not blame it, as a real model may not, needs stop waiting for one another.
 - **Summaries on demand.** A worker that runs only some groups asks its zone for the series that a survey read. Sending every worker every symptom would make each one's work
   grow with the fleet. Sending changes would too, since 1% of samples change a summary. The price is a round trip or two before the first call. Neither rival was built.
 

@@ -2,7 +2,7 @@
 
 **The problem.** Four paths lost a deploy without a trace: a notice with no version ([474](bug-474-deploy-notice-with-no-version.md), 502), one pushed out of the waiting room
 ([464](bug-464-notices-push-out-a-fact.md)), and one in a frame that was set aside, readable or not ([227](bug-227-acknowledged-without-effect.md)). The next rollback then went to
-a version older than the last good one. One entry now serves them all: "an unknown version ran here" (`evidence/holes.py`).
+a version older than the last good one. One entry now serves them all: "an unknown version ran here" (`evidence/deploys/holes.py`).
 
 ## Options
 

@@ -163,7 +163,7 @@ planted, and the test failed. Other rows were only read. Nobody else has reviewe
 | Timed budgets and rates run from an action's end (450) | Stricter: it fails the earlier gate in 11 of 40 rehearsals that passed. On today's gate it requires 469 actions for 471, and none fails |
 | Only the older of two needs opens a slot (449) | As strict. The need that loses its place is now the case with a person |
 | The planted reversal of queues, refitted for 449 | **It crashed the gate** in ten of the first eleven seeds, which does not count as caught. It now removes from a queue without a search, and is caught at seed 20 |
-| Claims wait for the start check (109) | **Nothing failed if the log ignored the check**, since it mostly wins the race. `tests/log/test_start_check.py` now goes through the log's own write path |
+| Claims wait for the start check (109) | **Nothing failed if the log ignored the check**, since it mostly wins the race. `tests/log/archive/test_start_check.py` now goes through the log's own write path |
 
 ### Timing
 

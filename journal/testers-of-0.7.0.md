@@ -43,7 +43,7 @@ Most are from reading only, and later fixes may have removed some.
 
 - Branch w/versions (2b9490d, e699ac3; not on main when I stopped): 56 plain stories act the same after an upgrade as after a restart, but for one kind. A service lists its instances, v2 never reports, and v3 fails. 0.7.0 alone (2b9490d) had neither rolled back nor paged 20 s later, where the upgraded cluster went to v1. It may only be waiting for late samples. One random story (diff.py, seed 3, k0) missed a rollback only after the upgrade.
 - After the fix of 314, each log process gained 5 descriptors in the second minute of the outage. Dropped S3 clients are not closed, and are now collected more rarely.
-- log/archive.py `_ask_former` takes a passing error for "not there". In a move of an upgraded archive, a plain name that one member's marker uses could then be left uncopied.
+- log/archive/archive.py `_ask_former` takes a passing error for "not there". In a move of an upgraded archive, a plain name that one member's marker uses could then be left uncopied.
 - A replacement cannot be cancelled, and now blocks the replacement of any other member.
 - `machine renew` reads ca.pem before it would make a new one, so a folder without it may give a traceback.
 - `unapproved drain_host` was delivered twice just after an upgrade (once, on 6bac3d1).

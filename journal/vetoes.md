@@ -32,7 +32,7 @@ The kept rule counts no share and needs no history: one position on the veto, an
 what a contested action rests on, all of its clear series become unknown. So nothing new can pass for a recovery, and the next healthy
 run is an event that can end the veto.
 
-`tests/gate/test_vetoes.py` tells random stories of edits, silence and evidence around one cancellation, and judges them only by what was sent.
+`tests/gate/orders/test_vetoes.py` tells random stories of edits, silence and evidence around one cancellation, and judges them only by what was sent.
 
 | 3,000 stories | rules version 3 | version 4 |
 |---|---|---|

@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from benchmarks.beliefs.stage import Replica, Stage
 from galewatch.cluster.config import ReasonerSettings
-from galewatch.evidence.facts import Fact
+from galewatch.evidence.facts.facts import Fact
 from galewatch.lab.fleet.workload import Workload
-from galewatch.replica.worker import COMPARE_EVERY_S
+from galewatch.replica.server.worker import COMPARE_EVERY_S
 
 WARM_UP_S, ROUNDS = 900, 4
 

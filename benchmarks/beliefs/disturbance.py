@@ -13,7 +13,7 @@ from unittest.mock import patch
 import typer
 
 from benchmarks.beliefs.restarts import seconds_to_ready
-from galewatch.cli.bench import bench_report
+from galewatch.cli.lab.bench import bench_report
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.run import TargetMode, run_local

@@ -15,23 +15,23 @@ import numpy as np
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import parse_lines
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
+from galewatch.gate.dealer.feed import Feeds
+from galewatch.gate.dealer.opening import opening
 from galewatch.gate.gate import Gate
-from galewatch.gate.server.feed import Feeds
-from galewatch.gate.server.opening import opening
 from galewatch.lab.fleet.feed import Feed as Traffic
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Workload
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Patch
 from galewatch.policy.parse import parse_policy
-from galewatch.replica.deltas import Delta, Excerpt
-from galewatch.replica.divergence import Comparison, Fingerprints, View, settle
 from galewatch.replica.reasoner import SeededReasoner
-from galewatch.replica.stances import Stances
-from galewatch.replica.worker import COMPARE_EVERY_S
+from galewatch.replica.repair.deltas import Delta, Excerpt
+from galewatch.replica.repair.divergence import Comparison, Fingerprints, View, settle
+from galewatch.replica.server.worker import COMPARE_EVERY_S
+from galewatch.replica.voting.stances import Stances
 
 START = 1_800_000_000.0
 ACTION_S = 2.0

@@ -19,7 +19,7 @@ import msgspec
 import psutil
 import uvloop
 
-from galewatch.cli.bench import bench_report
+from galewatch.cli.lab.bench import bench_report
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings, load_cluster
 from galewatch.cluster.folder import write_cluster
 from galewatch.lab.bench.local import LocalCluster

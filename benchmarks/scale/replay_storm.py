@@ -12,7 +12,7 @@ from collections import Counter
 from itertools import groupby
 from pathlib import Path
 
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.log import segment
 

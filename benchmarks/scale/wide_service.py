@@ -11,10 +11,10 @@ from contextlib import contextmanager
 
 import msgspec
 
-from galewatch.evidence import census
+from galewatch.evidence.deploys import census
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Batch, Entry, Kind

@@ -18,7 +18,7 @@ from trial import Trial
 
 from galewatch.evidence.premises import symptoms_since
 from galewatch.policy.parse import default_policy_text
-from galewatch.replica import foresight
+from galewatch.replica.beliefs import foresight
 
 AT_ONCE_S, LATE_S, FAST_PERIOD_S = 0.1, 1.95, 0.25
 

@@ -23,7 +23,7 @@ from galewatch.lab.fleet.workload import Burst, Workload
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.replica import stances, turns
+from galewatch.replica.voting import stances, turns
 
 START, STEP_S, SEEDS = 1.8e9, 0.1, (31, 32, 33)
 SECOND = "    second_group: true\n"

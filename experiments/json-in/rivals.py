@@ -21,7 +21,7 @@ from galewatch.fleet.script import Script
 from galewatch.fleet.workload import Workload
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy

@@ -14,8 +14,8 @@ import zstandard
 
 from galewatch.gate.gate import Gate
 from galewatch.gate.lasting import Rows
-from galewatch.log.attestations import Mark
 from galewatch.log.entries import Kind
+from galewatch.log.ledger.attestations import Mark
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import entries_in, salvage
 

@@ -28,10 +28,10 @@ from galewatch.cluster.folder import write_cluster
 from galewatch.errors import Unavailable
 from galewatch.gate import api, server
 from galewatch.gate.gate import Gate
-from galewatch.gate.roster import Roster, Worker
+from galewatch.gate.state.roster import Roster, Worker
 from galewatch.log import api as log_api
 from galewatch.log.entries import Entry, Head, Kind, LogStatus
-from galewatch.log.ledger import Members
+from galewatch.log.ledger.ledger import Members
 from galewatch.wire.rpc import Link, Method, Server
 
 SPENT = Method("spent", None, tuple[float, float, float])

@@ -13,7 +13,7 @@ from stage import START, Stage
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import parse_lines
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.log.entries import Kind
 
 FRAME_EVENTS = 4000

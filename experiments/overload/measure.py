@@ -33,7 +33,7 @@ from galewatch.check.observe import Observer
 from galewatch.check.record import Answer, Batch, Fault, Record, write_seen
 from galewatch.fleet.workload import Workload
 
-from galewatch.cli.check import conclude
+from galewatch.cli.lab.check import conclude
 from galewatch.client.access import Access
 from galewatch.cluster.config import ReasonerSettings
 

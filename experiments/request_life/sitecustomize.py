@@ -47,8 +47,8 @@ def trace_sender():
 
 
 def trace_gateway():
-    from galewatch.gateway import events
-    from galewatch.gateway.intake import Intake
+    from galewatch.gateway.api import events
+    from galewatch.gateway.intake.intake import Intake
     from galewatch.log.client import LogClient
 
     @before(events, "authorize_sender")
@@ -70,10 +70,11 @@ def trace_gateway():
 
 
 def trace_log():
-    from galewatch.log import messages, server
-    from galewatch.log.disk import Folder
-    from galewatch.log.member import Member
+    from galewatch.log import messages
+    from galewatch.log.raft.member import Member
     from galewatch.log.requests import Requests
+    from galewatch.log.server import process as server
+    from galewatch.log.storage.disk import Folder
 
     before(server._Process, "_on_leader")(
         lambda _, call: stamp("at leader", getattr(call.request, "batches", ()))
@@ -141,7 +142,8 @@ def try_rivals(rivals):
 
         checkpoints.save = lambda *_: True
     if "log" in sys.orig_argv:
-        from galewatch.log import disk, server
+        from galewatch.log.server import process as server
+        from galewatch.log.storage import disk
 
         if "fdatasync" in rivals:
             disk.Folder.sync = lambda self, name: os.fdatasync(self._open(name))

@@ -22,8 +22,9 @@ from galewatch.lab.fleet.workload import Burst, Workload
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.replica import foresight, turns
-from galewatch.replica.turns import Turn
+from galewatch.replica.beliefs import foresight
+from galewatch.replica.voting import turns
+from galewatch.replica.voting.turns import Turn
 
 START, STEP_S, SEEDS = 1.8e9, 0.1, range(31, 37)
 VARIANTS = (

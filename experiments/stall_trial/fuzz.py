@@ -14,8 +14,8 @@ from timed import Timed
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.variants import ENDED, GAP, Origin, variant
 from galewatch.evidence.retraction import Retraction
-from galewatch.evidence.variants import ENDED, GAP, Origin, variant
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.inventory import parse_patch

@@ -9,7 +9,7 @@ import timed
 from timed import BAD, Timed, fleet, narrow, service
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.gate import records
 from galewatch.policy.parse import default_policy_text, parse_policy
 

@@ -9,8 +9,8 @@ import msgspec
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.lab.replay.rehearsal import Rehearsal

@@ -21,9 +21,10 @@ import zstandard
 
 from galewatch.cluster.config import ZONES
 from galewatch.errors import Unavailable
-from galewatch.evidence.frame import Detail, Frame
-from galewatch.gateway import events, server
-from galewatch.gateway.intake import Intake
+from galewatch.evidence.frames.frame import Detail, Frame
+from galewatch.gateway import server
+from galewatch.gateway.api import events
+from galewatch.gateway.intake.intake import Intake
 from galewatch.wire.rpc import Link, Method, Server
 
 COPIES = 3

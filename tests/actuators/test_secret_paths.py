@@ -12,7 +12,7 @@ from galewatch.actuators.base import Attempt
 from galewatch.actuators.pager import Page, Pager
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
-from galewatch.gateway import settings
+from galewatch.gateway.backend import settings
 from galewatch.policy.parse import default_policy_text, parse_policy
 
 HOOK = "https://hooks.example/services/hunter2"

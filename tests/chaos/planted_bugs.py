@@ -29,19 +29,19 @@ class Bug(NamedTuple):
 
 BUGS = {
     "wipe in turn": Bug(
-        "gateway/status.py",
+        "gateway/api/status.py",
         "if log is None or log.waiting_for:",
         "if log is None or not log.ready:",
         "said `ready` while it lacked",
     ),
     "full disks": Bug(
-        "gateway/status.py",
+        "gateway/api/status.py",
         "ready=waiting_for is None,",
         'ready=waiting_for is None or "full" in waiting_for,',
         "said `ready` with a full disk",
     ),
     "full cluster": Bug(
-        "gateway/controls.py", "log.append(Kind.STOP,", "log.append(Kind.RECORD,", "took no stop"
+        "gateway/api/controls.py", "log.append(Kind.STOP,", "log.append(Kind.RECORD,", "took no stop"
     ),
     "twin": Bug("wire/server.py", 'hello.instance in ("", site.instance)', "True", "should only refuse"),
     "move actuator": Bug(
@@ -57,7 +57,10 @@ BUGS = {
         "before anybody resumed",
     ),
     "restore by hand": Bug(
-        "log/election.py", "self.restored |= vote.restored", "self.restored = False", "before anybody resumed"
+        "log/raft/election.py",
+        "self.restored |= vote.restored",
+        "self.restored = False",
+        "before anybody resumed",
     ),
     "lose majority": Bug(
         "node/peers.py",

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.lab.check import api, record

@@ -12,8 +12,8 @@ from aiohttp.test_utils import TestServer
 
 from galewatch.client import BatchRejected, Client, HistoryChanged, Producer
 from galewatch.errors import Unavailable
-from galewatch.log import ledger
 from galewatch.log.entries import Batch, Refused
+from galewatch.log.ledger import ledger
 
 
 class Gateway:

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind

@@ -18,12 +18,12 @@ from multiprocessing import Pool
 import msgspec
 import numpy as np
 
+from galewatch.evidence.deploys.releases import UNKNOWN, Rollback, current_release
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Standing, plan
-from galewatch.evidence.releases import UNKNOWN, Rollback, current_release
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.variants import Origin, variant
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.world import Need, World
 from tests.evidence.stage import edited

@@ -3,13 +3,13 @@
 import msgspec
 import numpy as np
 
+from galewatch.evidence.deploys.releases import current_release
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.evidence.releases import current_release
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.evidence.samples import Samples
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy

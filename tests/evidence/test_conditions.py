@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.errors import Malformed
 from galewatch.evidence.event import Event
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.native.fold import Fold
 from tests.evidence.stage import START, Stage, edited, fleet
 

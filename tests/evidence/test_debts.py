@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.evidence.upgrade_debts import await_labels, debts_from_0_6_0
-from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.evidence.unlabelled import await_labels
+from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
 from galewatch.native.layouts import OWES
 from galewatch.policy.world import Need
 from tests.evidence.stage import Stage, edited

@@ -2,7 +2,7 @@
 
 import pytest
 
-from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage, edited
 from tests.evidence.test_debts import scrape
 from tests.evidence.test_kinship import posted, send_labelled, written

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence import absent, early
-from galewatch.evidence.variants import Origin, variant
+from galewatch.evidence.facts import absent, early
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from tests.evidence.stage import Stage, edited, fleet

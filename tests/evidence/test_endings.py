@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import ENDED, GAP, Origin, variant
+from galewatch.evidence.frames.variants import ENDED, GAP, Origin, variant
 from galewatch.native.table import VARIANTS_MAX
 from tests.evidence.stage import START, Stage, edited
 

@@ -5,8 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import Frame, pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import Frame, pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy

@@ -5,18 +5,18 @@ import itertools
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.variants import Origin, family_of, variant
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.variants import Origin, family_of, variant
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.entries import Batch, Entry, Kind
+from tests.evidence.facts.test_fact_successors import is_held
 from tests.evidence.stage import Stage
 from tests.evidence.test_debts import disk, scrape
-from tests.evidence.test_fact_successors import is_held
 from tests.ingest.decoding import write_request
 
 

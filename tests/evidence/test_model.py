@@ -7,9 +7,9 @@ from collections import Counter
 import pytest
 
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.variants import Origin, variant
 from tests.evidence.stage import Notes, Stage, edited, fleet
 
 HOSTS = "h0", "h1", "h2"

@@ -4,9 +4,9 @@ import math
 
 import pytest
 
+from galewatch.evidence.deploys.traces import Standing, traces_of, word_of
 from galewatch.evidence.event import Event, pod_number
-from galewatch.evidence.traces import Standing, traces_of, word_of
-from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage
 
 

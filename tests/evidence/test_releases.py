@@ -5,10 +5,10 @@ import math
 
 import pytest
 
-from galewatch.evidence import deploys
+from galewatch.evidence.deploys import deploys
+from galewatch.evidence.deploys.releases import Notice, Release, Rollback, Verdict, current_release
+from galewatch.evidence.deploys.timeline import STINTS_MAX as NOTICES_MAX
 from galewatch.evidence.event import Event
-from galewatch.evidence.releases import Notice, Release, Rollback, Verdict, current_release
-from galewatch.evidence.timeline import STINTS_MAX as NOTICES_MAX
 from tests.evidence.stage import Stage, fleet
 
 FAILING = ("service_errors",)

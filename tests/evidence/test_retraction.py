@@ -5,7 +5,7 @@ from itertools import permutations
 
 import pytest
 
-from galewatch.evidence.facts import STATEMENTS_MAX
+from galewatch.evidence.facts.facts import STATEMENTS_MAX
 from tests.evidence.stage import Stage
 
 

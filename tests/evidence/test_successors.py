@@ -6,7 +6,7 @@ import random
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from tests.evidence.stage import Stage, edited
 from tests.evidence.test_debts import SDA, SDB, disk, scrape
 

@@ -6,11 +6,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.upgrade import observed_from_0_5_0
-from galewatch.evidence.upgrade_notices import notices_from_0_5_0, notices_from_0_6_0
-from galewatch.evidence.variants import Origin, variant
+from galewatch.gate.upgrade.from_0_5.evidence import observed_from_0_5_0
+from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.policy.parse import default_policy_text
 from galewatch_0_5_0.evidence import observations as old_observations
 from galewatch_0_5_0.evidence import samples as old_samples

@@ -5,10 +5,10 @@ import math
 import msgspec
 import pytest
 
-from galewatch.evidence.ledger import Ledger
-from galewatch.evidence.releases import History, Notice, current_release
-from galewatch.evidence.timeline import arranged
-from galewatch.evidence.upgrade_notices import notices_from_0_6_0
+from galewatch.evidence.deploys.ledger import Ledger
+from galewatch.evidence.deploys.releases import History, Notice, current_release
+from galewatch.evidence.deploys.timeline import arranged
+from galewatch.gate.upgrade.notices import notices_from_0_6_0
 from tests.evidence.stage import START, Stage, fleet
 
 

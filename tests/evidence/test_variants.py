@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import Frame
+from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.variants import UNLABELLED, Origin, variant
 from galewatch.evidence.premises import Premises
-from galewatch.evidence.variants import UNLABELLED, Origin, variant
 from galewatch.native.table import VARIANTS_MAX
 from galewatch.policy.world import Need
 from tests.evidence.stage import START, Stage, edited

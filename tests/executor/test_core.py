@@ -6,7 +6,7 @@ from galewatch.actuators.base import Outcome, Reply
 from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
 from galewatch.gate import records
-from galewatch.gate.actions import ATTEMPTS_MAX
+from galewatch.gate.state.actions import ATTEMPTS_MAX
 from galewatch.gate.work import Work
 from tests.gate.rig import Rig
 

@@ -15,9 +15,9 @@ from galewatch.executor.tending import Tending
 from galewatch.executor.view import View
 from galewatch.gate import api, records, work
 from galewatch.gate.overview import overview
-from galewatch.log.basis import latest_after
 from galewatch.log.entries import Entry, Head, Kind, Latest
-from galewatch.log.orders import pack_record
+from galewatch.log.ledger.basis import latest_after
+from galewatch.log.ledger.orders import pack_record
 from tests.actuators.test_webhook import respond, serving
 from tests.gate.rig import ACTUATOR, Rig
 

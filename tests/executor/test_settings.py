@@ -12,10 +12,10 @@ from galewatch.actuators import api, credentials
 from galewatch.cluster.config import Cluster, Machine, Port, ReasonerSettings, Site
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import Settings
-from galewatch.gate.controls import Controls
 from galewatch.gate.records import Setting
+from galewatch.gate.state.controls import Controls
 from galewatch.gate.work import Work
-from galewatch.gateway import settings
+from galewatch.gateway.backend import settings
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.wire.rpc import Server
 from tests.programs import free_port

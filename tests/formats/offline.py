@@ -8,8 +8,8 @@ from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot as today
 from galewatch.gate.history.files import Files
-from galewatch.gate.released.convert import convert
-from galewatch.gate.reopen import Reopening
+from galewatch.gate.upgrade.from_0_5.convert import convert
+from galewatch.gate.upgrade.reopen import Reopening
 from galewatch.log.entries import Entry, Head, Kind
 from galewatch.recovery.remains import entries_in
 from galewatch_0_5_0.gate.gate import Gate

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from galewatch.log.disk import PARTIAL
+from galewatch.log.storage.disk import PARTIAL
 from tests.cluster import Cluster, samples
 from tests.formats.fixtures import at_its_ports, expected, later_target, rewrite, started
 from tests.formats.freeze_0_4_0_killed import errors

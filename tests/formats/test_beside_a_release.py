@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from galewatch.log.disk import PARTIAL
+from galewatch.log.storage.disk import PARTIAL
 from tests.cluster import Cluster
 from tests.formats import checks
 from tests.formats.fixtures import at_its_ports, expected, later_target, started, target_port

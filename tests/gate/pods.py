@@ -1,7 +1,7 @@
 """A service whose pods come and go, on a gate that is driven by hand."""
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.premises import plan
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need

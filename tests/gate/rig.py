@@ -6,8 +6,8 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Batch, Entry, Kind

@@ -2,9 +2,9 @@
 
 import pytest
 
-from galewatch.evidence import early, facts
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.facts import early, facts
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind

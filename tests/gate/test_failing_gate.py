@@ -7,9 +7,9 @@ from galewatch.gate import records
 from galewatch.gate.arbiter.aftercare import Aftercare
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.gate import Gate
-from galewatch.gate.partition.watches import Watch
-from galewatch.log.attestations import Failure, MarkWithRows
+from galewatch.gate.shard.watches import Watch
 from galewatch.log.entries import Kind
+from galewatch.log.ledger.attestations import Failure, MarkWithRows
 from galewatch.policy.parse import default_policy_text
 from tests.gate.rig import WORKERS, Rig, policy_with
 
@@ -138,7 +138,7 @@ def test_a_look_at_a_veto_that_fails_costs_a_halted_gate_one_entry(monkeypatch):
     rig.record(records.Approve(rig.last_act().id, False))
     for _ in range(3):
         rig.take(rig.gate.set_aside(rig.entry(Kind.EVENTS, b"not a frame", 3)))
-    monkeypatch.setattr("galewatch.gate.partition.shard.is_recovery", faulty)
+    monkeypatch.setattr("galewatch.gate.shard.shard.is_recovery", faulty)
     for _ in range(5):
         rig.wait(1)
     assert rig.set_aside == 1

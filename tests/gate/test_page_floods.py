@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from galewatch.gate import pages as module
-from galewatch.gate.pages import Cause, Pages, PageState
+from galewatch.gate.state import pages as module
+from galewatch.gate.state.pages import Cause, Pages, PageState
 
 
 class Book:

@@ -8,10 +8,10 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.checkpoint import decode
 from galewatch.gate.gate import Gate
-from galewatch.gate.partition.shard import Layout, ShardState
+from galewatch.gate.shard.shard import Layout, ShardState
 from galewatch.lab.replay.split import fold_split
 from galewatch.policy.world import Need
-from tests.gate.test_random_orders import Walk
+from tests.gate.orders.test_random_orders import Walk
 
 
 @pytest.mark.parametrize("seed", range(100, 106))

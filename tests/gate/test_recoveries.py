@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.variants import ENDED, Origin, variant
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.gate.gate import Gate
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.directory import Directory

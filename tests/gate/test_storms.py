@@ -2,20 +2,20 @@
 
 import pytest
 
-from galewatch.evidence import backlog
 from galewatch.evidence.allowance import Allowance
+from galewatch.evidence.deploys import backlog
+from galewatch.evidence.deploys.verdicts import Judge
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.verdicts import Judge
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
-from galewatch.gate.partition import line
 from galewatch.gate.server.fold import Pass, heavy_entries
+from galewatch.gate.shard import line
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
-from galewatch.replica import head_starts
-from galewatch.replica.options import Options
-from galewatch.replica.stances import Stances
+from galewatch.replica.voting import head_starts
+from galewatch.replica.voting.options import Options
+from galewatch.replica.voting.stances import Stances
 from tests.cluster import small_inventory
 from tests.replica.test_following import Followed, known, over_the_wire
 

@@ -2,7 +2,7 @@
 
 from galewatch.evidence.premises import Standing
 from galewatch.gate import records
-from galewatch.gate.server.feed import Feeds
+from galewatch.gate.dealer.feed import Feeds
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 

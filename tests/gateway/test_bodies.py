@@ -12,9 +12,9 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.gateway import bodies
-from galewatch.gateway.http import as_json_errors
-from galewatch.gateway.transfers import SMALL_BYTES, STALLED_AFTER_S, STEP_BYTES, Room, Transfers
+from galewatch.gateway.http import bodies
+from galewatch.gateway.http.http import as_json_errors
+from galewatch.gateway.http.transfers import SMALL_BYTES, STALLED_AFTER_S, STEP_BYTES, Room, Transfers
 
 MIB = 1 << 20
 TEXT = b"".join(b"line %d\n" % number for number in range(500))

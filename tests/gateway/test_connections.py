@@ -15,13 +15,14 @@ import uvloop
 from aiohttp import web
 
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.evidence.frame import Rows
-from galewatch.gateway import bodies, connections, garbage, intake
-from galewatch.gateway.connections import Connections
-from galewatch.gateway.http import as_json_errors
-from galewatch.gateway.transfers import Transfers
-from galewatch.log.basis import Basis
+from galewatch.evidence.frames.frame import Rows
+from galewatch.gateway.http import bodies, connections, garbage
+from galewatch.gateway.http.connections import Connections
+from galewatch.gateway.http.http import as_json_errors
+from galewatch.gateway.http.transfers import Transfers
+from galewatch.gateway.intake import intake
 from galewatch.log.entries import Batch
+from galewatch.log.ledger.basis import Basis
 from tests.programs import free_port
 
 MIB = 1 << 20

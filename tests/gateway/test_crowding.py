@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.gateway.crowding import Crowding
+from galewatch.gateway.intake.crowding import Crowding
 
 
 def refusals(arrival_s, seconds=100):

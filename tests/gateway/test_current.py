@@ -15,7 +15,7 @@ import yaml
 from galewatch.client.producer import COLUMNS
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Retract
-from galewatch.log.basis import NAMES_AGE_S_MAX
+from galewatch.log.ledger.basis import NAMES_AGE_S_MAX
 from tests.cluster import QUICK, Cluster, running_cluster, samples, small_inventory
 from tests.gate.server.test_names import on_gate
 from tests.gateway.test_changes import adding, entry_at, hosts, patch, removing

@@ -7,8 +7,8 @@ import pytest
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.gateway.http import BACKEND, name_generation
-from galewatch.log.basis import Basis
+from galewatch.gateway.http.http import BACKEND, name_generation
+from galewatch.log.ledger.basis import Basis
 
 
 @pytest.mark.parametrize("has_heard_a_gate", [False, True])

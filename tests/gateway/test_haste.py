@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from galewatch.gateway.haste import Haste
+from galewatch.gateway.intake.haste import Haste
 
 
 @pytest.mark.parametrize(("pause_s", "hurried"), [(0.001, True), (0.05, False), (2, True)])

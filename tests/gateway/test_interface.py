@@ -16,7 +16,7 @@ import zstandard
 from galewatch.client import Client, Producer, Rejected
 from galewatch.client.access import Access
 from galewatch.errors import InvalidInput
-from galewatch.gateway.openapi import OPERATIONS
+from galewatch.gateway.api.openapi import OPERATIONS
 from tests.cluster import running_cluster, samples
 
 

@@ -7,8 +7,8 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import ENDED
-from galewatch.gateway.intake import Intake
+from galewatch.evidence.frames.variants import ENDED
+from galewatch.gateway.intake.intake import Intake
 from galewatch.log.entries import Batch
 from tests.gate.pods import Web
 from tests.gateway.test_shares import MODEST, StuckGates

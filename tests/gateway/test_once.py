@@ -4,8 +4,9 @@ import msgspec
 import pytest
 
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate import answers, records
+from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.gate.state import answers
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import parse_patch
 from tests.gate.rig import Rig

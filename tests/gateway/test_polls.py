@@ -1,7 +1,7 @@
 import asyncio
 
 from galewatch.gate import api
-from galewatch.gateway.polls import DecisionPolls
+from galewatch.gateway.backend.polls import DecisionPolls
 
 
 class Gates:

@@ -6,8 +6,8 @@ from unittest import mock
 import msgspec
 from aiohttp.test_utils import make_mocked_request
 
-from galewatch.gateway import configuration
-from galewatch.gateway.http import BACKEND
+from galewatch.gateway.api import configuration
+from galewatch.gateway.http.http import BACKEND
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.log.entries import Entry
 from tests.gate.rig import Rig

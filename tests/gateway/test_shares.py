@@ -8,13 +8,13 @@ import pytest
 from aiohttp import web
 
 from galewatch.errors import Unavailable
-from galewatch.evidence.frame import Detail, Rows
-from galewatch.gateway import pace
-from galewatch.gateway.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
-from galewatch.gateway.shares import RESERVED_EVENTS, Shares
-from galewatch.gateway.unmatched import Unmatched
-from galewatch.log.basis import Basis
+from galewatch.evidence.frames.frame import Detail, Rows
+from galewatch.gateway.backend.unmatched import Unmatched
+from galewatch.gateway.intake import pace
+from galewatch.gateway.intake.intake import HELD_BYTES_EACH, HELD_BYTES_MAX, HELD_BYTES_RESERVED, Intake
+from galewatch.gateway.intake.shares import RESERVED_EVENTS, Shares
 from galewatch.log.entries import Appended, Batch, Stored
+from galewatch.log.ledger.basis import Basis
 from galewatch.policy.parse import default_policy_text, parse_policy
 
 FLOOD, MODEST = 1, 2
@@ -98,7 +98,7 @@ def store(intake, sender, count, named=None, size=0):
 
 @pytest.fixture
 def one_period(monkeypatch):
-    monkeypatch.setattr("galewatch.gateway.shares.PERIOD_S", 1e12)
+    monkeypatch.setattr("galewatch.gateway.intake.shares.PERIOD_S", 1e12)
 
 
 def test_a_modest_sender_passes_a_flood_that_waits_for_the_gates(one_period):

@@ -9,13 +9,13 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.evidence.frame import Detail, Rows
-from galewatch.gateway import statements
-from galewatch.gateway.intake import Intake
-from galewatch.gateway.statements import Statements
-from galewatch.log import ration
-from galewatch.log.basis import Outdated
+from galewatch.evidence.frames.frame import Detail, Rows
+from galewatch.gateway.intake import statements
+from galewatch.gateway.intake.intake import Intake
+from galewatch.gateway.intake.statements import Statements
 from galewatch.log.entries import Batch
+from galewatch.log.ledger.basis import Outdated
+from galewatch.log.raft import ration
 from galewatch.log.requests import Declined
 from tests.gateway.test_shares import FLOOD, MODEST, StuckGates, store
 from tests.log.stage import Stage
@@ -23,7 +23,7 @@ from tests.log.stage import Stage
 
 @pytest.fixture(autouse=True)
 def one_period(monkeypatch):
-    monkeypatch.setattr("galewatch.gateway.shares.PERIOD_S", 1e12)
+    monkeypatch.setattr("galewatch.gateway.intake.shares.PERIOD_S", 1e12)
 
 
 class Leader:

@@ -8,8 +8,8 @@ import pytest
 
 from galewatch.actuators.api import Troubles
 from galewatch.errors import Unavailable
-from galewatch.gateway import status
-from galewatch.gateway.unmatched import Unmatched
+from galewatch.gateway.api import status
+from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.log.archive_setting import Archives
 from galewatch.log.entries import Head, LogStatus
 from galewatch.trouble import Trouble

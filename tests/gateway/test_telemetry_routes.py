@@ -8,11 +8,12 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from galewatch.evidence.index import SeriesIndex
-from galewatch.gate.controls import Controls
-from galewatch.gateway import bodies, telemetry
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors
-from galewatch.gateway.transfers import Transfers
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.gate.state.controls import Controls
+from galewatch.gateway.api import telemetry
+from galewatch.gateway.http import bodies
+from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors
+from galewatch.gateway.http.transfers import Transfers
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.remote_write import VERSION_2
 from galewatch.policy.catalog import Catalog

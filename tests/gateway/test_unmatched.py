@@ -6,8 +6,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from galewatch.gateway import intake, unmatched
-from galewatch.gateway.unmatched import Unmatched
+from galewatch.gateway.backend import unmatched
+from galewatch.gateway.backend.unmatched import Unmatched
+from galewatch.gateway.intake import intake
 from galewatch.policy.catalog import STRAY, Block, Catalog
 
 PATIENCE_S = 120

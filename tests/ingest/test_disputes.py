@@ -5,7 +5,7 @@ import json
 import msgspec
 import pytest
 
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.ingest import otlp, remote_write
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector

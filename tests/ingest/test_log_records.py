@@ -6,9 +6,9 @@ import pytest
 from google.protobuf import json_format
 from opentelemetry.proto.logs.v1.logs_pb2 import LogsData
 
+from tests.evidence.facts.test_fact_successors import is_held
+from tests.evidence.facts.test_facts import state
 from tests.evidence.stage import Stage
-from tests.evidence.test_fact_successors import is_held
-from tests.evidence.test_facts import state
 from tests.ingest.decoding import POLICY, attributes, decode_logs
 
 

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.json import encode
 
-from galewatch.evidence.variants import Origin
+from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest import otlp
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.series import SeriesReader

@@ -16,7 +16,7 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import ENDED, GAP, MARKS, Origin, are_twins, origin_of
+from galewatch.evidence.frames.variants import ENDED, GAP, MARKS, Origin, are_twins, origin_of
 from galewatch.ingest import limits
 from galewatch.ingest.limits import TooLarge
 from galewatch.policy.schema import Labels

@@ -7,7 +7,7 @@ import pytest
 from galewatch.discovery import prometheus
 from galewatch.discovery.source import UNLISTED_S
 from galewatch.discovery.table import Table
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate import records
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.event import pod_number
-from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.variants import Origin, origin_of
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.ingest import series
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector

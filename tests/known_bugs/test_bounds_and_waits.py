@@ -1,12 +1,12 @@
 """Bounds and waits that fixes left. Each varies the test of its fix."""
 
 from galewatch.gate import records
-from tests.formats.test_series_identity import decoded
+from tests.formats.state.test_series_identity import decoded
+from tests.gate.actions.test_budgets import stopped_with
+from tests.gate.deploys.test_samples_by_host import HOSTS, RULE
+from tests.gate.orders.test_shadow_echoes import INTERVAL
 from tests.gate.pods import Web
 from tests.gate.rig import policy_with
-from tests.gate.test_budgets import stopped_with
-from tests.gate.test_samples_by_host import HOSTS, RULE
-from tests.gate.test_shadow_echoes import INTERVAL
 from tests.known_bugs.test_what_fixes_left import still_open
 
 

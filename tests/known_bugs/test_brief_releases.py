@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gate.test_version_cohorts import after_a_bad_v2
+from tests.gate.deploys.test_version_cohorts import after_a_bad_v2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 453: two bad samples may be a warm-up")

@@ -2,8 +2,8 @@
 
 import pytest
 
-from galewatch.gate.partition.watches import Watch
-from tests.gate.test_failing_scrapes import calls_for_ten_repeats
+from galewatch.gate.shard.watches import Watch
+from tests.gate.deploys.test_failing_scrapes import calls_for_ten_repeats
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 462: the ration charges for no reading")

@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.log.entries import Appended, Kind
 from tests.log.stage import Stage
-from tests.log.test_full_disks import fill
+from tests.log.storage.test_full_disks import fill
 
 
 @pytest.mark.xfail(

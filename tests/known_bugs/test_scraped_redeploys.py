@@ -1,6 +1,6 @@
 """A scraper goes on naming a version that was rolled back, because it was put straight back."""
 
-from tests.gate.test_scraped_redeploys import HOSTS, after_bad_v3, rolled_back
+from tests.gate.deploys.test_scraped_redeploys import HOSTS, after_bad_v3, rolled_back
 from tests.known_bugs.test_what_fixes_left import still_open
 
 

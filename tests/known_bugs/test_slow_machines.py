@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from galewatch.gateway import statements
-from galewatch.log.ration import Ration
+from galewatch.gateway.intake import statements
+from galewatch.log.raft.ration import Ration
 from galewatch.log.requests import Declined
 from tests.gateway.test_crowding import refusals, slow
 from tests.log.test_overload import MBIT

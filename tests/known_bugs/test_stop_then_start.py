@@ -2,9 +2,9 @@
 
 import pytest
 
+from tests.gate.deploys.test_version_cohorts import deploy, on_v1, once_settled
+from tests.gate.deploys.test_versions import V1, V2
 from tests.gate.pods import listed
-from tests.gate.test_version_cohorts import deploy, on_v1, once_settled
-from tests.gate.test_versions import V1, V2
 
 
 @pytest.mark.xfail(

@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.log.entries import Kind
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig

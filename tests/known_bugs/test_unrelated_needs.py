@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.log.entries import Kind
 from tests.cluster import small_inventory

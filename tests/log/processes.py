@@ -19,7 +19,7 @@ from galewatch.errors import Unavailable
 from galewatch.lab.bench.ports import BLOCK, free_ports
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind, Stored
-from galewatch.log.server import serve
+from galewatch.log.server.process import serve
 from galewatch.log.settings import Settings
 
 

@@ -5,11 +5,11 @@ import random
 
 from galewatch.cluster.config import Machine
 from galewatch.log import segment
-from galewatch.log.disk import DiskFull
 from galewatch.log.entries import Appended, Kind
-from galewatch.log.member import Member
+from galewatch.log.raft.member import Member
 from galewatch.log.segment import Segment, Span
 from galewatch.log.settings import Settings
+from galewatch.log.storage.disk import DiskFull
 
 _identities = itertools.count()
 

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from galewatch.log import ledger
 from galewatch.log.entries import Batch, Refused, Stored
+from galewatch.log.ledger import ledger
 from tests.log.stage import Stage
 
 

@@ -7,10 +7,10 @@ import subprocess
 
 import pytest
 
-from galewatch.log.disk import Folder
 from galewatch.log.settings import Settings
-from galewatch.log.store import Store
-from galewatch.log.witness import Witness
+from galewatch.log.storage.disk import Folder
+from galewatch.log.storage.store import Store
+from galewatch.log.storage.witness import Witness
 
 
 def start(machine):

@@ -1,10 +1,10 @@
 """What the log itself remembers of the entries, across elections, restarts and snapshots."""
 
 from galewatch.gate.records import Hold
-from galewatch.log import restraints
 from galewatch.log.entries import Kind
+from galewatch.log.ledger import restraints
+from galewatch.log.ledger.orders import pack_record
 from galewatch.log.messages import Accepted
-from galewatch.log.orders import pack_record
 from tests.log.stage import Stage
 
 

@@ -1,8 +1,8 @@
 """A producer's numbered batches are stored once, in order."""
 
 from galewatch.errors import MAY_BE_FORGOTTEN
-from galewatch.log import dormant
 from galewatch.log.entries import Batch, Stored
+from galewatch.log.ledger import dormant
 from galewatch.log.messages import Accepted
 from galewatch.log.requests import Declined
 from tests.log.stage import Stage

@@ -1,9 +1,9 @@
 """A whole inventory is logged only on top of the patches that it has seen, and they cannot starve it."""
 
 from galewatch.gate import records
-from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended
-from galewatch.log.sequencer import PATCHES_WAIT_S
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.raft.sequencer import PATCHES_WAIT_S
 from tests.log.stage import Stage
 
 PATCH, WHOLE = map(records.pack_record, (records.Change(b"x"), records.Configure(1, "c", patch=b"x")))

@@ -5,9 +5,9 @@ import functools
 import math
 import time
 
-from galewatch.log.door import Door
 from galewatch.log.entries import Appended, Batch, Head
 from galewatch.log.messages import Accepted, Heartbeat
+from galewatch.log.server.batching import Door
 from galewatch.log.settings import Settings
 from tests.log.stage import Stage
 

@@ -4,11 +4,11 @@ import os
 
 import pytest
 
-from galewatch.log.disk import Folder
 from galewatch.log.entries import Kind
 from galewatch.log.messages import Append
+from galewatch.log.storage.disk import Folder
 from tests.log.stage import MemoryDisk, Stage, records
-from tests.log.test_lying_disks import cut_the_log_short, wipe, wipe_witness_too, with_history
+from tests.log.storage.test_lying_disks import cut_the_log_short, wipe, wipe_witness_too, with_history
 
 
 def wipe_and_garble_witness(stage, name, _):

@@ -8,16 +8,16 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.upgrade import carry_tokens
-from galewatch.gateway.tokens import TokenCopy
+from galewatch.gate.upgrade.from_0_5.memory import carry_tokens
+from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.log import records as disk_records
-from galewatch.log import tokens
-from galewatch.log.basis import NAMES_AGE_S_MAX, Basis, Outdated
 from galewatch.log.entries import Appended, Batch, Entry, Kind
-from galewatch.log.ledger import Ledger
+from galewatch.log.ledger import tokens
+from galewatch.log.ledger.basis import NAMES_AGE_S_MAX, Basis, Outdated
+from galewatch.log.ledger.ledger import Ledger
+from galewatch.log.ledger.orders import content_hash, pack_record, type_of
+from galewatch.log.ledger.tokens import Grant, Revoke, Tokens, pack_restatement
 from galewatch.log.messages import Accepted
-from galewatch.log.orders import content_hash, pack_record, type_of
-from galewatch.log.tokens import Grant, Revoke, Tokens, pack_restatement
 from galewatch.policy.parse import default_policy_text, parse_policy
 from tests.log.stage import Stage
 

@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from galewatch.actuators import credentials
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
+from galewatch.replica.causes.weighing import Suspect
 from galewatch.replica.lineage import Recent
 from galewatch.replica.models import bounds, setting
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import SeededReasoner
-from galewatch.replica.weighing import Suspect
 from tests.models.provider import completion, running_provider, vote
 from tests.models.scene import ACTIONS, KEY, machine, outcome_of, question, setting_for
 from tests.programs import PATIENCE_S, free_port

@@ -14,11 +14,11 @@ import uvloop
 from galewatch.bell import Bell
 from galewatch.cluster.config import ModelSettings
 from galewatch.policy.world import Need
-from galewatch.replica import worker
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import BoundedReasoner, Meter
 from galewatch.replica.models.prompt import prompt_for
 from galewatch.replica.reasoner import Conclusion, Seat
+from galewatch.replica.server import worker
 from tests.models.provider import running_provider
 from tests.models.scene import NO_DISK, machine, outcome_of, question, setting_for
 from tests.programs import PATIENCE_S

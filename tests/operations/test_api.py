@@ -11,7 +11,7 @@ import pytest
 from aiohttp import web
 from openapi_spec_validator import validate
 
-from galewatch.gateway.openapi import OPERATIONS
+from galewatch.gateway.api.openapi import OPERATIONS
 from galewatch.gateway.server import ROUTES
 from tests.operations.stage import ok
 from tests.programs import eventually

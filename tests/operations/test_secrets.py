@@ -11,7 +11,7 @@ from galewatch.cluster.config import Cluster, Site
 from galewatch.cluster.folder import parse_machines, write_cluster
 from galewatch.cluster.rotation import Rotation
 from galewatch.errors import InvalidInput
-from galewatch.gateway import settings
+from galewatch.gateway.backend import settings
 from galewatch.policy.parse import default_policy_text, parse_policy
 
 POLICY = parse_policy(default_policy_text())

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from galewatch.gate import api
 from galewatch.gate.retractions import series_about
-from galewatch.gateway import why
+from galewatch.gateway.api import why
 from galewatch.policy.caps import rules_in_force
 from tests.cluster import samples
 from tests.gate.rig import Rig, policy_with

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import Refusal
+from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
 from galewatch.policy import slots
 from galewatch.policy.inventory import (
     Host,
@@ -25,7 +26,6 @@ from galewatch.policy.inventory import (
 )
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.topology import Count, partition_of
-from galewatch.policy.upgrade import world_from_0_5_0
 from galewatch.policy.world import World
 from galewatch_0_5_0.policy import inventory as old_schema
 from galewatch_0_5_0.policy import world as old

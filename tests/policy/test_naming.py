@@ -9,11 +9,11 @@ import pytest
 
 from galewatch.errors import Refusal
 from galewatch.evidence.event import NO_INSTANCE, Event, pod_number
-from galewatch.evidence.frame import Frame, pack_frame
-from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.frame import Frame, pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
-from galewatch.gateway.columns import Columns, numbers_of
+from galewatch.gateway.intake.columns import Columns, numbers_of
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy import slots
 from galewatch.policy.catalog import STRAY

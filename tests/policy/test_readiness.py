@@ -8,8 +8,8 @@ from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
+from tests.gate.actions.test_rules import hanging
 from tests.gate.rig import Rig
-from tests.gate.test_rules import hanging
 
 V2_TO_V1 = {"from": "v2", "to": "v1"}
 

@@ -5,7 +5,7 @@ import pytest
 
 from galewatch.gate.records import NewGeneration, unpack_record
 from galewatch.log.entries import Kind
-from galewatch.log.generation import MOVED, RESTORED
+from galewatch.log.ledger.generation import MOVED, RESTORED
 from galewatch.log.messages import Append
 from tests.log.stage import MemoryDisk, Stage
 

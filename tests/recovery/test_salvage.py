@@ -10,12 +10,12 @@ import zstandard
 
 from galewatch.errors import InvalidInput
 from galewatch.log import records, segment
-from galewatch.log.attestations import Seal
 from galewatch.log.entries import Batch, Entry, Kind
-from galewatch.log.ledger import Ledger
+from galewatch.log.ledger.attestations import Seal
+from galewatch.log.ledger.ledger import Ledger
+from galewatch.log.ledger.tokens import Grant, Tokens
 from galewatch.log.segment import Segment
-from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
-from galewatch.log.tokens import Grant, Tokens
+from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
 from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import salvage
 

@@ -11,9 +11,9 @@ import pytest
 from galewatch.errors import InvalidInput
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gateway.columns import Columns, numbers_of
-from galewatch.log.generation import FOREBEARS_KEPT, successor, tag
-from galewatch.log.ledger import Members
+from galewatch.gateway.intake.columns import Columns, numbers_of
+from galewatch.log.ledger.generation import FOREBEARS_KEPT, successor, tag
+from galewatch.log.ledger.ledger import Members
 from tests.gate.rig import Rig
 
 

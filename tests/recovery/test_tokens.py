@@ -7,7 +7,7 @@ import pytest
 from galewatch.cli.recover import recover
 from galewatch.cluster.config import Cluster, load_cluster, token_digest
 from galewatch.cluster.folder import parse_machines, write_cluster
-from galewatch.log.tokens import Grant, Tokens, after
+from galewatch.log.ledger.tokens import Grant, Tokens, after
 from tests.recovery.test_salvage import LOG, folder, salvaged
 
 

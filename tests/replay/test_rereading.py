@@ -6,7 +6,7 @@ import pytest
 import yaml
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.ingest import otlp, remote_write
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.series import SeriesReader

@@ -2,15 +2,15 @@
 
 import numpy as np
 
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.variants import Origin, variant
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need, World
-from galewatch.replica.summaries import Summaries
-from galewatch.replica.suspects import Surveyor
-from galewatch.replica.weighing import weigh
+from galewatch.replica.causes.summaries import Summaries
+from galewatch.replica.causes.suspects import Surveyor
+from galewatch.replica.causes.weighing import weigh
 
 POLICY = parse_policy(default_policy_text())
 STEP_S, BAD, WEAK = 0.1, 0.3, 0.035

@@ -5,19 +5,19 @@ from importlib.resources import files
 import msgspec
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Observed
 from galewatch.evidence.retraction import Retraction, retract
-from galewatch.evidence.samples import Samples
 from galewatch.gate.records import Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import parse_policy
 from galewatch.policy.world import Need, World
-from galewatch.replica.beliefs import Beliefs
-from galewatch.replica.deltas import Delta, Excerpt
-from galewatch.replica.divergence import Fingerprints, settle
+from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.repair.deltas import Delta, Excerpt
+from galewatch.replica.repair.divergence import Fingerprints, settle
 from tests.cluster import small_inventory
 from tests.evidence.stage import Notes
 

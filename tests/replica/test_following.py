@@ -5,16 +5,16 @@ import random
 import msgspec
 import pytest
 
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.server.feed import Feeds
-from galewatch.gate.server.opening import captured, compress, opening, read_opening
+from galewatch.gate.dealer.feed import Feeds
+from galewatch.gate.dealer.opening import captured, compress, opening, read_opening
 from galewatch.policy import slots
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
 from galewatch.replica.reasoner import Conclusion, Seat
-from galewatch.replica.shares import Dealer, Share
-from galewatch.replica.stances import Stances
+from galewatch.replica.server.shares import Dealer, Share
+from galewatch.replica.voting.stances import Stances
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
 

@@ -10,7 +10,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.replica.stances import Stances
+from galewatch.replica.voting.stances import Stances
 
 
 class Fleet(Rehearsal):

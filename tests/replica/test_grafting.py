@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence.facts import Fact
+from galewatch.evidence.facts.facts import Fact
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import Need
-from galewatch.replica.deltas import Delta, Outcome, graft
-from galewatch.replica.divergence import DELTAS_MAX
+from galewatch.replica.repair.deltas import Delta, Outcome, graft
+from galewatch.replica.repair.divergence import DELTAS_MAX
 from tests.replica.scribe import Scribe, distance, held
 
 

@@ -109,7 +109,7 @@ def test_a_bad_retraction_is_refused_with_its_cause(cluster, body, cause):
 FORGETFUL = """
 import pathlib, sys
 if "replicas" in sys.orig_argv and pathlib.Path(__file__).with_name("forget").exists():
-    from galewatch.replica.beliefs import Beliefs
+    from galewatch.replica.beliefs.beliefs import Beliefs
     restore = Beliefs.restore
     Beliefs.restore = lambda beliefs, saved, *more: (saved.facts.clear(), restore(beliefs, saved, *more))
 """

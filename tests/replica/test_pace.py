@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from galewatch.policy.world import Need
-from galewatch.replica.surroundings import SURVEY_APART_S_MAX, SURVEYS_AT_ONCE, Pace
+from galewatch.replica.causes.surroundings import SURVEY_APART_S_MAX, SURVEYS_AT_ONCE, Pace
 
 NEEDS = [Need("rollback_deploy", f"s{number}") for number in range(2000)]
 

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.server.opening import opening
+from galewatch.gate.dealer.opening import opening
 from galewatch.lab.replay.rehearsal import NAME
-from galewatch.replica.stances import Stances
-from galewatch.replica.summaries import Summaries
-from galewatch.replica.suspects import Surveyor
+from galewatch.replica.causes.summaries import Summaries
+from galewatch.replica.causes.suspects import Surveyor
+from galewatch.replica.voting.stances import Stances
+from tests.replica.causes.test_causes import Shop
 from tests.replica.outages import Scene
-from tests.replica.test_causes import Shop
 
 USUAL, FAINT = 0.001, 0.018
 S1 = Culprit("dependency", "s1")

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.replica.worker import Worker
+from galewatch.replica.server.worker import Worker
 
 
 class Rebuffed(Worker):

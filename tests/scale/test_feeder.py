@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Unavailable
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api as gate_api
 from galewatch.policy.world import World
 from galewatch.replica import api
-from galewatch.replica.feeder import Feeder
-from galewatch.replica.subscriber import Subscriber
+from galewatch.replica.server.feeder import Feeder
+from galewatch.replica.server.subscriber import Subscriber
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
 
@@ -85,7 +85,7 @@ class Scene(Rig):
 
 @pytest.fixture(autouse=True)
 def no_lingering(monkeypatch):
-    monkeypatch.setattr("galewatch.evidence.passes.LINGER_S", 0)
+    monkeypatch.setattr("galewatch.log.passes.LINGER_S", 0)
 
 
 def rows(runs):
@@ -98,9 +98,9 @@ def rows(runs):
 
 @pytest.mark.parametrize("seed", range(8))
 def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins(seed, monkeypatch):
-    monkeypatch.setattr("galewatch.evidence.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
-    monkeypatch.setattr("galewatch.replica.shares.READERS_MAX", [1, 32][seed // 2 % 2])
-    monkeypatch.setattr("galewatch.evidence.passes.THREAD_EVENTS_MIN", [0, 10**6][seed // 4])
+    monkeypatch.setattr("galewatch.evidence.frames.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
+    monkeypatch.setattr("galewatch.replica.server.shares.READERS_MAX", [1, 32][seed // 2 % 2])
+    monkeypatch.setattr("galewatch.log.passes.THREAD_EVENTS_MIN", [0, 10**6][seed // 4])
     scene = Scene(seed)
 
     async def script():
@@ -125,7 +125,7 @@ def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins
 
 @pytest.mark.parametrize(("limit", "value"), [("QUEUED_BYTES_MAX", 5000), ("QUEUED_S_MAX", 0.5)])
 def test_a_worker_that_stops_pulling_loses_its_share_and_no_other_does(limit, value, monkeypatch):
-    monkeypatch.setattr(f"galewatch.replica.shares.{limit}", value)
+    monkeypatch.setattr(f"galewatch.replica.server.shares.{limit}", value)
     scene = Scene()
 
     async def script():
@@ -225,7 +225,7 @@ def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_a_worker_borrows_a_feeder_and_goes_home_with_no_event_lost_or_repeated(seed, monkeypatch):
-    monkeypatch.setattr("galewatch.replica.subscriber.GO_HOME_EVERY_S", 0)
+    monkeypatch.setattr("galewatch.replica.server.subscriber.GO_HOME_EVERY_S", 0)
     scene = Scene(seed, members=3)
     home, broken, away = scene.members
 

@@ -7,7 +7,7 @@ import pytest
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port
-from galewatch.gateway.pace import UNFOLDED_EVENTS_MAX, Pace
+from galewatch.gateway.intake.pace import UNFOLDED_EVENTS_MAX, Pace
 
 MACHINES = 20
 QUARTER = UNFOLDED_EVENTS_MAX // MACHINES // 4

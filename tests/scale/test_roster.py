@@ -1,9 +1,9 @@
 """Placement, healing and fencing, on the roster alone."""
 
 from galewatch.cluster.config import ZONES, Machine
-from galewatch.gate.clock import Clock
 from galewatch.gate.records import Enlist, Join, Report
-from galewatch.gate.roster import GONE_AFTER_S, TURN_S_MAX, Roster
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.roster import GONE_AFTER_S, TURN_S_MAX, Roster
 
 GROUPS = [f"g{number:03}" for number in range(120)]
 

@@ -3,10 +3,10 @@
 import pytest
 
 from galewatch.cluster.config import Machine
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records, work
+from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.server.dispatch import Dispatcher
-from galewatch.gate.server.feed import Feeds
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 
@@ -96,7 +96,7 @@ def test_a_feed_opened_between_rounds_gets_only_what_follows(zone):
 
 
 def test_a_worker_that_stops_collecting_loses_its_feed_and_no_other_does(zone, monkeypatch):
-    monkeypatch.setattr("galewatch.gate.server.feed.QUEUED_EVENTS_MAX", 100)
+    monkeypatch.setattr("galewatch.gate.dealer.feed.QUEUED_EVENTS_MAX", 100)
     idle, busy = (zone.feeds.open(name, "s") for name in ("n1", "n2"))
     for _ in range(40):
         zone.fail(*HOSTS)

@@ -10,12 +10,12 @@ import pytest
 from galewatch.cluster.config import ReasonerSettings, Site
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
+from galewatch.gate.dealer.opening import read_opening
 from galewatch.gate.records import Join
-from galewatch.gate.server.opening import read_opening
 from galewatch.log.client import LogClient
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica.reasoner import SeededReasoner
-from galewatch.replica.stances import Stances
+from galewatch.replica.voting.stances import Stances
 from tests.cluster import QUICK, running_cluster, samples, webhook
 from tests.programs import eventually
 

@@ -11,7 +11,7 @@ import pytest
 from galewatch.cluster import roster
 from galewatch.cluster.config import Port
 from galewatch.cluster.roster import Roster
-from galewatch.gateway import machines
+from galewatch.gateway.api import machines
 from galewatch.node.peers import Peers
 from galewatch.wire import machine
 from galewatch.wire.fanout import Fanout

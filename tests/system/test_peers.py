@@ -11,7 +11,7 @@ import pytest
 from galewatch.cluster import roster
 from galewatch.cluster.config import PORTS_PER_MACHINE, Cluster, Machine, Port, Site
 from galewatch.cluster.roster import Roster
-from galewatch.gateway import machines
+from galewatch.gateway.api import machines
 from galewatch.lab.bench.ports import free_ports
 from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, Peers
 from galewatch.wire import machine

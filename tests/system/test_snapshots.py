@@ -11,9 +11,10 @@ import pytest
 
 from galewatch.cluster import roster
 from galewatch.cluster.config import Port, Site
-from galewatch.gate.clock import DOWN_S
-from galewatch.log import records, sightings
-from galewatch.log.sightings import Sighting
+from galewatch.gate.state.clock import DOWN_S
+from galewatch.log import records
+from galewatch.log.archive import sightings
+from galewatch.log.archive.sightings import Sighting
 from galewatch.wire import machine
 from galewatch.wire.rpc import Server
 from tests.cluster import running_cluster, samples, webhook

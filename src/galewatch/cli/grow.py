@@ -22,7 +22,7 @@ from galewatch.client import Client
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings, load_cluster
 from galewatch.cluster.folder import parse_machine, write_cluster, write_file
 from galewatch.errors import InvalidInput
-from galewatch.gateway.machines import Listed
+from galewatch.gateway.api.machines import Listed
 
 POLL_S = 0.5
 FORMER = "former.json"

@@ -19,8 +19,8 @@ from galewatch.cluster.config import (
 from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
 from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
-from galewatch.gate.controls import check_tenants
-from galewatch.gateway import settings
+from galewatch.gate.state.controls import check_tenants
+from galewatch.gateway.backend import settings
 from galewatch.policy.inventory import Inventory, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.schema import Policy

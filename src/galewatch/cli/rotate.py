@@ -18,8 +18,8 @@ from galewatch.cluster.folder import write_cluster
 from galewatch.cluster.rotation import LAST_STEP, Rotation
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Role
-from galewatch.gateway.machines import Credentials, Listed
-from galewatch.log.tokens import FIRST_TOKEN
+from galewatch.gateway.api.machines import Credentials, Listed
+from galewatch.log.ledger.tokens import FIRST_TOKEN
 
 POLL_S = 0.5
 ANSWER_S = 3.0

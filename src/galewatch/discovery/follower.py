@@ -21,8 +21,8 @@ from galewatch.discovery.source import Deploy, Found, Source, SourceFailed
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out

@@ -19,24 +19,26 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence import backlog, edits, facts, forerunners, renames, repeats, silence
-from galewatch.evidence.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.allowance import Allowance
-from galewatch.evidence.census import Censuses
-from galewatch.evidence.conditions import Moment, Reading, State, reading_of
-from galewatch.evidence.deploys import Deploys
-from galewatch.evidence.doubles import Doubles
-from galewatch.evidence.early import EARLY_S_MAX, Awaited, Dropped, Early, WaitingRoom, spellings
-from galewatch.evidence.facts import Facts
-from galewatch.evidence.histories import Histories
-from galewatch.evidence.holes import Hole
-from galewatch.evidence.ledger import BLANK, Ledger
-from galewatch.evidence.releases import UNKNOWN, Notice
-from galewatch.evidence.rollouts import Rollouts
-from galewatch.evidence.samples import Resolver, Samples
-from galewatch.evidence.tables import StoredTable, Tables
-from galewatch.evidence.unlisted import Gap, Newcomer, Rations, Unlisted
-from galewatch.evidence.variants import EARLY, UNLABELLED, Origin, family_of, origin_of
+from galewatch.evidence.conditions import edits, forerunners, silence
+from galewatch.evidence.conditions.conditions import Moment, Reading, State, reading_of
+from galewatch.evidence.conditions.tables import StoredTable, Tables
+from galewatch.evidence.deploys import backlog, repeats
+from galewatch.evidence.deploys.census import Censuses
+from galewatch.evidence.deploys.deploys import Deploys
+from galewatch.evidence.deploys.histories import Histories
+from galewatch.evidence.deploys.holes import Hole
+from galewatch.evidence.deploys.ledger import BLANK, Ledger
+from galewatch.evidence.deploys.releases import UNKNOWN, Notice
+from galewatch.evidence.deploys.rollouts import Rollouts
+from galewatch.evidence.deploys.unlisted import Gap, Newcomer, Rations, Unlisted
+from galewatch.evidence.facts import facts, renames
+from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
+from galewatch.evidence.facts.doubles import Doubles
+from galewatch.evidence.facts.early import EARLY_S_MAX, Awaited, Dropped, Early, WaitingRoom, spellings
+from galewatch.evidence.facts.facts import Facts
+from galewatch.evidence.frames.samples import Resolver, Samples
+from galewatch.evidence.frames.variants import EARLY, UNLABELLED, Origin, family_of, origin_of
 from galewatch.log.entries import Entry
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers

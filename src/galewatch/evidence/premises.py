@@ -11,9 +11,8 @@ from collections.abc import Sequence
 import msgspec
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.census import NARROW_SERIES_MAX, Census, Instance
-from galewatch.evidence.observations import Observations
-from galewatch.evidence.releases import (
+from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census, Instance
+from galewatch.evidence.deploys.releases import (
     Notice,
     Release,
     Rollback,
@@ -23,6 +22,7 @@ from galewatch.evidence.releases import (
     latest_coming,
     without_echoes,
 )
+from galewatch.evidence.observations import Observations
 from galewatch.policy.schema import Action, Params, share_of
 from galewatch.policy.world import Need
 

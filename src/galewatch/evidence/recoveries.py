@@ -9,10 +9,10 @@ import math
 from collections.abc import Iterable, Iterator
 from functools import reduce
 
-from galewatch.evidence.census import Census
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.deploys.traces import Trace, traces_of
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.retraction import Retraction
-from galewatch.evidence.traces import Trace, traces_of
 from galewatch.native.layouts import CLEAR, FIRING
 
 Span = tuple[float, float]

@@ -25,8 +25,8 @@ from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
 from galewatch.actuators.pager import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.actions import Act
 from galewatch.gate.records import Claim, Learnt, Result
+from galewatch.gate.state.actions import Act
 from galewatch.gate.work import Work
 
 TURN_S = 0.5

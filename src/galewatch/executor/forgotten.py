@@ -1,7 +1,7 @@
 """Compares a target's memory of an earlier action with the log's.
 
-A target outlives snapshots of the members, as a worker or the archive does (`log/sightings.py`). If it bears
-an action of this generation that the log lacks, the log has gone back, and may have lost a stop too.
+A target outlives snapshots of the members, as a worker or the archive does (`log/archive/sightings.py`). If
+it bears an action of this generation that the log lacks, the log has gone back, and may have lost a stop too.
 """
 
 import contextlib
@@ -12,8 +12,8 @@ from galewatch.actuators.base import Withheld
 from galewatch.actuators.fence import given_at
 from galewatch.errors import Unavailable
 from galewatch.gate import api
-from galewatch.gate.actions import Act, number_of
 from galewatch.gate.client import GateClient
+from galewatch.gate.state.actions import Act, number_of
 from galewatch.log.client import LogClient
 
 

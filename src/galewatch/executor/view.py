@@ -15,9 +15,9 @@ from galewatch.cluster.config import Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records, work
 from galewatch.gate.client import GateClient
-from galewatch.log import restraints
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
+from galewatch.log.ledger import restraints
 
 STEP_GAP_S = 0.004
 """For each machine, so that all executors together append at most 250 records a second."""

@@ -6,14 +6,14 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
+from galewatch.evidence.deploys.releases import Standard
+from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
 from galewatch.evidence.premises import Standing
-from galewatch.evidence.releases import Standard
-from galewatch.evidence.samples import PackedSamples
-from galewatch.gate.actions import Act
-from galewatch.gate.controls import Controls
-from galewatch.gate.memory import Answer, Retracted
-from galewatch.gate.pages import Page
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.memory import Answer, Retracted
+from galewatch.gate.state.pages import Page
 from galewatch.gate.support import Mood
 from galewatch.policy.catalog import Catalog, Naming
 from galewatch.policy.schema import Labels, Policy, Signal, Subject, Target

@@ -13,8 +13,8 @@ from galewatch.gate.arbiter.arbiter import ArbiterState
 from galewatch.gate.arbiter.cases import Case
 from galewatch.gate.lasting import Watch
 from galewatch.gate.levels import QUIET
-from galewatch.gate.memory import Memory
-from galewatch.gate.partition.shard import ShardState
+from galewatch.gate.shard.shard import ShardState
+from galewatch.gate.state.memory import Memory
 from galewatch.gate.timers import NEVER
 from galewatch.policy.slots import Numbering
 

@@ -14,10 +14,10 @@ import xxhash
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
-from galewatch.gate.memory import Answer
-from galewatch.log.basis import Basis
+from galewatch.gate.state.memory import Answer
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Appended, Kind, Stored
+from galewatch.log.ledger.basis import Basis
 from galewatch.wire.methods import Rep, Req
 from galewatch.wire.rpc import Link, Method, NotSent
 

@@ -18,27 +18,27 @@ import msgspec
 
 from galewatch.capture import Parts
 from galewatch.errors import Refusal
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import retract
-from galewatch.evidence.samples import Samples
-from galewatch.evidence.upgrade_debts import await_scopes
+from galewatch.evidence.unlabelled import await_scopes
 from galewatch.gate import checkpoint as checkpoints
 from galewatch.gate import hindsight, lasting, records, retractions
-from galewatch.gate.actions import Act
-from galewatch.gate.answers import Answers
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.checkpoint import Checkpoint, Effect
-from galewatch.gate.clock import DOWN_S, Moment
-from galewatch.gate.controls import check_tenants
 from galewatch.gate.levels import Batch, Level, joined_targets
-from galewatch.gate.memory import Answer, Memory, Retracted, remember
 from galewatch.gate.output import Output, Revision, Step
-from galewatch.gate.pages import Cause
-from galewatch.gate.partition.shard import Layout, Shard
-from galewatch.log.attestations import Mark
+from galewatch.gate.shard.shard import Layout, Shard
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.answers import Answers
+from galewatch.gate.state.clock import DOWN_S, Moment
+from galewatch.gate.state.controls import check_tenants
+from galewatch.gate.state.memory import Answer, Memory, Retracted, remember
+from galewatch.gate.state.pages import Cause
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.attestations import Mark
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched

@@ -8,9 +8,9 @@ from galewatch.evidence.premises import Premises
 from galewatch.evidence.recoveries import has_recovered_since
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.arbiter.arbiter import Arbiter
-from galewatch.gate.memory import Memory
-from galewatch.gate.pages import Cause
-from galewatch.gate.partition.watches import is_recovery
+from galewatch.gate.shard.watches import is_recovery
+from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.pages import Cause
 
 
 def restore_vetoes(retraction: Retraction, seen: Observations, arbiter: Arbiter, memory: Memory) -> None:

@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.evidence.losses import Loss
+from galewatch.evidence.deploys.losses import Loss
+from galewatch.evidence.deploys.redeploys import Repeat
+from galewatch.evidence.deploys.releases import Notice
 from galewatch.evidence.premises import Symptoms
-from galewatch.evidence.redeploys import Repeat
-from galewatch.evidence.releases import Notice
 from galewatch.gate.support import Tally
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Target

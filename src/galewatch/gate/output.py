@@ -3,10 +3,10 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from galewatch.evidence.samples import Samples
-from galewatch.gate.actions import Act
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.decisions import Decision
-from galewatch.gate.memory import Retracted
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.memory import Retracted
 from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, Need
 

@@ -9,16 +9,16 @@ import msgspec
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
 from galewatch.evidence.causes import Culprit
-from galewatch.evidence.frame import zstd
+from galewatch.evidence.frames.frame import zstd
 from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Entry
-from galewatch.log.orders import FORMAT as FORMAT
-from galewatch.log.orders import Order as Order
-from galewatch.log.orders import Tagged as Tagged
-from galewatch.log.orders import pack_record as pack_record
-from galewatch.log.tokens import Grant as Grant
-from galewatch.log.tokens import Revoke as Revoke
-from galewatch.log.tokens import Role as Role
+from galewatch.log.ledger.orders import FORMAT as FORMAT
+from galewatch.log.ledger.orders import Order as Order
+from galewatch.log.ledger.orders import Tagged as Tagged
+from galewatch.log.ledger.orders import pack_record as pack_record
+from galewatch.log.ledger.tokens import Grant as Grant
+from galewatch.log.ledger.tokens import Revoke as Revoke
+from galewatch.log.ledger.tokens import Role as Role
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.schema import Params, Policy, Target
 from galewatch.policy.world import Need, target_key

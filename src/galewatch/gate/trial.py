@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.memory import Answer
+from galewatch.gate.state.memory import Answer
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import World
 

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from galewatch.gate.actions import Act
-from galewatch.gate.pages import Page
 from galewatch.gate.records import SettingName
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.pages import Page
 from galewatch.wire.rpc import Method
 
 

@@ -7,11 +7,9 @@ import time
 from aiohttp import web
 
 from galewatch.cluster.config import Port, Site
-from galewatch.gateway import (
-    bodies,
+from galewatch.gateway import console
+from galewatch.gateway.api import (
     configuration,
-    connections,
-    console,
     controls,
     decisions,
     events,
@@ -25,12 +23,13 @@ from galewatch.gateway import (
     telemetry,
     why,
 )
-from galewatch.gateway.backend import Backend
-from galewatch.gateway.garbage import Garbage
-from galewatch.gateway.haste import Haste
-from galewatch.gateway.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
-from galewatch.gateway.intake import Intake
-from galewatch.gateway.transfers import Room, Transfers
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.http import bodies, connections
+from galewatch.gateway.http.garbage import Garbage
+from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
+from galewatch.gateway.http.transfers import Room, Transfers
+from galewatch.gateway.intake.haste import Haste
+from galewatch.gateway.intake.intake import Intake
 
 ROUTES = [
     configuration.routes,

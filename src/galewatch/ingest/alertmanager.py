@@ -11,8 +11,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.index import ALERTS
-from galewatch.evidence.variants import Origin
+from galewatch.evidence.frames.index import ALERTS
+from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, check_size
 from galewatch.ingest.nesting import prune

@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
-from galewatch.evidence.frame import Rows
-from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.variants import ENDED, MARKS, Origin
+from galewatch.evidence.frames.frame import Rows
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.variants import ENDED, MARKS, Origin
 from galewatch.ingest import limits, provenance
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.disputes import Dispute

@@ -17,7 +17,7 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import Metric, MetricsData
 from opentelemetry.proto.resource.v1.resource_pb2 import Resource
 
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.variants import ENDED, GAP, Origin
+from galewatch.evidence.frames.variants import ENDED, GAP, Origin
 from galewatch.ingest import provenance
 from galewatch.ingest.collector import Collected, Collector, no_version
 from galewatch.ingest.limits import (

@@ -17,7 +17,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.variants import Origin
+from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.series import SAMPLED, UP, Traits
 from galewatch.native.library import Floats, Integers
 

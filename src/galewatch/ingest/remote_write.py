@@ -13,7 +13,7 @@ import numpy as np
 from google.protobuf import descriptor_pb2, descriptor_pool, message, message_factory
 
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.evidence.variants import ENDED, Origin
+from galewatch.evidence.frames.variants import ENDED, Origin
 from galewatch.ingest import provenance
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import (

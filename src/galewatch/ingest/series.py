@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.variants import Origin, kinship, scoped, variant
+from galewatch.evidence.frames.variants import Origin, kinship, scoped, variant
 from galewatch.ingest import limits, provenance
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee

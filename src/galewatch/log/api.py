@@ -3,15 +3,15 @@
 import msgspec
 
 from galewatch.cluster.config import Machine, Site
-from galewatch.log.attestations import Attested
-from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
-from galewatch.log.ledger import Members
+from galewatch.log.ledger.attestations import Attested
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.ledger import Members
+from galewatch.log.ledger.tokens import Tokens
 from galewatch.log.messages import Holdings, Message
 from galewatch.log.requests import Declined
 from galewatch.log.segment import Span
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
-from galewatch.log.tokens import Tokens
 from galewatch.wire.rpc import Method, Topic
 
 PATIENCE_S = 2.3

@@ -11,13 +11,13 @@ from galewatch.cluster.config import ZONES, Machine, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.archive_setting import ArchiveChange
-from galewatch.log.attestations import Attested
-from galewatch.log.basis import Basis
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
-from galewatch.log.ledger import Members
+from galewatch.log.ledger.attestations import Attested
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.ledger import Members
+from galewatch.log.ledger.tokens import Tokens, pack_restatement
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
-from galewatch.log.tokens import Tokens, pack_restatement
 from galewatch.wire.rpc import Method
 
 T = TypeVar("T")

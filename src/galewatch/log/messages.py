@@ -5,7 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.log.entries import Entry
-from galewatch.log.ledger import Members
+from galewatch.log.ledger.ledger import Members
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 

@@ -13,8 +13,8 @@ from typing import NamedTuple
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
-from galewatch.log.basis import Outdated
 from galewatch.log.entries import Kind
+from galewatch.log.ledger.basis import Outdated
 from galewatch.wire.rpc import Link, NotSent
 
 _SLOW_S = 0.1

@@ -10,7 +10,7 @@ enum { END = 0, CHANGED = 1, REVISED = 2, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SE
 // instance that has left.
 enum { IGNORED = -1, STATED = -2, DEPARTED = -3 };
 
-// The marks on a row of a frame, and the variants that are special. See evidence/variants.py.
+// The marks on a row of a frame, and the variants that are special. See evidence/frames/variants.py.
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
@@ -79,7 +79,7 @@ static inline bool another_owes(const struct table *t, const struct row *row) {
 static inline bool awaits_labels(const struct row *row) { return row->flags & POOLED && (row->pod || row->heard <= row->until); }
 
 // Whether an earlier release would have filed a sample in this row: it ignored the labels of plain events, and
-// OTLP's scopes. See `scoped` in evidence/variants.py.
+// OTLP's scopes. See `scoped` in evidence/frames/variants.py.
 static inline bool was_pooled_in(const struct row *row, const struct sample *s) {
     if (row->pod != s->pod || is_alert(s->variant)) return false;
     if (ORIGIN(row->variant) == PLAIN) return ORIGIN(s->variant) == PLAIN && (!row->variant || row->flags & HEIR);

@@ -17,7 +17,7 @@
 // NEITHER is for a value between the thresholds, or none.
 enum { CLEAR, FIRING, UNKNOWN, NEITHER };
 
-// Who sent a variant, and its other parts. See evidence/variants.py.
+// Who sent a variant, and its other parts. See evidence/frames/variants.py.
 enum { PLAIN, SCRAPE, RULE, ALERT };
 #define ORIGIN(variant) ((variant) & 3)
 #define REPLICA(variant) ((variant) >> 2 & 0x3FFF)

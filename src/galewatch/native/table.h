@@ -30,7 +30,7 @@ enum {
     OWES = 32,  // It fires, or has been unknown ever since it did.
     MOVED = 64,  // Another variant has taken it over, and has yet to file a sample.
     APART = 128,  // It read healthy while one of its family read bad, so it measures something else.
-    POOLED = 256,  // An earlier release may have filed several series in it. See evidence/upgrade_debts.py.
+    POOLED = 256,  // An earlier release may have filed several series in it. See evidence/unlabelled.py.
     HEIR = 512,  // One of those has taken it over with a debt, which may be another's. With POOLED: none may.
     BY_HOST = 1024,  // Its instance is listed, and its samples do not name it.
     OUTRUN = 2048,  // It owes, and a successor has had a whole run since it was last heard.

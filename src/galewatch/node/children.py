@@ -16,9 +16,9 @@ log = logging.getLogger(__name__)
 
 MODULES = {
     "machine": "galewatch.node.supervisor",
-    "log": "galewatch.log.server",
+    "log": "galewatch.log.server.process",
     "gate": "galewatch.gate.server.process",
-    "replicas": "galewatch.replica.worker",
+    "replicas": "galewatch.replica.server.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",
     "discovery": "galewatch.discovery.process",

@@ -1,13 +1,13 @@
-"""A worker's memory of the log, which outlives snapshots of the members. See `log/sightings.py`."""
+"""A worker's memory of the log, which outlives snapshots of the members. See `log/archive/sightings.py`."""
 
 import asyncio
 import contextlib
 
 from galewatch.cluster.config import Site
 from galewatch.cluster.folder import write_file
-from galewatch.log import sightings
+from galewatch.log.archive import sightings
+from galewatch.log.archive.sightings import Lookout, Sighting
 from galewatch.log.client import LogClient
-from galewatch.log.sightings import Lookout, Sighting
 
 
 class WorkersLookout:

@@ -22,7 +22,7 @@ from galewatch.cluster.folder import sync, write_file
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Kind
-from galewatch.log.generation import pack_record
+from galewatch.log.ledger.generation import pack_record
 from galewatch.trouble import Trouble
 
 log = logging.getLogger(__name__)

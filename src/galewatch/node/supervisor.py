@@ -18,8 +18,9 @@ from typing import NoReturn
 
 from galewatch.cluster import certificates
 from galewatch.cluster.config import STARTED_WITH, Port, Site
-from galewatch.gate.released import old_folder, old_settings
-from galewatch.log import sightings
+from galewatch.gate.upgrade import old_folder
+from galewatch.gate.upgrade.from_0_4 import old_settings
+from galewatch.log.archive import sightings
 from galewatch.node import children
 from galewatch.node.children import Child
 from galewatch.node.lookout import WorkersLookout

@@ -15,11 +15,11 @@ from typing import BinaryIO
 from galewatch.cluster.folder import sync
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
-from galewatch.log.disk import PARTIAL
-from galewatch.log.ledger import Ledger
+from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.log.survey import IDENTITY, PROMISES, SNAPSHOT
+from galewatch.log.storage.disk import PARTIAL
+from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT
 
 
 def back_up(data: Path, backup: Path) -> None:

@@ -18,7 +18,7 @@ from galewatch.cluster.config import Site
 from galewatch.cluster.folder import copy_tree, sync
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records
-from galewatch.log.survey import PROMISES, Promises
+from galewatch.log.storage.survey import PROMISES, Promises
 from galewatch.recovery.lock import in_turn
 
 log = logging.getLogger(__name__)

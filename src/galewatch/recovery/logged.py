@@ -11,7 +11,7 @@ from galewatch.errors import Malformed
 from galewatch.gate import records
 from galewatch.gate.history import snapshot
 from galewatch.log.entries import Entry
-from galewatch.log.orders import type_of
+from galewatch.log.ledger.orders import type_of
 from galewatch.recovery.remains import entries_in
 from galewatch.recovery.salvage import Salvage, snapshot_of
 

@@ -20,12 +20,12 @@ from galewatch.gate.history import files
 from galewatch.gate.records import Grant, NewGeneration, Record, Role, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.generation import successor
-from galewatch.log.ledger import Members
+from galewatch.log.ledger.generation import successor
+from galewatch.log.ledger.ledger import Members
+from galewatch.log.ledger.tokens import FIRST_TOKEN
 from galewatch.log.settings import Settings
-from galewatch.log.survey import PROMISES, SNAPSHOT, Promises, open_name
-from galewatch.log.tail import Tail
-from galewatch.log.tokens import FIRST_TOKEN
+from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
+from galewatch.log.storage.tail import Tail
 from galewatch.recovery.salvage import Salvage
 
 AUTHOR = "recover"

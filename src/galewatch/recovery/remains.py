@@ -7,10 +7,10 @@ from pathlib import Path
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger import Ledger, members_in
+from galewatch.log.ledger.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.log.survey import SNAPSHOT
+from galewatch.log.storage.survey import SNAPSHOT
 from galewatch.recovery.install import PARTS, origin
 
 

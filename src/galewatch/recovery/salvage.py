@@ -18,14 +18,14 @@ from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files
-from galewatch.gate.released import old_folder
+from galewatch.gate.upgrade import old_folder
 from galewatch.log import segment
-from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry
-from galewatch.log.ledger import ORIGIN, Ledger, Members
+from galewatch.log.ledger.attestations import Attested, Seal
+from galewatch.log.ledger.ledger import ORIGIN, Ledger, Members
+from galewatch.log.ledger.tokens import Tokens
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
-from galewatch.log.tokens import Tokens
 from galewatch.recovery.remains import Remains, entries_in
 
 

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from galewatch.replica.divergence import Comparison, View
-from galewatch.replica.exchange import Offer
+from galewatch.replica.repair.divergence import Comparison, View
+from galewatch.replica.repair.exchange import Offer
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 

@@ -13,8 +13,8 @@ from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.causes import Culprit
 from galewatch.policy.schema import Action, Name, Number, Params, Text
 from galewatch.policy.world import Need
+from galewatch.replica.causes.weighing import Suspect, weigh
 from galewatch.replica.lineage import Belief, Recent
-from galewatch.replica.weighing import Suspect, weigh
 
 TRACE_LINES_MAX, LINE_CHARACTERS_MAX = 50, 500
 SHARED_ERROR_S = 60

@@ -22,7 +22,7 @@ def plant_in_gate(name):
     from galewatch.gate.history import rows
     from galewatch.gate.server import fold, handover, suspects
     from galewatch.log.client import LogClient
-    from galewatch.log.disk import Folder
+    from galewatch.log.storage.disk import Folder
 
     fold.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
     fold.PERIODS_APART_MAX = 1

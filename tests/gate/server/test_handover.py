@@ -15,7 +15,7 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.rows import History
 from galewatch.gate.records import RULES
 from galewatch.gate.server.handover import HandOver
-from galewatch.log.attestations import Attested, Seal, Waiting
+from galewatch.log.ledger.attestations import Attested, Seal, Waiting
 from tests.gate.server.test_marks import Log
 
 

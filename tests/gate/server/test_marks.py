@@ -11,8 +11,8 @@ from galewatch.gate.output import Output, Step
 from galewatch.gate.server import confirmer
 from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
-from galewatch.log.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
 
 
 def entry(index, kind=Kind.TICK, payload=b"", steady=0.0):

@@ -13,9 +13,9 @@ from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
-from galewatch.gate.server import names
-from galewatch.gate.server.names import RecentNames
-from galewatch.gateway.names import Names
+from galewatch.gate.dealer import names
+from galewatch.gate.dealer.names import RecentNames
+from galewatch.gateway.backend.names import Names
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Latest
 from galewatch.policy.catalog import STRAY, Catalog

@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
+from galewatch.evidence.deploys.releases import current_release
 from galewatch.evidence.premises import AGENT
-from galewatch.evidence.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
-from galewatch.gate.clock import Clock
-from galewatch.gate.pages import Cause
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Budget, Rate
 from galewatch.policy.world import Need, World, split_key

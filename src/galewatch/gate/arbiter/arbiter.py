@@ -3,7 +3,6 @@
 import msgspec
 
 from galewatch.gate import records
-from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.aftercare import Aftercare
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.expiry import Expiry
@@ -13,14 +12,15 @@ from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
 from galewatch.gate.arbiter.requests import Requests
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.arbiter.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.levels import Batch, Level, Silence, needs_touched
-from galewatch.gate.memory import Memory
-from galewatch.gate.pages import Cause, Pages
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched

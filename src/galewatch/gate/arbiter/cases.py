@@ -19,8 +19,8 @@ from typing import Literal
 import msgspec
 
 from galewatch.gate.arbiter.holdings import is_budget_queue
-from galewatch.gate.arbiter.sequence import Slot
 from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.state.sequence import Slot
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.world import Need
 

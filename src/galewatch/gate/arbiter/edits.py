@@ -12,8 +12,8 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.targets import Spent, TargetState
-from galewatch.gate.controls import Controls
 from galewatch.gate.records import SetMode
+from galewatch.gate.state.controls import Controls
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import split_key
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.targets import Departure, Spent, Targets, TargetState, Window
-from galewatch.gate.clock import Clock, Moment
-from galewatch.gate.pages import Cause
+from galewatch.gate.state.clock import Clock, Moment
+from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Budget, Target, bears_on, counted_kinds
 from galewatch.policy.world import World, split_key

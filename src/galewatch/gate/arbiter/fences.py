@@ -8,8 +8,8 @@ cluster or generation starts its ranks from the clock, and so above all that a t
 """
 
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
-from galewatch.gate.actions import Act
-from galewatch.gate.memory import Memory, remember
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.memory import Memory, remember
 
 RANKS_SINCE = 1_700_000_000
 """Counted from here, a Unix second is a rank that fits a signed 64-bit fence."""

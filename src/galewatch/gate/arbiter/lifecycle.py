@@ -18,19 +18,19 @@ from msgspec.structs import replace
 
 from galewatch.actuators.base import BLOCKED
 from galewatch.actuators.credentials import address_of, place_of
+from galewatch.evidence.deploys.releases import Rollback, current_release
 from galewatch.evidence.premises import AGENT, Plan, plan
-from galewatch.evidence.releases import Rollback, current_release
-from galewatch.gate.actions import ATTEMPTS_MAX, Act, State
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
 from galewatch.gate.arbiter.vetoes import UNAPPROVED, Vetoes
 from galewatch.gate.decisions import Ordered
-from galewatch.gate.memory import Memory
-from galewatch.gate.pages import Cause, Pages
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
+from galewatch.gate.state.actions import ATTEMPTS_MAX, Act, State
+from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import COUNT_MAX
 from galewatch.policy.world import Need, World

@@ -7,14 +7,14 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
-from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import OTHER_CAUSE, SOURCE_QUEUE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.controls import check_tenants
-from galewatch.gate.memory import Answer, Memory
-from galewatch.gate.pages import Cause, Pages
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.controls import check_tenants
+from galewatch.gate.state.memory import Answer, Memory
+from galewatch.gate.state.pages import Cause, Pages
 from galewatch.policy.schema import Target
 from galewatch.policy.world import World, target_key
 

@@ -18,12 +18,12 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.causes import Culprit, Excuse
-from galewatch.evidence.releases import current_release
+from galewatch.evidence.deploys.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.clock import Clock
-from galewatch.gate.pages import Cause, Pages
 from galewatch.gate.records import Recovery
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.pages import Cause, Pages
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need, World, split_key, target_key
 

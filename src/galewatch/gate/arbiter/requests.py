@@ -3,17 +3,17 @@
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
 from galewatch.evidence.premises import Plan, declared_params
-from galewatch.evidence.releases import UNKNOWN, Release, current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import Block, Rules
-from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.vetoes import Vetoes
-from galewatch.gate.clock import Clock
-from galewatch.gate.controls import Controls
 from galewatch.gate.records import Request
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, World
 

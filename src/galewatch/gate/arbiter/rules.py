@@ -5,14 +5,14 @@ import math
 import msgspec
 
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.actions import Act
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.arbiter.vetoes import is_unapproved
-from galewatch.gate.clock import Clock
-from galewatch.gate.controls import Controls
 from galewatch.gate.levels import Persistence
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
 from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, bears_on
 from galewatch.policy.world import Need, World
 

@@ -18,14 +18,14 @@ from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.rules import PAGE_AFTER_S, Block, Rules
-from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.unremedied import Unremedied
-from galewatch.gate.clock import Clock
 from galewatch.gate.decisions import Ordered, Outcome, Voter
 from galewatch.gate.levels import Level
-from galewatch.gate.pages import Cause, Pages
-from galewatch.gate.roster import Roster
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.pages import Cause, Pages
+from galewatch.gate.state.roster import Roster
+from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.world import Need, World

@@ -8,12 +8,12 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.histories import rollback_standards
+from galewatch.evidence.deploys.histories import rollback_standards
+from galewatch.evidence.deploys.releases import Rollback, Standard
 from galewatch.evidence.premises import AGENT, Standing
-from galewatch.evidence.releases import Rollback, Standard
-from galewatch.gate.actions import Act
-from galewatch.gate.clock import Moment
-from galewatch.gate.controls import Controls
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.clock import Moment
+from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, World, split_key

@@ -11,14 +11,14 @@ import math
 
 import msgspec
 
+from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
 from galewatch.evidence.premises import window
-from galewatch.evidence.releases import UNKNOWN, Release, current_release
 from galewatch.gate.arbiter.cases import Case
 from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.clock import Clock
-from galewatch.gate.pages import Cause
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.world import Need, World
 

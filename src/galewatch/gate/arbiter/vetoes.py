@@ -12,15 +12,15 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from galewatch.evidence.deploys.releases import current_release
 from galewatch.evidence.premises import AGENT
-from galewatch.evidence.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.clock import Clock
-from galewatch.gate.controls import Controls, EndedVeto
 from galewatch.gate.levels import Level
-from galewatch.gate.memory import remember
 from galewatch.gate.records import Hold, hold_name
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls, EndedVeto
+from galewatch.gate.state.memory import remember
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, target_key

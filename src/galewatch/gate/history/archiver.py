@@ -12,10 +12,10 @@ from typing import NoReturn, TypeVar
 from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.gate.history.files import Files
-from galewatch.log.archive import Archive
+from galewatch.log.archive.archive import Archive
 from galewatch.log.archive_setting import Archives
-from galewatch.log.attestations import Seal
 from galewatch.log.client import LogClient
+from galewatch.log.ledger.attestations import Seal
 
 log = logging.getLogger(__name__)
 

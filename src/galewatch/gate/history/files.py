@@ -21,7 +21,7 @@ import zstandard
 
 from galewatch.capture import Parts
 from galewatch.errors import Malformed
-from galewatch.log.disk import PARTIAL, Folder
+from galewatch.log.storage.disk import PARTIAL, Folder
 
 log = logging.getLogger(__name__)
 

@@ -13,8 +13,8 @@ from galewatch.gate.history import snapshot
 from galewatch.gate.history.archiver import Archiver, snapshots_to_archive
 from galewatch.gate.history.files import Files, check, number_in, unpack
 from galewatch.gate.history.rows import History
-from galewatch.log.attestations import Seal
 from galewatch.log.client import LogClient
+from galewatch.log.ledger.attestations import Seal
 from galewatch.trouble import Trouble
 
 log = logging.getLogger(__name__)

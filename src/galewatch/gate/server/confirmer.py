@@ -11,8 +11,8 @@ from operator import itemgetter
 
 from galewatch.gate import lasting, records
 from galewatch.gate.output import Step
-from galewatch.log.attestations import Attested, Digests, MarkWithRows, digest_at
 from galewatch.log.entries import Entry
+from galewatch.log.ledger.attestations import Attested, Digests, MarkWithRows, digest_at
 
 DIGESTS_PER_MARK_MAX = 256
 ROWS_PER_MARK_BYTES_MAX = 1 << 20

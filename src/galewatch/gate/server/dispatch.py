@@ -14,9 +14,9 @@ from collections.abc import Collection
 
 import xxhash
 
-from galewatch.gate.actions import Act
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
+from galewatch.gate.state.actions import Act
 from galewatch.gate.work import Pages, PagesWanted, Work, WorkWanted
 
 ACT_CHANGES_KEPT = 20_000

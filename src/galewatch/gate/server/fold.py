@@ -8,14 +8,14 @@ from typing import NamedTuple
 import numpy as np
 
 from galewatch.capture import Parts
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
 from galewatch.gate.server.confirmer import Confirmer, Restart
-from galewatch.log.attestations import Attested, Seal
 from galewatch.log.entries import Entry
+from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.policy.world import World
 
 SEAL_EVERY_S = 10.0

@@ -10,19 +10,19 @@ import msgspec
 
 from galewatch.bell import Bell
 from galewatch.errors import Unavailable
-from galewatch.evidence import passes
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api
+from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.output import Output
-from galewatch.gate.server.feed import Feeds
 from galewatch.gate.server.fold import Failed, Fold, Pass, heavy_entries
 from galewatch.gate.server.sealer import Sealer
 from galewatch.gate.server.suspects import Suspects
-from galewatch.log.attestations import Attestation
+from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.attestations import Attestation
 
 BREATH_S = 0.001
 """Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must

@@ -16,26 +16,26 @@ from collections.abc import AsyncIterator, Callable
 
 from galewatch.cluster.config import Site
 from galewatch.errors import Malformed, Unavailable
-from galewatch.evidence import passes
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
-from galewatch.gate.released import convert as released
-from galewatch.gate.released.forces import recall_forces
-from galewatch.gate.released.old_folder import shut_out_earlier_releases
-from galewatch.gate.released.pooled_debts import recall_debtors
-from galewatch.gate.released.pooled_facts import recall_senders
-from galewatch.gate.released.recall import recall
-from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server import fold
 from galewatch.gate.server.follower import attest
-from galewatch.gate.upgrade import carry_tokens
-from galewatch.log.attestations import RULES_OF_0_5_0, VOTES_TO_SEAL, Attested, Seal, Waiting
+from galewatch.gate.upgrade.from_0_5 import convert as released
+from galewatch.gate.upgrade.from_0_5.memory import carry_tokens
+from galewatch.gate.upgrade.from_0_5.recall import recall
+from galewatch.gate.upgrade.from_0_6.forces import recall_forces
+from galewatch.gate.upgrade.from_0_6.pooled_debts import recall_debtors
+from galewatch.gate.upgrade.from_0_6.pooled_facts import recall_senders
+from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
+from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
+from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
+from galewatch.log.ledger.attestations import RULES_OF_0_5_0, VOTES_TO_SEAL, Attested, Seal, Waiting
 
 log = logging.getLogger(__name__)
 

@@ -21,7 +21,6 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
-from galewatch.gate.released.old_folder import shut_out_earlier_releases
 from galewatch.gate.server import fold
 from galewatch.gate.server.confirmer import Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
@@ -29,8 +28,9 @@ from galewatch.gate.server.follower import Follower, attest
 from galewatch.gate.server.handover import REASON_CHARACTERS_MAX, HandOver, load
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
 from galewatch.gate.server.suspects import Suspects, keep_watchdog_fed
-from galewatch.log.attestations import Attested, Failure, Mark, Seal
+from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
 from galewatch.log.client import LogClient
+from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method, Server
 

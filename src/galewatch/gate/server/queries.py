@@ -12,17 +12,17 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
-from galewatch.evidence import passes
 from galewatch.gate import api, work
+from galewatch.gate.dealer.names import RecentNames
+from galewatch.gate.dealer.opening import captured, compress, opening
 from galewatch.gate.history.reader import Reader
-from galewatch.gate.memory import Answer, Retracted
 from galewatch.gate.output import Output
 from galewatch.gate.overview import overview
 from galewatch.gate.retractions import series_about
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.follower import Follower
-from galewatch.gate.server.names import RecentNames
-from galewatch.gate.server.opening import captured, compress, opening
+from galewatch.gate.state.memory import Answer, Retracted
+from galewatch.log import passes
 from galewatch.wire.rpc import Method
 
 

@@ -15,7 +15,7 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.server.confirmer import Diverged
 from galewatch.gate.server.fold import Candidate, Fold
-from galewatch.log.attestations import Attestation, Seal, Vote
+from galewatch.log.ledger.attestations import Attestation, Seal, Vote
 
 log = logging.getLogger(__name__)
 

@@ -20,8 +20,8 @@ import msgspec
 from galewatch.client import Client
 from galewatch.cluster.config import load_cluster
 from galewatch.errors import Unavailable
-from galewatch.gate.roster import GONE_AFTER_S
-from galewatch.gateway.machines import Listed, groups_voted_for
+from galewatch.gate.state.roster import GONE_AFTER_S
+from galewatch.gateway.api.machines import Listed, groups_voted_for
 from galewatch.lab.chaos import faults
 from galewatch.lab.chaos.faults import Blow, Injector
 from galewatch.lab.chaos.stage import Stage

@@ -14,23 +14,23 @@ from functools import partial
 
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import Rows, pack_frame
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.frame import Rows, pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
-from galewatch.gate.actions import Act
+from galewatch.gate.dealer.feed import Feed, Feeds
+from galewatch.gate.dealer.opening import opening
 from galewatch.gate.decisions import Decision
 from galewatch.gate.gate import Gate
-from galewatch.gate.memory import Answer
-from galewatch.gate.pages import Page
-from galewatch.gate.server.feed import Feed, Feeds
-from galewatch.gate.server.opening import opening
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.memory import Answer
+from galewatch.gate.state.pages import Page
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 from galewatch.replica.reasoner import SeededReasoner
-from galewatch.replica.stances import REPORT_BUSY_S, Stances
+from galewatch.replica.voting.stances import REPORT_BUSY_S, Stances
 
 ACTION_S = 2.0
 NAME = "replay"

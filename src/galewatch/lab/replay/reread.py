@@ -13,9 +13,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frame import Frame, Rows
-from galewatch.evidence.index import SeriesIndex
-from galewatch.evidence.variants import ENDED, MARKS, Origin, origin_of, scoped
+from galewatch.evidence.frames.frame import Frame, Rows
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.variants import ENDED, MARKS, Origin, origin_of, scoped
 from galewatch.ingest import provenance, remote_write
 from galewatch.ingest.collector import Collector
 from galewatch.ingest.directory import Directory

@@ -16,7 +16,7 @@ import msgspec
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.levels import Batch, joined_targets
-from galewatch.gate.partition.shard import Layout
+from galewatch.gate.shard.shard import Layout
 from galewatch.log.entries import Entry
 from galewatch.policy.schema import Policy
 from galewatch.policy.topology import Touched

@@ -7,9 +7,9 @@ from galewatch.lab.simulation.network import Network
 from galewatch.lab.simulation.timeline import Broken
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger import ORIGIN, Members, members_in, numbered_batches
-from galewatch.log.member import Member
+from galewatch.log.ledger.ledger import ORIGIN, Members, members_in, numbered_batches
 from galewatch.log.messages import LogEnd
+from galewatch.log.raft.member import Member
 
 _COPIES_MIN = 3
 

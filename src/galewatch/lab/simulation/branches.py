@@ -7,15 +7,15 @@ from unittest import mock
 
 from galewatch.gate.history.repair import Repair
 from galewatch.lab.simulation.timeline import Timeline
-from galewatch.log.follower import Relay
-from galewatch.log.leader import Leader
-from galewatch.log.rejoin import Rejoin
-from galewatch.log.store import Store
-from galewatch.log.survey import Findings
-from galewatch.log.upkeep import Upkeep
-from galewatch.replica import deltas
-from galewatch.replica.shares import Share
-from galewatch.replica.stances import Stances
+from galewatch.log.raft.follower import Relay
+from galewatch.log.raft.leader import Leader
+from galewatch.log.raft.rejoin import Rejoin
+from galewatch.log.raft.upkeep import Upkeep
+from galewatch.log.storage.store import Store
+from galewatch.log.storage.survey import Findings
+from galewatch.replica.repair import deltas
+from galewatch.replica.server.shares import Share
+from galewatch.replica.voting.stances import Stances
 
 Condition = Callable[..., object]
 

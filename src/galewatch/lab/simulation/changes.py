@@ -13,8 +13,8 @@ from typing import Any
 
 import msgspec
 
-from galewatch.gate.roster import GONE_AFTER_S
-from galewatch.gateway.machines import Listed, groups_voted_for
+from galewatch.gate.state.roster import GONE_AFTER_S
+from galewatch.gateway.api.machines import Listed, groups_voted_for
 from galewatch.lab.simulation.clients import INVENTORY
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis

@@ -14,7 +14,7 @@ from unittest import mock
 import msgspec
 
 from galewatch.cluster.config import Machine
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.files import FOLDER as SEALS
 from galewatch.gate.output import Output

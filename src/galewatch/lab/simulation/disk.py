@@ -8,7 +8,7 @@ import math
 from dataclasses import dataclass, field
 
 from galewatch.lab.simulation.timeline import Timeline
-from galewatch.log.disk import DiskFull
+from galewatch.log.storage.disk import DiskFull
 
 _SECTOR_BYTES = 512
 _DRIVE_BYTES = 1 << 30

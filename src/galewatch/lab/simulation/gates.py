@@ -13,19 +13,19 @@ from unittest import mock
 
 import msgspec
 
-from galewatch.evidence.samples import Samples
+from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
 from galewatch.gate.records import RULES, Report, unpack_record
-from galewatch.gate.reopen import MarkedRows, Reopening
 from galewatch.gate.server.fold import Fold, Pass
+from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.lab.replay.split import fold_split
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
-from galewatch.log.attestations import Attested
 from galewatch.log.entries import Entry
+from galewatch.log.ledger.attestations import Attested
 
 _SAMPLED_SHARE = 0.05
 

@@ -10,8 +10,8 @@ from galewatch.lab.simulation.network import Network
 from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.streams import Listener
 from galewatch.lab.simulation.timeline import EPOCH
-from galewatch.log.member import Member
-from galewatch.log.survey import DAMAGED
+from galewatch.log.raft.member import Member
+from galewatch.log.storage.survey import DAMAGED
 
 Program = Callable[[Process], object]
 

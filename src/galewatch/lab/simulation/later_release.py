@@ -11,10 +11,11 @@ from typing import Any
 
 import msgspec
 
-from galewatch.gate import checkpoint, records, upgrades
+from galewatch.gate import checkpoint, records
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.sequence import DecisionSequence
 from galewatch.gate.checkpoint import Checkpoint
+from galewatch.gate.state.sequence import DecisionSequence
+from galewatch.gate.upgrade import steps as upgrades
 from galewatch.policy.world import Need
 
 WORDING = " (says the later release)"

@@ -15,12 +15,12 @@ from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
 from galewatch.lab.simulation.timeline import Broken, Timeline
-from galewatch.log.disk import DiskFull
 from galewatch.log.entries import Appended, Batch, Head, Kind, Stored
-from galewatch.log.member import Member
 from galewatch.log.messages import Message
+from galewatch.log.raft.member import Member
 from galewatch.log.requests import Answer, Declined
-from galewatch.log.store import Job
+from galewatch.log.storage.disk import DiskFull
+from galewatch.log.storage.store import Job
 
 _FULL_DISK_RETRY_S = 0.25
 

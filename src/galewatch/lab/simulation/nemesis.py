@@ -16,9 +16,9 @@ from galewatch.cluster.config import Machine
 from galewatch.lab.simulation.host import Host
 from galewatch.lab.simulation.stage import Fault, Stage
 from galewatch.lab.simulation.streams import Stream
-from galewatch.log.reserve import RESERVE
 from galewatch.log.segment import Segment
-from galewatch.log.survey import IDENTITY
+from galewatch.log.storage.reserve import RESERVE
+from galewatch.log.storage.survey import IDENTITY
 
 HURT_MAX = 2
 RECOVERY_S = 60.0

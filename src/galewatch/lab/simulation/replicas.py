@@ -16,9 +16,9 @@ from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.world import Need
-from galewatch.replica.beliefs import Beliefs
+from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.reasoner import Seat
-from galewatch.replica.stances import Stances
+from galewatch.replica.voting.stances import Stances
 
 _SAMPLED_SHARE = 0.1
 

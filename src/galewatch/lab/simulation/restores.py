@@ -14,13 +14,14 @@ import msgspec
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.index import SeriesIndex
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.retraction import Retraction
-from galewatch.gate import checkpoint, records, upgrades
+from galewatch.gate import checkpoint, records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History
 from galewatch.gate.lasting import Rows
-from galewatch.gate.reopen import Reopening
+from galewatch.gate.upgrade import steps as upgrades
+from galewatch.gate.upgrade.reopen import Reopening
 from galewatch.lab.check import api
 from galewatch.lab.check.fleet import Fleet
 from galewatch.lab.fleet.random_events import random_events, with_holes

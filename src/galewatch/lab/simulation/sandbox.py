@@ -24,7 +24,7 @@ from galewatch.lab.simulation.audit import Audit
 from galewatch.lab.simulation.disk import SimulatedDisk
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Timeline
-from galewatch.log.member import Member, Work
+from galewatch.log.raft.member import Member, Work
 from galewatch.wire.connection import Connection
 
 
@@ -104,9 +104,9 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "galewatch.wire.instances._live": _PerProcess(),
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
-        "galewatch.log.server.Folder": open_folder,
-        "galewatch.log.server.DiskThread": lambda _: SimpleNamespace(run=current().in_thread),
-        "galewatch.log.server.Member": AuditedMember,
+        "galewatch.log.server.process.Folder": open_folder,
+        "galewatch.log.server.process.DiskThread": lambda _: SimpleNamespace(run=current().in_thread),
+        "galewatch.log.server.process.Member": AuditedMember,
     }
     with contextlib.ExitStack() as stack:
         for name, stand_in in stand_ins.items():

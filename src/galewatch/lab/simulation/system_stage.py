@@ -36,13 +36,13 @@ from galewatch.lab.simulation.sandbox import sandbox
 from galewatch.lab.simulation.stage import PORT, PROGRESS_S, Fault, Stage
 from galewatch.lab.simulation.system_faults import TARGET_PORTS, SystemFaults, address
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
-from galewatch.log import server
-from galewatch.log.attestations import Attested
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.attestations import Attested
+from galewatch.log.server import process as server
 from galewatch.node.children import MODULES
 from galewatch.node.supervisor import Supervisor
 from galewatch.policy.parse import default_policy_text
-from galewatch.replica import worker
+from galewatch.replica.server import worker
 
 _LAST_READS_S = 120.0
 _SERVES = {role: importlib.import_module(module).serve for role, module in MODULES.items()}
@@ -79,11 +79,11 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
         stack.enter_context(mock.patch.object(fold, "PERIODS_APART_MAX", rng.choice([1, 1, 3])))
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Nor would its few events ever be packed, read ahead, or dealt on another thread.
-        stack.enter_context(mock.patch("galewatch.evidence.samples.PACKED_ROWS_MIN", 10))
-        stack.enter_context(mock.patch("galewatch.gateway.garbage.gc"))  # Runs must repeat: see `simulate`.
+        stack.enter_context(mock.patch("galewatch.evidence.frames.samples.PACKED_ROWS_MIN", 10))
         stack.enter_context(
-            mock.patch("galewatch.evidence.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6]))
-        )
+            mock.patch("galewatch.gateway.http.garbage.gc")
+        )  # Runs must repeat: see `simulate`.
+        stack.enter_context(mock.patch("galewatch.log.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6])))
         stack.callback(later_release.install, False)
         yield stage
 

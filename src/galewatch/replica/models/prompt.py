@@ -11,9 +11,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from galewatch.replica.causes.weighing import Suspect
 from galewatch.replica.lineage import Belief
 from galewatch.replica.reasoner import Conclusion, Question
-from galewatch.replica.weighing import Suspect
 
 BELIEFS_MAX = 24
 SERIES_MAX = 16

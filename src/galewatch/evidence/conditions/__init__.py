@@ -1,0 +1,1 @@
+"""What each series' samples say of the policy's conditions."""

@@ -1,0 +1,166 @@
+"""A world's tables of samples: one for each condition, and one for each signal that no condition reads."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.errors import Malformed
+from galewatch.evidence.conditions.conditions import rule_of
+from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
+from galewatch.native.layouts import SERIES, Records
+from galewatch.native.library import Integers
+from galewatch.native.table import Table
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import World
+
+NO_CONDITION = ""
+
+Column = tuple[str, str, int]
+"""A name, a NumPy type, and how many items it has if it is a list."""
+BySignal = dict[str, dict[str, Table]]
+"""By signal, and then by condition."""
+
+
+class StoredRecords(msgspec.Struct, frozen=True):
+    """Where some records lie among a checkpoint's bytes. A reader takes the columns that it knows."""
+
+    columns: list[Column]
+    offset: int
+    count: int
+
+    @classmethod
+    def of(cls, dtype: np.dtype[Any], offset: int, count: int) -> "StoredRecords":
+        columns = [(name, dtype[name].base.str, sum(dtype[name].shape)) for name in dtype.names or ()]
+        return cls(columns, offset, count)
+
+    def read(self, data: memoryview | NDArray[np.uint8]) -> Records:
+        dtype = np.dtype([(name, kind, (items,) if items else ()) for name, kind, items in self.columns])
+        return np.frombuffer(data, dtype, self.count, self.offset)
+
+
+class StoredTable(msgspec.Struct, frozen=True):
+    signal: str
+    condition: str
+    rows: StoredRecords
+    series: StoredRecords
+    slots: StoredRecords
+    """Of the records in `series`."""
+
+
+SLOT = np.dtype([("slot", "<i8")])
+
+
+def conditions_by_signal(policy: Policy) -> dict[str, list[str]]:
+    names: dict[str, list[str]] = {name: [] for name, one in policy.signals.items() if one.role == "sample"}
+    for name, condition in policy.conditions.items():
+        names[condition.signal].append(name)
+    return {signal: its or [NO_CONDITION] for signal, its in names.items()}
+
+
+def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
+    rule = rule_of(world.policy, signal, world.policy.conditions.get(name))
+    return Table(rule, len(world.series[signal]), gives_hints)
+
+
+class Tables:
+    def __init__(self, world: World, gives_hints: bool, kept: BySignal | None = None) -> None:
+        """Hints are for replicas. `kept` has the tables that an earlier world leaves to this one."""
+        self.world, self.gives_hints, kept = world, gives_hints, kept or {}
+        self.by_signal: BySignal = {
+            signal: {
+                name: kept.get(signal, {}).get(name) or new_table(world, signal, name, gives_hints)
+                for name in names
+            }
+            for signal, names in conditions_by_signal(world.policy).items()
+        }
+        self.by_condition = {name: table for its in self.by_signal.values() for name, table in its.items()}
+        self.by_condition.pop(NO_CONDITION, None)
+        self.route()
+
+    def __iter__(self) -> Iterator[tuple[str, str, Table]]:
+        return (
+            (signal, name, table) for signal, its in self.by_signal.items() for name, table in its.items()
+        )
+
+    def route(self) -> None:
+        """Call it again whenever the catalog has grown."""
+        world = self.world
+        self.routes, self._numbers = Routes(world.catalog.size), dict[str, int]()
+        self._targets, self.slots = self.routes.by_series["table"], self.routes.by_series["slot"]
+        for signal, series in world.series.items():
+            if signal not in self.by_signal:
+                self._targets[series] = STATED
+                continue
+            for table in self.by_signal[signal].values():
+                if len(table.first) < len(series):
+                    table.grow(len(series))
+            self._numbers[signal] = self.routes.add_signal(self.by_signal[signal].values(), series)
+            self._targets[series] = np.where(
+                world.present[series], self._numbers[signal], self._absent(signal)
+            )
+
+    def _absent(self, signal: str) -> int:
+        """The route of a series whose subject is not there. An instance's late samples may still count."""
+        return DEPARTED if self.world.policy.signals[signal].of == "instance" else IGNORED
+
+    def ignore(self, series: int) -> None:
+        """Spares the fold from stopping at an absent series' samples, which are known to be of no use."""
+        self._targets[series] = IGNORED
+
+    def slots_of(self, series: Integers | list[int]) -> Integers:
+        return self.slots[series].astype(np.int64)
+
+    def of_series(self, series: int) -> dict[str, Table]:
+        return self.by_signal.get(self.world.signal_of(series) or "", {})
+
+    def any_of(self, signal: str) -> Table:
+        """For what all of a signal's tables have in common: when its series were heard."""
+        return next(iter(self.by_signal[signal].values()))
+
+    def join(self, signal: str, slots: list[int]) -> None:
+        self._targets[self.world.series[signal][slots]] = self._numbers[signal]
+
+    def leave(self, signal: str, slots: list[int]) -> None:
+        self._targets[self.world.series[signal][slots]] = self._absent(signal)
+        for table in self.by_signal[signal].values():
+            table.forget(np.array(slots, np.int64))
+
+    # Checkpoints
+
+    def save(self, only: NDArray[np.bool_] | None) -> tuple[list[StoredTable], memoryview]:
+        """A copy of all series, or `only` of some."""
+        plans, size = [], 0
+        for signal, name, table in self:
+            used, remembered = np.flatnonzero(table.first), table.remembered()
+            if only is not None:
+                used, remembered = (its[only[self.world.series[signal][its]]] for its in (used, remembered))
+            places = []
+            counts = table.count_rows(used), len(remembered), len(remembered)
+            for dtype, count in zip((table.row_type, SERIES, SLOT), counts, strict=True):
+                places.append(StoredRecords.of(dtype, size, count))
+                size += count * dtype.itemsize
+            plans.append((StoredTable(signal, name, *places), table, used, remembered))
+        data = np.empty(size, np.uint8)
+        for stored, table, used, remembered in plans:
+            table.copy_rows(used, data[stored.rows.offset :])
+            stored.series.read(data)[:], stored.slots.read(data)["slot"] = (
+                table.series[remembered],
+                remembered,
+            )
+        return [stored for stored, *_ in plans], data.data
+
+    def restore(self, tables: list[StoredTable], data: memoryview, time: float) -> None:
+        for stored in tables:
+            if (table := self.by_signal.get(stored.signal, {}).get(stored.condition)) is None:
+                raise Malformed(
+                    f"a stored table is of {stored.condition!r}, which the policy does not declare"
+                )
+            table.load(stored.rows.read(data), stored.slots.read(data)["slot"], stored.series.read(data))
+        self.set_time(time)
+
+    def set_time(self, time: float) -> None:
+        for _, _, table in self:
+            table.native.time = time

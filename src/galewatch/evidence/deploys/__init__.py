@@ -1,0 +1,1 @@
+"""Each service's versions: what ran when, and whether it was well."""

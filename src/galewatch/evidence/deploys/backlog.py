@@ -1,0 +1,81 @@
+"""When thousands of services are deployed at once, the versions that they replace are judged in turn.
+
+A verdict costs several times what its notice did, and few are ever needed. One that is put off is like that
+of a late notice: until it comes, nothing goes back to that version. So a failing service is judged at once.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from galewatch.evidence.allowance import Allowance
+from galewatch.evidence.deploys.deploys import URGENTLY
+from galewatch.evidence.deploys.ledger import BLANK, KEPT_S
+from galewatch.evidence.deploys.releases import History, changes, is_mere_repeat
+from galewatch.policy.world import Need
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+
+JUDGED_WITHIN_S = KEPT_S - 30
+"""Of a deploy's date. Later a verdict could tell less."""
+VERDICTS_A_TURN = 4
+"""A review takes each of a service's recent verdicts again, so one with many takes more turns."""
+
+
+def new_turns() -> Allowance:
+    return Allowance(per_s=200.0, burst=1500)
+
+
+def put_off(series: int, earlier_review_at: float, seen: Observations) -> None:
+    """After a notice, which has asked for a review at once."""
+    ledger, history = seen.histories.ledgers.get(series, BLANK), seen.histories.by_series.get(series)
+    if history and history[-1].before is None and not is_mere_repeat(history):
+        has_turn = len(history) > 2 and history[-2].before is None and earlier_review_at < math.inf
+        review_at = earlier_review_at if has_turn else min(_turn_for(history, seen), earlier_review_at)
+        if review_at > ledger.review_at:
+            seen.histories.put(series, replace(ledger, review_at=review_at))
+
+
+def _turn_for(history: History, seen: Observations) -> float:
+    retaken = sum(one.ts + KEPT_S > seen.time for one in changes(history))
+    wait_s = seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
+    for _ in range(retaken // VERDICTS_A_TURN):
+        seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
+    if (left_s := history[-1].ts + JUDGED_WITHIN_S - seen.time) > JUDGED_WITHIN_S - KEPT_S:
+        wait_s = wait_s % left_s if left_s > 0 else 0.0
+    return seen.time + wait_s
+
+
+def is_put_off(series: int, seen: Observations) -> bool:
+    """Of a series of deploys."""
+    history = seen.histories.by_series.get(series)
+    if not history or len(history) < 2 or history[-1].before is not None:
+        return False
+    return seen.histories.ledgers.get(series, BLANK).review_at > seen.time
+
+
+def hurry(series: int, seen: Observations) -> None:
+    if is_put_off(series, seen):
+        seen.histories.put(series, seen.histories.ledgers.get(series, BLANK).due_by(URGENTLY))
+
+
+def hurry_if_failing(need: Need, seen: Observations) -> None:
+    """For whoever looks at a need."""
+    world, policy = seen.world, seen.world.policy
+    if not (action := policy.actions[need.kind]).reverts_deploy_within_s:
+        return
+    if is_put_off(series := seen.histories.series_of(need.target) or 0, seen):
+        signals = (policy.conditions[premise.condition].signal for premise in action.when)
+        if any(seen.firing(world.series_about(signal, "service", need.target)) for signal in signals):
+            hurry(series, seen)
+
+
+def follows_a_deploy(need: Need, seen: Observations) -> bool:
+    """Whether it is a rollback of a service that has lately changed its version."""
+    within_s = seen.world.policy.actions[need.kind].reverts_deploy_within_s
+    deploys = changes(seen.notices(need.target)) if within_s else ()
+    return any(one.ts > seen.time - (within_s or 0) for one in deploys)

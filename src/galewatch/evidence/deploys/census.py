@@ -1,0 +1,263 @@
+"""How many of a target's instances bear out one premise, by version. The gate and the replicas share it.
+
+An instance is a listed one, an entry of a service's `hosts`, or a pod that telemetry names in an entry's
+place. For a rollback each runs a version: its listed one, or else the service's. But a named pod that is
+firing stays with the version that the service had when it began to fire.
+
+A narrow target is counted whenever it is asked about. A wide one is counted once, and after that only the
+series that have changed are read again.
+
+Invariant: a census that was kept says the same as a new one would. So none is ever stored.
+"""
+
+from __future__ import annotations
+
+import math
+from bisect import bisect_left, insort
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+
+from galewatch.evidence.conditions.conditions import Reading, State
+from galewatch.evidence.deploys.releases import (
+    UNKNOWN,
+    Notice,
+    bounded,
+    changes,
+    enough_for_rollback,
+    version_at,
+    without_echoes,
+)
+from galewatch.policy.schema import Premise, share_of
+from galewatch.policy.topology import TARGETS, Touched
+from galewatch.policy.world import Need, World
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+
+NARROW_SERIES_MAX = 16
+
+
+class Instance(NamedTuple):
+    """What one instance says of a condition. Instances sort by how long they have said it."""
+
+    since: int
+    began: int
+    series: int
+    pod: int
+    state: State
+    version: str | None
+    """None for whichever the service is on."""
+    fired_ts: float
+    dated: float
+    """As it was when the series was read. Samples that change no state advance it, unannounced."""
+    keeps_version: bool
+    """It is a named pod with no listed version."""
+    is_dark: bool
+    """It is unknown, and not merely because of a stale marker or missed scrapes within the silence limit."""
+    alerted_ts: float
+    """When its alert began, if that alone makes it fire. Otherwise infinity."""
+    own_ts: float
+    """`fired_ts`, or when it came, if it took the place of one that was firing."""
+
+
+class Census:
+    def __init__(self, need: Need, premise: Premise, seen: Observations) -> None:
+        world = seen.world
+        action = world.policy.actions[need.kind]
+        self.premise, self._seen, self._of, self._target = premise, seen, action.target, need.target
+        self._signal = world.policy.conditions[premise.condition].signal
+        self._is_of_rollback = action.reverts_deploy_within_s is not None
+        self.notices: Sequence[Notice] = seen.notices(need.target) if self._is_of_rollback else ()
+        self.instances: dict[int, list[Instance]] = {}
+        """By series."""
+        self.total = self.agreeing = self.unknown = self.dark = 0
+        """Of all versions. `agreeing` are in the premise's state."""
+        self._totals: dict[str | None, int] = {None: 0}
+        self._agreeing: dict[str | None, list[Instance]] = {None: []}
+        """Like `_totals` by version, and each in order."""
+        self._keeping_versions: set[int] = set()
+        self._unheard: list[int] | None = None
+        self._is_fresh = True
+        """Whether it was counted just now, so that its instances' `dated` is up to date."""
+        for series in world.series_about(self._signal, action.target, need.target):
+            self._read(series)
+
+    @property
+    def version(self) -> str:
+        """The one that a rollback would be from. Other actions tell no versions apart."""
+        return self.notices[-1].version if self.notices else ""
+
+    @property
+    def on_version(self) -> int:
+        return self._totals[None] + self._totals.get(self.version, 0)
+
+    @property
+    def witnesses(self) -> list[Instance]:
+        """Those on the version that are in the premise's state, the longest-standing first."""
+        following, own = self._agreeing[None], self._agreeing.get(self.version)
+        return sorted(following + own) if following and own else own or following
+
+    @property
+    def enough(self) -> int:
+        """How many witnesses make the premise true."""
+        share = self.premise.on_more_than
+        if self.notices:
+            return enough_for_rollback(share, self.on_version, self.total)
+        return share_of(share, self.total) + 1
+
+    def is_on_version(self, series: int, reading: Reading) -> bool:
+        return reading.counts and (
+            not self.notices or self._version_of(series, reading)[0] in (None, self.version)
+        )
+
+    def dates(self, instances: Sequence[Instance]) -> list[float]:
+        """When the newest whole run of each began, in order."""
+        if self._is_fresh:
+            return sorted([one.dated for one in instances])
+        series, pods = np.array([one.series for one in instances]), np.array([one.pod for one in instances])
+        dates: list[float] = np.sort(self._seen.run_dates(series, pods, self.premise.condition)).tolist()
+        return dates
+
+    def all_were_heard(self) -> bool:
+        """A first healthy sample is not announced, so it asks again of a series that was unheard."""
+        unheard = self._unheard = list(self.instances) if self._unheard is None else self._unheard
+        while unheard and not (unheard[-1] in self.instances and math.isnan(self._seen.newest(unheard[-1]))):
+            unheard.pop()
+        return not unheard
+
+    def update(self, changed: set[int]) -> None:
+        """The series may have joined or left, or be about something else."""
+        self._is_fresh, world = False, self._seen.world
+        if self._is_of_rollback:
+            before, self.notices = self.notices, self._seen.notices(self._target)
+            if (before[-1].version == UNKNOWN) != (self.version == UNKNOWN):
+                changed = changed | self.instances.keys()
+            elif self._keeping_versions and _versions(before) != _versions(self.notices):
+                changed = changed | self._keeping_versions
+        for series in changed:
+            self._keeping_versions.discard(series)
+            for instance in self.instances.pop(series, ()):
+                self._count(instance, -1)
+            is_of_signal = world.present[series] and world.signal_of(series) == self._signal
+            if is_of_signal and world.subject_name(series, self._of) == self._target:
+                self._read(series)
+                if self._unheard is not None and math.isnan(self._seen.newest(series)):
+                    self._unheard.append(series)
+
+    def _read(self, series: int) -> None:
+        instances = self.instances[series] = []
+        for it in self._seen.pods(series, self.premise.condition):
+            if it.counts:
+                version, keeps = self._version_of(series, it) if self.notices else (None, False)
+                instance = Instance(
+                    it.since,
+                    it.began,
+                    series,
+                    it.pod,
+                    it.state,
+                    version,
+                    it.fired_ts,
+                    it.dated,
+                    keeps,
+                    it.state is State.UNKNOWN and not it.may_resume,
+                    it.alerted_ts if it.state is State.FIRING else math.inf,
+                    max(it.fired_ts, it.born),
+                )
+                instances.append(instance)
+                self._count(instance, 1)
+                if keeps:
+                    self._keeping_versions.add(series)
+
+    def _count(self, instance: Instance, change: int) -> None:
+        version = instance.version
+        self.total += change
+        self.unknown += change * (instance.state is State.UNKNOWN)
+        self.dark += change * instance.is_dark
+        self._totals[version] = self._totals.get(version, 0) + change
+        if instance.state == self.premise.state:
+            self.agreeing += change
+            agreeing = self._agreeing.setdefault(version, [])
+            if change > 0:
+                insort(agreeing, instance)
+            else:
+                del agreeing[bisect_left(agreeing, instance)]
+        if version is not None and not self._totals[version]:
+            del self._totals[version]
+            self._agreeing.pop(version, None)
+
+    def _version_of(self, series: int, reading: Reading) -> tuple[str | None, bool]:
+        if self.version == UNKNOWN:  # Any instance may run it, and their failure should page.
+            return None, False
+        listed, is_named = listing(series, self._seen.world)
+        if listed is not None:
+            return listed, False
+        if reading.state is State.FIRING and (is_named or reading.pod):
+            version = version_at(self.notices, max(reading.fired_ts, reading.born))
+            # A version that only the inventory names may have begun in the hole. It is never rolled back.
+            return None if version == UNKNOWN and self.notices[-1].sent_ts is None else version, True
+        return None, False
+
+
+def listing(series: int, world: World) -> tuple[str | None, bool]:
+    """The version that the inventory gives the instance of a series, and whether it lists that by name."""
+    if world.policy.signals[world.signal_of(series) or ""].of != "instance":
+        return None, False
+    slot = world.instance_of(series)
+    version = world.topology.instance_version(slot)
+    return version and bounded(version), world.topology.is_listed(slot)
+
+
+class Censuses:
+    """Keeps those of wide targets. The fold tells it of every change."""
+
+    def __init__(self, seen: Observations) -> None:
+        self._seen = seen
+        self._kept: dict[Need, list[Census]] = {}
+        self._changed: dict[Need, set[int]] = {}
+
+    def of(self, need: Need) -> list[Census]:
+        """One for each premise. The inventory must have the need's target."""
+        if (kept := self._kept.get(need)) is not None:
+            changed = self._changed.pop(need, set())
+            for census in kept:
+                census.update(changed)
+            return kept
+        new = [
+            Census(need, premise, self._seen) for premise in self._seen.world.policy.actions[need.kind].when
+        ]
+        if any(len(census.instances) > NARROW_SERIES_MAX for census in new):
+            self._kept[need] = new
+        return new
+
+    def moved(self, series: int) -> None:
+        for need in self._seen.world.needs_reading(series) if self._kept else ():
+            if need in self._kept:
+                self._changed.setdefault(need, set()).add(series)
+
+    def follow(self, touched: Touched) -> None:
+        if not self._kept:
+            return
+        world = self._seen.world
+        come_or_gone = [
+            (of, name)
+            for of in TARGETS
+            for name in map(world.catalog.names(of).__getitem__, touched.left[of] + touched.joined[of])
+        ]
+        for need in world.needs_on_all(come_or_gone):
+            self._drop(need)
+        slots = [*touched.left["instance"], *touched.joined["instance"], *touched.reversioned]
+        for signal, declared in world.policy.signals.items():
+            for series in world.series[signal].take(slots).tolist() if declared.of == "instance" else ():
+                self.moved(series)
+
+    def _drop(self, need: Need) -> None:
+        self._kept.pop(need, None)
+        self._changed.pop(need, None)
+
+
+def _versions(notices: Sequence[Notice]) -> tuple[list[tuple[str, float]], bool]:
+    """All that decides which version a named pod keeps."""
+    deploys = *notices[:1], *changes(without_echoes(notices))
+    return [(notice.version, notice.ts) for notice in deploys], notices[-1].sent_ts is None

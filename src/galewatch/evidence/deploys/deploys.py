@@ -1,0 +1,378 @@
+"""Keeps each service's timeline up to date, as notices, patches, late samples and retractions come.
+
+Each of those is only recorded. The timeline is then derived afresh (`timeline.py`), and at the next step each
+version that was lately replaced is judged afresh (`verdicts.py`). So their order makes no difference.
+`rollouts.py` records what a patch says.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.evidence.deploys import repeats, timeline
+from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing
+from galewatch.evidence.deploys.histories import rollback_symptoms
+from galewatch.evidence.deploys.holes import Hole, with_hole
+from galewatch.evidence.deploys.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger
+from galewatch.evidence.deploys.releases import (
+    History,
+    Notice,
+    Verdict,
+    bounded,
+    changes,
+    failures,
+    is_mere_repeat,
+    resets,
+)
+from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in
+from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.frames.variants import Origin, origin_of
+from galewatch.evidence.retraction import Retraction
+from galewatch.native.table import VARIANTS_MAX
+
+if TYPE_CHECKING:
+    from galewatch.evidence.frames.samples import Samples
+    from galewatch.evidence.observations import Observations
+
+POLL_S, IDLE_POLL_S = 1.0, 10.0
+"""Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
+REST_S_PER_INSTANCE = 0.0005
+"""Which keeps the judging of a wide service to about a tenth of the time."""
+REVIEWS_MAX = 200
+"""In one step, so that a deploy of the whole fleet holds up no other decision. The rest follow in turn."""
+URGENTLY = 0.0
+"""A time for a review that puts it ahead of the others."""
+RETRACTIONS_KEPT = 256
+
+
+class Deploys:
+    def __init__(self, seen: Observations) -> None:
+        self._seen, self._histories, self._world = seen, seen.histories, seen.world
+        policy = seen.world.policy
+        self.shares = rollback_symptoms(policy)
+        self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
+        self.signals = [
+            name
+            for name, one in policy.signals.items()
+            if one.role == "sample" and one.of in ("instance", "service")
+        ]
+        """Those whose samples speak of a version."""
+        self.window_s = max((one.reverts_deploy_within_s or 0 for one in policy.actions.values()), default=0)
+
+    # The timeline
+
+    def notice(self, series: int, new: Notice, position: int) -> None:
+        """Takes a notice when the log is at `position`."""
+        old = self._histories.of(service := self._world.subject_name(series, "service"))
+        if (history := timeline.with_notice(old, new)) is not old:
+            ledger = self._histories.ledgers.get(series, BLANK)
+            if echoes := self._echoes_in_place(service, new) if new.version != old[-1].version else []:
+                ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._seen.time)
+            self.derive(series, old, history, ledger, position)
+
+    def hole(self, series: int, new: Hole, position: int) -> None:
+        """Takes the news that an unknown version ran, when the log is at `position`."""
+        old = self._histories.of(self._world.subject_name(series, "service"))
+        ledger = self._histories.ledgers.get(series, BLANK)
+        self.derive(series, old, old, replace(ledger, holes=with_hole(ledger.holes, new)), position)
+
+    def append_hole(self, numbers: list[int], new: Hole) -> None:
+        """For an entry that is set aside, whose hole is newer than all else. No timeline is derived: that may
+        be what failed, and for the whole fleet it would stall the gate."""
+        histories, entry = self._histories, new.entry
+        for series in numbers:
+            ledger = histories.ledgers.get(series, BLANK)
+            ledger = replace(ledger, holes=with_hole(ledger.holes, new))
+            # A service with no timeline has nothing to roll back. Its first deploy brings the hole in.
+            if history := histories.by_series.get(series):
+                ledger = ledger.due_by(self._seen.time)
+                self._store(series, (*history, entry), new.position)
+            histories.put(series, ledger)
+
+    def _echoes_in_place(self, service: str, notice: Notice) -> list[Echo]:
+        """Entries of `hosts` keep their series through a deploy, unless telemetry names their pods."""
+        topology = self._world.topology
+        if not self.shares or topology.lists_instances(slot := topology.targets["service"][service]):
+            return []
+        slots = topology.instances_of("service", slot).tolist()
+        fired: dict[str, list[tuple[float, int]]] = {}
+        for slot in slots:
+            for name, trace in self.fired_by_a_rule(slot):
+                if trace.pod <= 0 and trace.fired_ts < notice.ts:
+                    fired.setdefault(name, []).append((trace.fired_ts, slot))
+        return [
+            Echo("", min(its)[0], notice.ts + RULE_WINDOW_S, has_returned=True, condition=name)
+            for name, its in fired.items()
+            if len({slot for _, slot in its}) > min(self.shares[name]) * len(slots)
+        ]
+
+    def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
+        """Those in which a recording rule shows an instance failing, each with its condition."""
+        world, seen = self._world, self._seen
+        for name in self.shares:
+            signal = world.policy.conditions[name].signal
+            if world.policy.signals[signal].of == "instance" and seen.fires(world.series[signal].item(slot)):
+                table = seen.tables.by_condition[name]
+                for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)))[slot]:
+                    if origin_of(trace.variant) == Origin.RULE and trace.fired_ts < math.inf:
+                        yield name, trace
+
+    def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
+        """Stores the timeline that follows from the notices of `history`, and from a ledger."""
+        service, topology = self._world.subject_name(series, "service"), self._world.topology
+        census = topology.census(slot := topology.targets["service"][service])
+        history, ledger = timeline.arranged(history, ledger)
+        listed = census if topology.lists_instances(slot) else None
+        history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self.window_s))
+        is_unjudged = any(_is_stale(first, one) for first, one in _periods(history))
+        self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
+        if history == old and (series in self._histories.by_series or not ledger.shown):
+            return
+        self._histories.by_series[series] = history
+        self._seen.note(series, position)
+        for moment in sorted(set(resets(history)).difference(resets(old))):
+            for signal in self.signals:
+                if None in census or self._world.policy.signals[signal].of == "service":
+                    self.reset(self._world.series_about(signal, "service", service), moment, position)
+
+    def reset(self, series: list[int], moment: tuple[float, int], position: int) -> None:
+        """Gives a deploy to one service's series of a signal. Their conditions know if it resets them.
+
+        An instance with a listed version is left out, since no notice changes what it runs.
+        """
+        if series and not listing(series[0], self._world)[1]:
+            self._seen.reset(series, moment, position)
+        elif unversioned := [one for one in series if listing(one, self._world)[0] is None]:
+            self._seen.reset(unversioned, moment, position, spares_named=True)
+
+    # What can change a verdict
+
+    def changed(self, series: int, ts: float) -> None:
+        """A sample with this `ts` has changed how a series stands, or stood."""
+        if not self._histories.by_series or self._world.signal_of(series) not in self._symptom_signals:
+            return
+        history = self._histories.by_series.get(deploys := self._world.deploy_series_of(series), ())
+        if any(
+            ts < one.ts or not (one.before and one.before.heard) or one.before.settles_at > -math.inf
+            for one in history[1:]
+        ):
+            self._histories.put(deploys, self._histories.ledgers.get(deploys, BLANK).due_by(URGENTLY))
+
+    def latecomer(
+        self, series: int, variant: int, ts: float, value: float, position: int, time: float
+    ) -> bool:
+        """Takes a sample of an instance that has left. False if no more of that series are of any use."""
+        ledger = self._histories.ledgers.get(deploys := self._world.deploy_series_of(series), BLANK)
+        slot, stays = self._world.instance_of(series), ledger.departed
+        at = next((at for at in reversed(range(len(stays))) if stays[at].slot == slot), None)
+        if at is None or time > (stay := stays[at]).left + LATE_S:
+            return False
+        names = [name for name in stay.rows if stay.series[name] == series]
+        if names and time - self._world.policy.unknown_after_s <= ts <= stay.left and not math.isnan(value):
+            rows, traces = dict(stay.rows), dict(stay.traces)
+            for name in names:
+                table = self._seen.tables.by_condition[name]
+                filed = table.with_late_sample(rows[name], variant, ts, value, position)
+                if len(copies := np.frombuffer(filed, table.row_type)) <= VARIANTS_MAX:
+                    rows[name] = filed
+                    traces[name] = [one for its in traces_in(table, copies).values() for one in its]
+            departed = *stays[:at], replace(stay, rows=rows, traces=traces), *stays[at + 1 :]
+            self._histories.put(deploys, replace(ledger, departed=departed).due_by(self._seen.time))
+        return bool(names)
+
+    def strays(self, samples: Samples, start: int, stop: int) -> None:
+        """Keeps those among some rows that may be of instances which are about to be listed."""
+        self._histories.unlisted.hear(samples, start, stop, self._symptom_signals, self._world)
+
+    def retract(self, retraction: Retraction, position: int) -> None:
+        world, histories = self._world, self._histories
+        histories.unlisted.retract(retraction)
+        taken = {one for one in retraction.series if world.signal_of(one) in self._symptom_signals}
+        for deploys in sorted(set(map(world.deploy_series_of, taken))):
+            if not world.present[deploys]:
+                continue
+            ledger = histories.ledgers.get(deploys, BLANK)
+            its = replace(retraction, series=sorted(s for s in taken if world.deploy_series_of(s) == deploys))
+            retractions = (*ledger.retractions, its)[-RETRACTIONS_KEPT:]
+            histories.put(deploys, replace(ledger, retractions=retractions).due_by(URGENTLY))
+            old = histories.by_series.get(deploys, ())
+            self._store(deploys, tuple(self._without(one, retraction, taken) for one in old), position)
+
+    def _without(self, notice: Notice, retraction: Retraction, taken: set[int]) -> Notice:
+        """The traces behind an old verdict are gone, but it keeps its proofs."""
+        if (verdict := notice.before) is None:
+            return notice
+        proofs = tuple(
+            one
+            for one in verdict.proofs
+            if not (one.series in taken and retraction.undermines(one.positions, one.dated))
+        )
+        if proofs == verdict.proofs:
+            return notice
+        failing = tuple(failures(proofs, verdict.headcounts, self.shares))
+        return replace(notice, before=replace(verdict, failing=failing, proofs=proofs))
+
+    def _store(self, series: int, history: History, position: int | None) -> None:
+        if history != self._histories.by_series.get(series, ()):
+            self._histories.by_series[series] = history
+            if position is not None:
+                self._seen.note(series, position)
+
+    # Judging
+
+    def review(self, time: float, position: int | None) -> None:
+        """With no position it takes all, and tells nobody. That is for an edit: all is read afresh then."""
+        for series in self._histories.take_due(time, math.inf if position is None else REVIEWS_MAX):
+            ledger = self._histories.ledgers[series]
+            is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
+            self._histories.put(series, ledger := replace(ledger, review_at=math.inf))
+            if history := self._histories.by_series.get(series):
+                history, ledger = self._judged(series, history, ledger, time, is_urgent)
+                self._store(series, history, position)
+            self._histories.put(series, self._pruned(series, ledger, time))
+
+    def _judged(
+        self, series: int, history: History, ledger: Ledger, time: float, is_urgent: bool
+    ) -> tuple[History, Ledger]:
+        """`is_urgent` if samples or a retraction may have changed the past."""
+        service, judge = self._world.subject_name(series, "service"), None
+        symptoms = [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
+        has_ailed = ledger.departed or any(self._seen.changed_at(one) for its in symptoms for one in its)
+        # A scraped service has a dozen stand-ins, and each instance that comes or goes brings a review.
+        is_well = (
+            has_ailed
+            and not is_urgent
+            and is_mere_repeat(history)
+            and not repeats.has_fired_since((time - KEPT_S - LATE_S, 0), service, ledger, self._seen)
+        )
+        # Only late samples, a retraction or a change of instances can alter what earlier repeats showed.
+        only_repeats = not (is_urgent or ledger.departed or ledger.joined) and is_mere_repeat(history)
+        judged = [history[0]]
+        for previous, (first, notice) in zip(history, _periods(history), strict=False):
+            calm = Verdict(first.version, first.ts, notice.ts)
+            is_unquestioned = notice.before is None or (notice.before == calm and not is_urgent)
+            if (
+                notice.version == previous.version
+                and is_unquestioned
+                and (not has_ailed or (is_well and notice.before))
+            ):
+                # It could only follow a rollback, and nothing has failed.
+                notice = replace(notice, before=calm)
+            elif _is_stale(first, notice) or (
+                _is_open(notice.before, time)
+                and not (only_repeats and notice.version == previous.version and _is_plain(notice.before))
+            ):
+                slot = self._world.targets["service"][service]
+                judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
+                verdict = judge.verdict(first, notice, judged)
+                notice = replace(notice, before=_better(notice.before, verdict, time))
+            judged.append(notice)
+        if judge:
+            rests_until = time + judge.width * REST_S_PER_INSTANCE
+            is_wide = judge.width > NARROW_SERIES_MAX
+            ledger = replace(
+                ledger, reported=judge.reported, rests_until=rests_until if is_wide else -math.inf
+            )
+        if awaited := [its for one in judged if one.before and (its := one.before.settles_at) > time]:
+            poll_s = POLL_S if any(map(self._seen.firing, symptoms)) else IDLE_POLL_S
+            ledger = replace(ledger, review_at=max(ledger.rests_until, min(time + poll_s, *awaited)))
+        return tuple(judged), ledger
+
+    def _pruned(self, series: int, ledger: Ledger, time: float) -> Ledger:
+        """The last instances of a version that no dated notice has replaced are kept until one does."""
+        if not (ledger.departed or ledger.joined):
+            return ledger
+        service, topology = self._world.subject_name(series, "service"), self._world.topology
+        history, census = (
+            self._histories.of(service),
+            topology.census(slot := topology.targets["service"][service]),
+        )
+        dated = max((at for at, one in enumerate(history) if one.sent_ts is not None), default=0)
+        unreplaced = {None, *(one.version for one in history if one.ts > time - KEPT_S)}
+        unreplaced |= {one.version for one, later in pairwise(history) if later.ts > time - KEPT_S}
+        gone = (unreplaced | {one.version for one in history[dated:]}) - {v and bounded(v) for v in census}
+        last_left = {one.version: one.left for one in ledger.departed if one.version in gone}
+        departed = tuple(
+            replace(one, rows={}) if one.rows and one.left + LATE_S < time else one
+            for one in ledger.departed
+            if one.left + KEPT_S > last_left.get(one.version, time)
+        )
+        unjudged = [] if topology.lists_instances(slot) else _unjudged(history, time)
+        joined = {
+            its: since
+            for its, since in ledger.joined.items()
+            if since + KEPT_S > time or any(start <= since <= start + self.window_s for start in unjudged)
+        }
+        early = {its: traces for its, traces in ledger.early.items() if its in joined}
+        moved = *joined.values(), *(one.left for one in departed)
+        is_changing = any(max(when, history[-1].ts) + KEPT_S > time for when in moved)
+        review_at = min(ledger.review_at, time + KEPT_S if is_changing else math.inf)
+        return replace(ledger, departed=departed, joined=joined, early=early, review_at=review_at)
+
+
+def _periods(history: History) -> list[tuple[Notice, Notice]]:
+    """Each notice but the first, after the one that began the stint before it."""
+    periods, first = [], history[0]
+    for notice in history[1:]:
+        periods.append((first, notice))
+        first = first if notice.version == first.version else notice
+    return periods
+
+
+def _unjudged(history: History, time: float) -> list[float]:
+    """When the current stint began, and each whose verdict may still be taken again."""
+    deploys = changes(history)
+    return [
+        one.ts for one, later in pairwise([*deploys, None]) if one and (not later or later.ts + KEPT_S > time)
+    ]
+
+
+def _is_plain(verdict: Verdict | None) -> bool:
+    return bool(verdict and verdict.heard and verdict.settles_at == -math.inf and not verdict.doubted)
+
+
+def _is_stale(first: Notice, notice: Notice) -> bool:
+    return notice.before is None or notice.before.start != first.ts
+
+
+def _is_open(verdict: Verdict | None, time: float) -> bool:
+    """One that was waiting is settled however late the next step comes."""
+    if verdict is None:
+        return True
+    return verdict.settles_at > -math.inf or (time <= verdict.end + KEPT_S and not verdict.is_final)
+
+
+def _with_standing_verdicts(history: History) -> History:
+    """A verdict is void once its period ends otherwise, or is another version's."""
+    return history[0], *(
+        replace(one, before=None)
+        if one.before and (one.before.version, one.before.end) != (first.version, one.ts)
+        else one
+        for first, one in _periods(history)
+    )
+
+
+def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:
+    """Traces blur and instances are forgotten, which is no reason to doubt what was once plain."""
+    has_lost_samples = old and any(ts < old.calm_to.get(name, math.inf) for name, ts in new.calm_to.items())
+    if old and old.only_waits and has_lost_samples and new.only_silenced and new.settles_at == -math.inf:
+        return replace(new, doubted=(), unwell=(), heard=old.heard, calm_to=old.calm_to)
+    if old is None or old.doubted or not old.heard:
+        is_forgotten = new.heard is False and time > new.end + KEPT_S and not (old and old.heard is False)
+        return replace(new, heard=None) if is_forgotten else new
+    has_faded = (new.doubted and new.settles_at < time) or not new.heard
+    is_closed = old.is_final or time > new.end + KEPT_S
+    if not (has_faded or is_closed):
+        return new
+    known = {(one.condition, one.version, one.share) for one in old.failing}
+    found = tuple(one for one in new.failing if (one.condition, one.version, one.share) not in known)
+    if found and not is_closed:  # A doubt of some instances hides no failure of others.
+        proofs = tuple(dict.fromkeys(old.proofs + new.proofs))
+        return replace(new, failing=old.failing + found, doubted=(), heard=old.heard, proofs=proofs)
+    return replace(old, start=new.start)

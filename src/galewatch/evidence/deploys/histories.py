@@ -1,0 +1,188 @@
+"""Each service's timeline and ledger, which `deploys.py` fills, and how they pass to a new policy."""
+
+from __future__ import annotations
+
+import heapq
+import math
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from galewatch.evidence.deploys.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
+from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares, Standard, bounded, longest
+from galewatch.evidence.deploys.unlisted import Unlisted
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import World
+
+T = TypeVar("T")
+Waiting = TypeVar("Waiting", Notice, Rollout)
+
+
+def rollback_standards(policy: Policy) -> list[tuple[str, str, float]]:
+    """Each kind of rollback, a condition that it rests on, and the share of instances that make it fail."""
+    return [
+        (kind, premise.condition, premise.on_more_than)
+        for kind, action in policy.actions.items()
+        for premise in action.when
+        if action.reverts_deploy_within_s is not None and premise.state == "firing"
+    ]
+
+
+def rollback_symptoms(policy: Policy) -> Shares:
+    standards = rollback_standards(policy)
+    return {
+        name: tuple(sorted({share for _, its, share in standards if its == name})) for _, name, _ in standards
+    }
+
+
+class Histories:
+    """Each service's timeline and ledger, by its deploy series. One with nothing to tell has no entry."""
+
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.by_series: dict[int, History] = {}
+        self.ledgers: dict[int, Ledger] = {}
+        self.unlisted = Unlisted()
+        self._reviews: list[tuple[float, int]] = []
+        """A heap, which may also hold times that no longer stand."""
+
+    def series_of(self, service: str) -> int | None:
+        """None if the policy has no signal for deploys."""
+        signal = self.world.deploy_signal
+        return self.world.series[signal].item(self.world.targets["service"][service]) if signal else None
+
+    def of(self, service: str) -> History:
+        history = self.by_series.get(self.series_of(service) or -1)
+        return history or (Notice(bounded(self.world.topology.version_of(service)), -math.inf, 0),)
+
+    def put(self, series: int, ledger: Ledger) -> None:
+        if ledger.review_at not in (math.inf, self.ledgers.get(series, BLANK).review_at):
+            heapq.heappush(self._reviews, (ledger.review_at, series))
+        if ledger == BLANK:
+            self.ledgers.pop(series, None)
+        else:
+            self.ledgers[series] = ledger
+
+    def forget(self, series: int) -> bool:
+        """Whether it had a timeline."""
+        self.ledgers.pop(series, None)
+        return self.by_series.pop(series, None) is not None
+
+    def take_due(self, time: float, most: float) -> list[int]:
+        due = set[int]()
+        while self._reviews and self._reviews[0][0] <= time and len(due) < most:
+            review_at, series = heapq.heappop(self._reviews)
+            if self.ledgers.get(series, BLANK).review_at == review_at:
+                due.add(series)
+        return sorted(due)
+
+    def carry(self, old: Histories) -> None:
+        """Takes over what was kept under another policy."""
+        before, world, self.unlisted = old.world, self.world, old.unlisted
+        was, now = rollback_symptoms(before.policy), rollback_symptoms(world.policy)
+        names = {name: [name] if name in now else [one for one in now if one not in was] for name in was}
+        conditions = before.policy.conditions, world.policy.conditions
+        kept = was.keys() & now.keys()
+        is_same = was == now and all(conditions[0][name] == conditions[1][name] for name in kept)
+        same_layout = {name for name in kept if conditions[0][name].samples == conditions[1][name].samples}
+        if world.deploy_signal == before.deploy_signal and is_same:
+            self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
+            return
+        heirs = _heirs(before.policy, world.policy, names)
+        # A new condition may read the same rule as any old one.
+        waits = {name: [one for one in now if one == name or one not in was] for name in was}
+        signals = {name: conditions[0][name].signal for name in kept}
+        same_alerts = {
+            name
+            for name, its in signals.items()
+            if its == conditions[1][name].signal and before.policy.signals[its] == world.policy.signals[its]
+        }
+        for series in sorted(old.by_series.keys() | old.ledgers.keys()):
+            if (moved := self.series_of(before.subject_name(series, "service"))) is None:
+                continue
+            if history := old.by_series.get(series):
+                self.by_series[moved] = tuple(
+                    _notice_renamed(_waits_renamed(one, waits), names, heirs, same_alerts) for one in history
+                )
+            ledger = _leftovers_renamed(old.ledgers.get(series, BLANK), waits)
+            departed = tuple(_stay_renamed(one, names, same_layout) for one in ledger.departed)
+            early = {slot: _renamed(its, names) for slot, its in ledger.early.items()}
+            self.put(moved, replace(ledger, departed=departed, early=early))
+
+
+def _heirs(old: Policy, new: Policy, names: dict[str, list[str]]) -> dict[Standard, list[Standard]]:
+    """The standards that take over each old one's failures. A kind keeps its own, and a new kind takes those
+    of the nearest share."""
+    heirs: dict[Standard, list[Standard]] = {
+        (name, None): [(one, None) for one in its] for name, its in names.items()
+    }
+    for kind, name, share in rollback_standards(new):
+        for was in (one for one, its in names.items() if name in its):
+            choices = (one for one in rollback_standards(old) if one[1] == was)
+            *_, nearest = min((its_kind != kind, abs(its - share), its) for its_kind, _, its in choices)
+            heirs.setdefault((was, nearest), []).append((name, share))
+    return heirs
+
+
+def _notice_renamed(
+    notice: Notice, names: dict[str, list[str]], heirs: dict[Standard, list[Standard]], same_alerts: set[str]
+) -> Notice:
+    """A version that was failing is no better because rollbacks now rest on another condition or share.
+
+    But the traces of `same_alerts` still tell when an alert ended, which may yet be heard."""
+    if (verdict := notice.before) is None:
+        return notice
+
+    def inherited(among: tuple[Failure, ...]) -> tuple[Failure, ...]:
+        found = (
+            replace(one, condition=name, share=share)
+            for one in among
+            for name, share in heirs.get((one.condition, one.share), ())
+        )
+        return tuple(dict.fromkeys(found))
+
+    fields = {
+        field: tuple(
+            replace(one, condition=name)
+            for one in getattr(verdict, field)
+            for name in names.get(one.condition, ())
+        )
+        for field in ("proofs", "unwell", "headcounts")
+    }
+    fields |= {field: inherited(getattr(verdict, field)) for field in ("failing", "seeming", "doubted")}
+    is_traced = verdict.proofs and all(
+        one.by_alert and one.condition in same_alerts for one in verdict.proofs
+    )
+    has_failed = any(one.version in (None, verdict.version) for one in verdict.failing)
+    is_final = verdict.is_final or (has_failed and not (verdict.doubted or is_traced))
+    calm_to = _renamed(verdict.calm_to, names)
+    return replace(notice, before=replace(verdict, **fields, calm_to=calm_to, is_final=is_final))
+
+
+def _waits_renamed(waiting: Waiting, names: dict[str, list[str]]) -> Waiting:
+    waits = ((new, ts) for old, ts in waiting.counts_from for new in names.get(old, [old]))
+    return replace(waiting, counts_from=longest(waits))
+
+
+def _leftovers_renamed(ledger: Ledger, names: dict[str, list[str]]) -> Ledger:
+    """A rule goes on averaging old errors, whatever the condition is now called."""
+
+    def heirs(one: Lingering | Echo) -> list[str]:
+        return names.get(one.condition, [one.condition])
+
+    return replace(
+        ledger,
+        rollouts={version: _waits_renamed(one, names) for version, one in ledger.rollouts.items()},
+        lingering=tuple(one._replace(condition=new) for one in ledger.lingering for new in heirs(one)),
+        echoes=tuple(replace(one, condition=new) for one in ledger.echoes for new in heirs(one)),
+    )
+
+
+def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:
+    traces, early = _renamed(stay.traces, names), _renamed(stay.early, names)
+    rows = {name: its for name, its in stay.rows.items() if name in same_layout}
+    return replace(stay, traces=traces, early=early, series=_renamed(stay.series, names), rows=rows)
+
+
+def _renamed(by_condition: dict[str, T], names: dict[str, list[str]]) -> dict[str, T]:
+    return {new: its for old, its in by_condition.items() for new in names[old]}

@@ -1,0 +1,77 @@
+"""A *hole* in a service's timeline says that an unknown version ran there. No rollback crosses one.
+
+A hole stands for a deploy notice that named no version, or that the gate could not keep. The ledger keeps the
+holes, and the timeline gets an undated entry of the version `UNKNOWN` for each that is still open. So a hole
+resets no condition, and leaves nothing behind if it is closed.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.evidence.deploys.releases import INVENTORY_LAG_S_MAX, UNKNOWN, History, Notice
+from galewatch.evidence.deploys.traces import LATE_S
+
+HOLES_MAX = 16
+
+
+class Hole(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    ts: float
+    position: int
+    sent_ts: float | None = None
+    """Of its notice. None if it may stand for several notices, so that no one version can close it."""
+
+    @property
+    def entry(self) -> Notice:
+        return Notice(UNKNOWN, self.ts, self.position, is_unnamed=True)
+
+
+def with_hole(holes: tuple[Hole, ...], new: Hole) -> tuple[Hole, ...]:
+    """In order of `ts`. Past the bound a later hole takes an earlier one's place, and bars what that did."""
+    if new.sent_ts is not None and any(one.sent_ts == new.sent_ts for one in holes):
+        return holes
+    found = sorted([*holes, new], key=lambda one: one.ts)
+    if len(found) > HOLES_MAX:
+        found[1:3] = [replace(found[2], sent_ts=None)]
+    return tuple(found)
+
+
+def still_open(holes: tuple[Hole, ...], history: History) -> tuple[Hole, ...]:
+    """A notice that is sent again with its version has the same `ts`, and closes its hole for good."""
+    if not holes:
+        return holes
+    named = {one.sent_ts for one in history} - {None}
+    return tuple(one for one in holes if one.sent_ts not in named and one.ts > history[0].ts)
+
+
+def placed(notices: Sequence[Notice], holes: Iterable[Hole], earlier: dict[int, Notice]) -> list[Notice]:
+    """A timeline that has no holes, with these. `earlier` has the entries that it had before, by position.
+
+    A new version that only the inventory names, next to a hole, is what that notice left out. It fills the
+    hole only for as long as no other notice explains it, so the ledger keeps the hole.
+    """
+    found = list(notices)
+    for hole in holes:
+        if not (place := sum((one.ts, one.position) <= (hole.ts, hole.position) for one in found)):
+            continue
+        near = [at for at in (place - 1, place) if _may_fill(found, at, hole)]
+        if near:
+            at = min(near, key=lambda at: abs(found[at].ts - hole.ts))
+            found[at] = replace(found[at], ts=min(found[at].ts, hole.ts), is_unnamed=True)
+        else:
+            found.insert(place, earlier.get(hole.position, hole.entry))
+    return found
+
+
+def _may_fill(notices: Sequence[Notice], at: int, hole: Hole) -> bool:
+    """A version that has run before does not: the inventory may only be showing a rollback."""
+    if hole.sent_ts is None or not 0 < at < len(notices):
+        return False
+    notice = notices[at]
+    return (
+        notice.sent_ts is None
+        and not notice.is_unnamed
+        and -LATE_S <= notice.ts - hole.ts <= INVENTORY_LAG_S_MAX
+        and all(one.version != notice.version for one in notices[:at])
+    )

@@ -1,0 +1,49 @@
+"""Which series that ended while firing a person should hear of. A replaced pod is expected to end."""
+
+import math
+from collections.abc import Iterator
+from functools import cache
+
+import msgspec
+
+from galewatch.evidence.deploys.census import listing
+from galewatch.evidence.deploys.releases import changes
+from galewatch.evidence.observations import Observations
+
+
+class Loss(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    signal: str
+    subject: str
+    """A host, a tenant or a service."""
+    fired_ts: float = math.inf
+    """For a named instance: when it began to fire. A rollback since then explains its end."""
+
+
+def subject_of(series: int, seen: Observations) -> tuple[str, str]:
+    """The signal of a series, and the target that a page about it names."""
+    signal = seen.world.signal_of(series) or ""
+    of = seen.world.policy.signals[signal].of
+    return signal, seen.world.subject_name(series, "service" if of == "instance" else of)
+
+
+def losses(seen: Observations, time: float) -> Iterator[Loss]:
+    world, conditions = seen.world, seen.world.policy.conditions
+
+    @cache
+    def newest_birth(service: str, condition: str) -> float:
+        series = world.series_about(conditions[condition].signal, "service", service)
+        return max(pod.born for one in series for pod in seen.pods(one, condition))
+
+    for series in seen.lost_firing(time):
+        signal, subject = subject_of(series, seen)
+        if world.policy.signals[signal].of != "instance":
+            yield Loss(signal, subject)
+            continue
+        deployed = max((notice.ts for notice in changes(seen.notices(subject))), default=-math.inf)
+        names = [name for name, condition in conditions.items() if condition.signal == signal]
+        lost = [(name, pod) for name in names for pod in seen.pods(series, name) if pod.lost]
+        for name, pod in lost:
+            if not (pod.pod or listing(series, world)[1]):
+                yield Loss(signal, subject)
+            elif deployed < pod.fired_ts and not (pod.pod and newest_birth(subject, name) > pod.fired_ts):
+                yield Loss(signal, subject, pod.fired_ts)

@@ -1,0 +1,61 @@
+"""Whose errors are they, if a service lists only `hosts` and those have changed since a deploy?
+
+An entry has no version. The deploy may have gone to every entry in place, or only to the *newcomers*, those
+that have joined since. Where the two readings disagree, the evidence cannot tell.
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import takewhile
+
+import numpy as np
+
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.deploys.ledger import BLANK
+from galewatch.evidence.deploys.releases import changes, without_echoes
+from galewatch.evidence.deploys.traces import Stretch, traces_of
+from galewatch.evidence.premises import Premises, Symptoms
+from galewatch.native.layouts import FIRING
+from galewatch.policy.schema import share_of
+
+
+def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
+    """Whether a rollback's symptoms are missing from the newcomers."""
+    world, histories, service = found.seen.world, found.seen.histories, found.need.target
+    if len(found.notices) < 2 or world.topology.lists_instances(world.targets["service"][service]):
+        return False
+    ledger = histories.ledgers.get(histories.series_of(service) or 0, BLANK)
+    if not (ledger.joined and (deploys := changes(without_echoes(found.notices)))):
+        return False
+    start = deploys[-1].ts
+    end = start + (found.action.reverts_deploy_within_s or 0)
+    joined = {slot: since for slot, since in ledger.joined.items() if start <= since <= end}
+    return bool(joined) and any(_are_spared(found, one, joined, symptoms.dated) for one in found.censuses)
+
+
+def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated: float) -> bool:
+    """One that has sent nothing counts as spared if it was there when the others' bad runs began."""
+    world, premise = found.seen.world, census.premise
+    signal = world.policy.conditions[premise.condition].signal
+    if premise.state != "firing" or world.policy.signals[signal].of != "instance":
+        return False
+    fired = {world.instance_of(one.series) for one in census.witnesses if one.own_ts <= one.fired_ts}
+    rest = sorted(joined.keys() - fired)
+    failing, spared = len(joined) - len(rest), 0
+    if failing > share_of(premise.on_more_than, len(joined)):
+        return False
+    table = found.seen.tables.by_condition[premise.condition]
+    traces = traces_of(table, np.array(rest, np.int64))
+    for slot in rest:
+        own = [one for one in traces[slot] if one.stretches and (one.is_alert or one.heard > -math.inf)]
+        if any(_is_bad(one.stretches, table.rule.samples) for one in own):
+            failing += 1
+        else:
+            spared += bool(own) or joined[slot] < dated
+    return spared > 0 and failing <= share_of(premise.on_more_than, failing + spared)
+
+
+def _is_bad(stretches: Sequence[Stretch], samples: int) -> bool:
+    """Whether it ends in a bad run, or has had nothing but bad samples."""
+    tail = list(takewhile(lambda one: one.leads == FIRING, reversed(stretches)))
+    return len(tail) == len(stretches) or sum(one.count for one in tail) >= samples

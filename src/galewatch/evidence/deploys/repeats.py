@@ -1,0 +1,114 @@
+"""A scraper repeats every service's version for ever. Where nothing has happened since the last repeat, the
+next is only noted: no timeline is derived, and nothing is judged.
+
+Its verdict could matter only after a rollback, and is a stand-in that says that all was well, or that the
+same instances were still failing. Late samples or a retraction have that judged in full, as they would any
+other.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from galewatch.evidence.conditions.conditions import Moment
+from galewatch.evidence.deploys import timeline
+from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, Ledger
+from galewatch.evidence.deploys.releases import History, Notice, Verdict, is_mere_repeat
+from galewatch.evidence.deploys.traces import Trace, traces_of
+from galewatch.native.layouts import FIRING, FORGOTTEN
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+
+
+def take_if_idle(series: int, new: Notice, position: int, seen: Observations) -> bool:
+    """Whether it was such a repeat. The log is at `position`."""
+    history, ledger = seen.histories.by_series.get(series, ()), seen.histories.ledgers.get(series, BLANK)
+    if not (_follows_a_repeat(history, new) and _is_in_order(series, last := history[-1], ledger, seen)):
+        return False
+    if not (verdict := _same_verdict(seen.world.subject_name(series, "service"), last, new, ledger, seen)):
+        return False
+    repeat = replace(
+        new,
+        before=verdict,
+        progress=last.progress,
+        crashed_at=last.crashed_at,
+        counts_from=last.counts_from,
+    )
+    seen.histories.by_series[series] = timeline.arranged((*history, repeat), ledger)[0]
+    seen.note(series, position)
+    return True
+
+
+def _follows_a_repeat(history: History, new: Notice) -> bool:
+    if not is_mere_repeat(history) or (last := history[-1]).version != new.version:
+        return False
+    return not (last.sent_ts in (None, new.sent_ts) or last.last_ts >= new.ts or last.never_ready)
+
+
+def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Observations) -> bool:
+    """Whether its rollout is, and the inventory has kept to its version since that notice."""
+    service, topology = seen.world.subject_name(series, "service"), seen.world.topology
+    slot, rollout = topology.targets["service"][service], ledger.rollouts.get(last.version, NO_ROLLOUT)
+    if min(rollout.unready_since, rollout.cut_short_since) < math.inf:
+        return False
+    if ledger.holes and ledger.holes[-1].ts >= last.ts:
+        return False
+    if ledger.shown and ledger.shown[-1].time >= last.ts:
+        return False
+    return not topology.lists_instances(slot) or timeline.is_mostly_ready(topology.census(slot), last.version)
+
+
+def _same_verdict(
+    service: str, last: Notice, new: Notice, ledger: Ledger, seen: Observations
+) -> Verdict | None:
+    """For the new notice, if the service has stayed well since the last, or has gone on failing as it was."""
+    if (verdict := last.before) is None or verdict.seeming or verdict.doubted:
+        return None
+    if not verdict.failing:
+        has_fired = has_fired_since((last.ts, last.position), service, ledger, seen)
+        return None if has_fired else Verdict(new.version, verdict.start, new.ts)
+    if ledger.departed or ledger.joined or verdict.is_final or verdict.settles_at > -math.inf:
+        return None
+    fired_at = {one.series: one.positions[1] for one in verdict.proofs}
+    for name in seen.deploys.shares:
+        for one in seen.world.series_about(seen.world.policy.conditions[name].signal, "service", service):
+            if seen.fires(one) != (one in fired_at) or seen.changed_at(one) > fired_at.get(
+                one, last.position
+            ):
+                return None
+    proofs, unwell = (
+        tuple(replace(one, dated=one.dated + new.ts - verdict.end) for one in its)
+        for its in (verdict.proofs, verdict.unwell)
+    )
+    return replace(verdict, end=new.ts, proofs=proofs, unwell=unwell)
+
+
+def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Observations) -> bool:
+    """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
+    (ts, position), world = since, seen.world
+    if ledger.departed or ledger.early:
+        kept = [*ledger.early.values(), *(its for one in ledger.departed for its in (one.traces, one.early))]
+        if _show_firing(ts, (traces for its in kept for traces in its.values())):
+            return True
+    for name in seen.deploys.shares:
+        series = world.series_about(world.policy.conditions[name].signal, "service", service)
+        if not (changed_at := max(map(seen.changed_at, series), default=0)):
+            continue
+        if any(map(seen.fires, series)):
+            return True
+        tables = seen.tables
+        if changed_at > position and _show_firing(
+            ts, traces_of(tables.by_condition[name], tables.slots_of(series)).values()
+        ):
+            return True
+    return False
+
+
+def _show_firing(since: float, traces: Iterable[list[Trace]]) -> bool:
+    stretches = (one for its in traces for trace in its for one in trace.stretches)
+    return any(one.last >= since and one.state in (FIRING, FORGOTTEN) for one in stretches)

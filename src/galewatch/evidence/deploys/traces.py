@@ -1,0 +1,307 @@
+"""What one variant of one series said over time, and from that how it stood when a version was replaced.
+
+`native/trace.h` keeps the stretches. They are dated by their samples, so the answer does not depend on when
+the question is asked, except that it may have to wait for samples that are still on their way.
+"""
+
+import enum
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import chain, takewhile
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.evidence.conditions.conditions import Moment
+from galewatch.evidence.frames.variants import Origin
+from galewatch.evidence.retraction import Retraction
+from galewatch.native.layouts import BY_HOST, CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, UNKNOWN, Records
+from galewatch.native.library import Integers
+from galewatch.native.table import Rule, Table
+
+LATE_S = 120.0
+"""How long samples, notices and patches are waited for."""
+MOMENT_S, MOMENT_WAITED_S = 5.0, 10.0
+"""A sender that is no more than a moment behind is waited for only briefly, however fast it was sending."""
+USUAL_SCRAPE_S = 15.0
+
+
+class Stretch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """As in `native/trace.h`."""
+
+    first: float
+    last: float
+    position: int
+    gap_s: float
+    count: int
+    leads: int
+    state: int
+
+    def samples_within(self, start: float, end: float) -> int:
+        """At least so many."""
+        has_first, has_last = start <= self.first, self.last < end
+        if (has_first and has_last) or not self.gap_s:
+            return self.count
+        gaps = (min(end, self.last) - max(start, self.first)) / self.gap_s
+        return max(1, math.ceil(gaps - 1e-3)) if has_first or has_last else int(gaps)
+
+
+class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    stretches: tuple[Stretch, ...]
+    """The oldest first."""
+    heard: float = -math.inf
+    """The `ts` of its newest sample, even if that has been retracted. An alert is none."""
+    pod: int = 0
+    interval_s: float = 0.0
+    has_ended: bool = False
+    """By a stale marker."""
+    fired_ts: float = math.inf
+    """If it fires."""
+    is_alert: bool = False
+    variant: int = 0
+    born: float = -math.inf
+    """If it fired before this, that was an instance whose place it took."""
+    by_host: bool = False
+    """Its instance is listed, and its samples do not name it."""
+
+
+def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
+    """Of copies of a table's rows, by slot."""
+    found = defaultdict[int, list[Trace]](list)
+    marked = (rows["flags"] & BY_HOST != 0).tolist()
+    columns = rows["variant"].tolist(), rows["born"].tolist(), marked, table.pasts(rows)
+    for variant, born, by_host, past in zip(*columns, strict=True):
+        slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed = past
+        stretches = tuple([Stretch(*one) for one in STRETCH.iter_unpack(packed) if one[4]][::-1])
+        is_alert = origin == Origin.ALERT
+        found[slot].append(
+            Trace(
+                stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant, born, by_host
+            )
+        )
+    return found
+
+
+def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
+    """By slot. Of the rows that silence has ended, only the very last stretch is known."""
+    found, dropped = traces_in(table, table.copy_rows(slots)), table.series["sampled"][slots] > 0
+    for slot in slots[dropped].tolist():
+        if (last := Stretch(*STRETCH.unpack(table.series["parting"][slot].tobytes()))).count:
+            earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0.0, 1, MIXED, FORGOTTEN)
+            found[slot].append(Trace((earlier, last), last.last, DROPPED, last.gap_s, has_ended=True))
+    return found
+
+
+DROPPED = -1
+"""In place of a pod."""
+_UNREAD = -1
+"""In place of a variant."""
+
+
+def unread(first: float, last: float) -> Trace:
+    """For samples that were not kept or not read, and may have been bad. Later ones do not clear it."""
+    return Trace((Stretch(first, last, 0, 0.0, 1, MIXED, FORGOTTEN),), last, variant=_UNREAD)
+
+
+def continued(early: Sequence[Trace], own: Sequence[Trace], rule: Rule) -> list[Trace]:
+    """An instance's traces, from its samples before it was listed and after."""
+    found = list(own)
+    for first in early:
+        its = (at for at, one in enumerate(found) if one.variant == first.variant and one.pod != DROPPED)
+        dropped = (at for at, one in enumerate(found) if one.pod == DROPPED)
+        if first.variant == _UNREAD or (at := next(chain(its, dropped), None)) is None:
+            found.append(first)
+        elif found[at].heard > -math.inf:
+            found[at] = _joined(first, found[at], rule)
+        else:  # It only stood in for another.
+            found[at] = first
+    return found
+
+
+def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
+    """The second began from a blank machine, so its states are put right until it has had a whole run."""
+    stretches, rest = list(first.stretches), list(then.stretches)
+    interval_s = then.interval_s or first.interval_s
+    if then.pod == DROPPED and rest[-1].first <= first.heard + rule.samples * interval_s:
+        del rest[0]  # Too little has been forgotten to make a run.
+    rest = [one for one in rest if one.last > first.heard]
+    state = stretches[-1].state if stretches else CLEAR
+    run = sum(one.count for one in takewhile(lambda one: one.leads == _away_from(state), stretches[::-1]))
+    while stretches and rest and rest[0].leads != MIXED and FORGOTTEN not in (state, rest[0].state):
+        one = rest.pop(0)
+        run = run + one.count if one.leads == _away_from(state) else 0
+        if run >= rule.samples:
+            if (short := one.count - (run - rule.samples) - 1) > 0:
+                step_s = (one.last - one.first) / (one.count - 1)
+                last = one.first + (short - 1) * step_s
+                stretches.append(replace(one, last=last, count=short, state=state))
+                one = replace(one, first=last + step_s, count=one.count - short)
+            state, run = one.leads, 0
+        stretches.append(replace(one, state=state))
+        if state == one.state == one.leads:
+            break
+    else:
+        if state in (FIRING, FORGOTTEN) or run:  # The merged samples may have completed a bad run.
+            rest = unknown_until_a_run(rest, rule)
+    stretches += [replace(one, first=max(one.first, math.nextafter(first.heard, math.inf))) for one in rest]
+    return replace(
+        then,
+        stretches=tuple(stretches),
+        heard=max(first.heard, then.heard),
+        pod=first.pod,
+        interval_s=interval_s,
+        variant=first.variant,
+    )
+
+
+def unknown_until_a_run(stretches: Sequence[Stretch], rule: Rule) -> list[Stretch]:
+    """A machine that began blank is clear with no healthy run, so its merged stretches show no recovery."""
+    run, known = 0, len(stretches)
+    for at, one in enumerate(stretches):
+        run = run + one.count if one.leads == CLEAR else 0
+        if one.state == FIRING or run >= rule.samples:
+            known = at
+            break
+    return [*(replace(one, state=FORGOTTEN) for one in stretches[:known]), *stretches[known:]]
+
+
+def _away_from(state: int) -> int:
+    return CLEAR if state == FIRING else FIRING
+
+
+class Standing(enum.IntEnum):
+    UNHEARD = 0
+    UNCLEAR = 1
+    """Its samples are all bad and too few to fire, or are no longer known."""
+    WELL = 2
+    FAILING = 3
+
+
+class Word(NamedTuple):
+    """How a trace stood at the end of some period."""
+
+    standing: Standing
+    last: float = -math.inf
+    """The `ts` of its last sample in the period."""
+    calm_to: float = -math.inf
+    """The same for the last that was not bad."""
+    run: int = 0
+    """How many of its last samples lead away from its state."""
+    fired_ts: float = math.inf
+    proof: tuple[int, int] = 0, 0
+    """The first and last position of the run that fired it."""
+    dated: float = -math.inf
+    """When the newest whole run of bad samples began."""
+    is_forgotten: bool = False
+    """It is unclear because it fired at some time, which may have been then."""
+    by_alert: bool = False
+    is_blurred: bool = False
+    """`calm_to` is of a stretch whose samples led several ways, so those in the period may all be bad."""
+
+    @property
+    def rank(self) -> tuple[bool, bool, Standing, float]:
+        """Of several variants of one instance, the greatest counts."""
+        return self.standing is Standing.FAILING, self.is_forgotten, self.standing, self.last
+
+
+def word_of(
+    trace: Trace, rule: Rule, start: Moment, end: Moment, keeps_state: bool, retractions: Sequence[Retraction]
+) -> Word:
+    """With `keeps_state`, a failure from before `start` goes on, as a named pod's does."""
+    before = [one for one in trace.stretches if (one.first, one.position) < end]
+    if trace.is_alert:
+        word = _word_of_alert(before, end[0])
+    elif not before or (before[-1].last, before[-1].position) < start:
+        is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
+        return Word(Standing.WELL, trace.heard, trace.heard) if is_retracted else Word(Standing.UNHEARD)
+    else:
+        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
+    if word.standing is Standing.FAILING and any(
+        one.undermines(word.proof, word.dated) for one in retractions
+    ):
+        return Word(Standing.WELL, word.last, word.last)
+    return word
+
+
+def _word_of_samples(
+    trace: Trace,
+    before: list[Stretch],
+    rule: Rule,
+    start: Moment,
+    end: float,
+    keeps_state: bool,
+    retractions: Sequence[Retraction],
+) -> Word:
+    fired, bad, calm_to, run, is_blurred = None, 0, -math.inf, 0, False
+    for at, one in enumerate(before):
+        if one.state == FIRING:
+            fired = at if fired is None else fired
+        elif one.state == FORGOTTEN or _shows_recovery(one, rule):
+            fired = None
+        elif one.state == CLEAR and fired is not None and before[fired].first < start[0]:
+            fired = None  # It had fired under the version before.
+        elif one.state == UNKNOWN and fired is not None:
+            since = before[max(0, fired - 1)].position
+            if any(its.overlaps((since, one.position)) for its in retractions):
+                fired = None  # That run was retracted, so a later one has a proof of its own.
+        if (one.last, one.position) < start:
+            continue
+        count = one.samples_within(start[0], end)
+        run = run + count if one.leads == (CLEAR if fired is not None else FIRING) else 0
+        is_retracted = any(its.undermines((one.position,) * 2, min(one.last, end)) for its in retractions)
+        if one.state == FORGOTTEN:
+            bad, calm_to = 0, -math.inf
+        elif one.leads == FIRING or (one.leads == MIXED and one.state == FIRING):
+            bad += count
+            if is_retracted and fired is None:
+                calm_to, run = min(one.last, end), 0
+        elif count >= (rule.samples if one.leads == MIXED and count < one.count else 1):
+            calm_to, is_blurred = min(one.last, end), one.leads == MIXED
+    gap_s = before[-1].gap_s or (before[-1].first - before[-2].last if len(before) > 1 else 0)
+    last, run_s = min(before[-1].last, end), (rule.samples - 1) * min(gap_s, trace.interval_s or gap_s)
+    if fired is not None:
+        first = before[fired]
+        if keeps_state or bad >= rule.samples or first.first > start[0] + run_s:
+            leading = [
+                one
+                for one in before[max(0, fired - rule.samples + 1) : fired]
+                if one.leads == FIRING != one.state
+            ]
+            proof = min(one.position for one in (*leading, first)), first.position
+            fired_ts = min(first.first, trace.fired_ts) if fired == 0 else first.first
+            if fired == 0 and bad >= rule.samples and trace.heard > -math.inf:  # By a run of its own.
+                fired_ts = max(fired_ts, min(first.first, trace.born))
+            return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
+    standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
+    return Word(
+        standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN, is_blurred=is_blurred
+    )
+
+
+def _shows_recovery(stretch: Stretch, rule: Rule) -> bool:
+    """For one that does not fire. A notice also clears a machine, even if a later one puts its date right."""
+    return stretch.leads != FIRING and (stretch.state == CLEAR or stretch.count >= rule.samples)
+
+
+def _word_of_alert(before: list[Stretch], end: float) -> Word:
+    """An alert that is not firing says nothing, so it is no sign that a version ran."""
+    if not before or (last := before[-1]).state == CLEAR:
+        return Word(Standing.UNHEARD)
+    if last.state == FORGOTTEN:
+        return Word(Standing.UNCLEAR, is_forgotten=True)
+    proof, dated = (last.position,) * 2, min(last.last, end)
+    return Word(Standing.FAILING, fired_ts=last.first, proof=proof, dated=dated, by_alert=True)
+
+
+def awaited_until(word: Word, trace: Trace, rule: Rule, end: float) -> float:
+    """The log time until which samples from before `end` may come that would change the word."""
+    interval_s, unheard_s = max(trace.interval_s, rule.scrape_s) or USUAL_SCRAPE_S, end - trace.heard
+    if trace.has_ended or unheard_s <= 0 or trace.heard == -math.inf:
+        return -math.inf
+    if word.standing > Standing.UNHEARD and unheard_s < (rule.samples - word.run) * interval_s:
+        return -math.inf
+    if unheard_s <= MOMENT_S and not word.run:
+        return end + MOMENT_WAITED_S
+    return trace.heard + interval_s + min(LATE_S, rule.unknown_after_s)

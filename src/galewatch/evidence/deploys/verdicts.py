@@ -1,0 +1,547 @@
+"""How a version stood when it was replaced, by the traces of the instances that ran it.
+
+An instance that has left counts like one that is still there, so it makes no difference whether a notice
+comes before its rollout or after. An instance whose last samples may still be on their way is in doubt.
+"""
+
+from __future__ import annotations
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from itertools import takewhile
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.evidence.conditions.conditions import Moment
+from galewatch.evidence.deploys.ledger import KEPT_S, Ledger, Stay
+from galewatch.evidence.deploys.releases import (
+    UNKNOWN,
+    Headcount,
+    Notice,
+    Proof,
+    Shares,
+    Verdict,
+    bounded,
+    failures,
+)
+from galewatch.evidence.deploys.traces import (
+    DROPPED,
+    LATE_S,
+    MOMENT_S,
+    MOMENT_WAITED_S,
+    USUAL_SCRAPE_S,
+    Standing,
+    Trace,
+    Word,
+    awaited_until,
+    continued,
+    traces_of,
+    word_of,
+)
+from galewatch.native.layouts import FIRING, FORGOTTEN
+from galewatch.native.table import Rule, Table
+
+if TYPE_CHECKING:
+    from galewatch.evidence.observations import Observations
+
+WHOLE_SERVICE = -1
+"""In place of a slot, for the series that are about the service and not its instances."""
+_BAD = Standing.UNCLEAR, Standing.FAILING
+_LONG_AGO: Moment = -math.inf, 0
+_BadTo = dict[tuple[str, int], float]
+"""By condition and series: the `ts` of the last sample at which a verdict found it not well."""
+
+
+def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
+    """Some of a service's instances as they are now, or the service itself for `[WHOLE_SERVICE]`."""
+    world, is_whole = seen.world, slots == [WHOLE_SERVICE]
+    subjects = np.array([service] if is_whole else slots, np.int64)
+    traces: dict[str, dict[int, list[Trace]]] = {}
+    series, signs = dict[str, list[int]](), defaultdict[int, list[Trace]](list)
+    for signal, tables in seen.tables.by_signal.items():
+        if world.policy.signals[signal].of != ("service" if is_whole else "instance"):
+            continue
+        for name in (names := [name for name in tables if name in symptoms]):
+            traces[name], series[name] = (
+                traces_of(tables[name], subjects),
+                world.series[signal][subjects].tolist(),
+            )
+        for subject, its in () if names else traces_of(seen.tables.any_of(signal), subjects).items():
+            signs[subject] += its
+    topology = world.topology
+    return [
+        Stay(
+            slot,
+            version=None if is_whole else (version := topology.instance_version(slot)) and bounded(version),
+            is_named=not is_whole and topology.is_listed(slot),
+            is_ready=is_whole or topology.is_ready(slot),
+            traces={name: its[subject] for name, its in traces.items()},
+            signs=signs[subject],
+            series={name: its[at] for name, its in series.items()},
+        )
+        for at, (slot, subject) in enumerate(zip(slots, subjects.tolist(), strict=True))
+    ]
+
+
+def all_traces(stay: Stay) -> list[Trace]:
+    return [*(trace for its in stay.traces.values() for trace in its), *stay.signs]
+
+
+def first_heard(stays: Sequence[Stay]) -> float:
+    traces = (trace for stay in stays for trace in all_traces(stay) if not trace.is_alert)
+    firsts = (one.first for trace in traces for one in trace.stretches[:2])
+    return min((first for first in firsts if first > -math.inf), default=math.inf)
+
+
+def _last_heard(stay: Stay) -> float:
+    return max((trace.heard for trace in all_traces(stay)), default=-math.inf)
+
+
+def _reported_until(stay: Stay, end: float) -> bool:
+    return any(one.heard + 2 * (one.interval_s or USUAL_SCRAPE_S) >= end for one in all_traces(stay))
+
+
+class Testimony(NamedTuple):
+    """Of one instance, on one condition."""
+
+    word: Word
+    awaited_until: float
+    keeps_version: bool
+    is_dropped: bool = False
+
+
+class Judge:
+    """Of one service, as things stand at one log time."""
+
+    def __init__(self, seen: Observations, service: int, ledger: Ledger, shares: Shares, time: float) -> None:
+        self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
+        slots = seen.world.topology.instances_of("service", service).tolist()
+        self._lists_instances = seen.world.topology.lists_instances(service)
+        present = [
+            replace(
+                one,
+                since=ledger.joined.get(one.slot, -math.inf),
+                passed_at=ledger.passed.get(one.slot, -math.inf),
+                early=ledger.early.get(one.slot, {}),
+            )
+            for one in stays_of(seen, service, sorted(slots), shares)
+        ]
+        self._whole = stays_of(seen, service, [WHOLE_SERVICE], shares)
+        self._stays, successors = present, {one.slot: one for one in present}
+        for one in reversed(ledger.departed):
+            successors[one.slot] = _with_late_samples(one, successors.get(one.slot))
+            self._stays.append(successors[one.slot])
+        self._first_since = {slot: one.since for slot, one in successors.items()}
+        # The earliest sample that was filed under an instance before it was listed. If it named only a host,
+        # it may be of the instance that was there before. Those with early samples are named by their ids.
+        firsts = (
+            (first_heard([one]), one) for one in self._stays if one.passed_at == -math.inf and not one.early
+        )
+        self._misfiled_from = min((first for first, one in firsts if first < one.since), default=math.inf)
+        self._stays = [self._with_early_samples(one) for one in self._stays]
+        self._first_heard = {(one.slot, one.left): first_heard([one]) for one in (*self._stays, *self._whole)}
+        self._said: dict[tuple[int, float, str, Moment, Moment], list[Testimony]] = {}
+        self.width = len(self._stays)
+
+    def _with_early_samples(self, stay: Stay) -> Stay:
+        tables = self._seen.tables.by_condition
+        whole = {
+            name: continued(early, stay.traces[name], tables[name].rule)
+            for name, early in stay.early.items()
+            if name in stay.traces
+        }
+        return replace(stay, traces=stay.traces | whole) if whole else stay
+
+    @cached_property
+    def reported(self) -> float:
+        return min(self._ledger.reported, first_heard([*self._stays, *self._whole]))
+
+    def verdict(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> Verdict:
+        """On the time from the notice that began a stint until a later one, which follows `earlier`."""
+        bad_to = self._known_bad(first, notice, earlier)
+        found = self._verdict_by(self._speakers(first, notice), first, notice, bad_to)
+        if first.version == UNKNOWN:
+            return self._of_hole(found, notice, earlier)
+        if not (newcomers := self._newcomers(first, notice)):
+            return found
+        return _where_they_agree(found, self._verdict_by(newcomers, first, notice, bad_to))
+
+    def _of_hole(self, found: Verdict, notice: Notice, earlier: Sequence[Notice]) -> Verdict:
+        """A hole is empty, and so not `heard`, only if its listed instances still ran the version before.
+        Those that fell silent may have given way to others that the inventory never listed."""
+        known = next((one.version for one in reversed(earlier) if one.version != UNKNOWN), None)
+        listed = [one for one in self._stays if one.version and one.left > found.start]
+        if found.heard is not False or not listed:
+            return found
+        its = [one for one in listed if one.version == known and one.since < found.end]
+        if any(one.version not in (known, notice.version) and one.since < found.end for one in listed):
+            return replace(found, heard=True)
+        if 2 * sum(_reported_until(one, min(found.end, one.left)) for one in its) > len(its):
+            return found
+        settles_at = found.end + LATE_S
+        return replace(found, heard=None, settles_at=settles_at if settles_at > self._time else -math.inf)
+
+    def _newcomers(self, first: Notice, notice: Notice) -> list[Stay]:
+        """The entries of `hosts` that came with a deploy, and not with the next. See `newcomers.py`."""
+        if self._lists_instances or first.sent_ts is None:
+            return []
+        shown = (one.time for one in self._ledger.shown if one.version == notice.version != first.version)
+        end = min(notice.ts, next((time for time in shown if time > first.ts), math.inf))
+        return [
+            stay
+            for stay in self._stays
+            if first.ts <= stay.since <= first.ts + self._seen.deploys.window_s
+            and stay.since + MOMENT_S < end <= stay.left
+        ]
+
+    def _verdict_by(self, speakers: list[Stay], first: Notice, notice: Notice, bad_to: _BadTo) -> Verdict:
+        start, end = (first.ts, first.position), (notice.ts, notice.position)
+        proofs, unsure, doubts, lasting, unheard, dropped, unwell = (list[Proof]() for _ in range(7))
+        bad, calm_to = set[str](), dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
+        counts = Counter[tuple[str, str | None]]()
+        is_heard, may_be_heard, settles_at = False, False, -math.inf
+        for stay in *speakers, *self._whole:
+            period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
+            unheard_until, is_old = self._awaits_first_sample(stay, start[0], end[0]), False
+            for name in stay.traces:
+                for word, until, keeps_version, is_dropped in self._testimonies(stay, name, *period):
+                    counts[name, stay.version] += 1
+                    until, series = max(until, unheard_until), stay.series[name]
+                    if word.is_blurred and word.calm_to <= bad_to.get((name, series), -math.inf):
+                        word = Word(Standing.UNCLEAR, word.last)
+                    if word.standing in _BAD and is_its and not word.is_forgotten:
+                        unwell.append(Proof(name, series, word.proof, word.last))
+                    fired_ts = word.fired_ts if keeps_version else math.inf
+                    proof = Proof(name, series, word.proof, word.dated, stay.version, fired_ts, word.by_alert)
+                    if until > self._time or word.standing is Standing.UNCLEAR:
+                        (unsure if word.standing is Standing.FAILING else doubts).append(proof)
+                        settles_at = max(settles_at, until if until < math.inf else -math.inf)
+                        may_be_heard |= is_its
+                        if word.standing is Standing.UNCLEAR or until == math.inf:
+                            (dropped if is_dropped else lasting).append(proof)
+                    elif word.standing is Standing.FAILING:
+                        proofs.append(proof)
+                    elif word.standing is Standing.UNHEARD:
+                        unheard.append(proof)
+                    if is_its and word.standing in _BAD and word.fired_ts >= start[0]:
+                        bad.add(name)
+                    if keeps_version and word.fired_ts < start[0]:
+                        is_old = True
+                    elif is_its:
+                        is_heard |= word.last > -math.inf and word.standing is not Standing.UNCLEAR
+                        if name in calm_to:
+                            calm_to[name] = max(calm_to[name], word.calm_to)
+            if is_its and not (is_heard or is_old):
+                is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
+                if (until := self._awaits_signs(stay, period[1][0])) > self._time:
+                    may_be_heard, settles_at = True, max(settles_at, until)
+        all_bad = {name for name in bad if calm_to.get(name) == -math.inf and first.ts > -math.inf}
+        unheard = [one for one in unheard if one.condition in all_bad]
+        headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
+        failing = tuple(failures(proofs, headcounts, self._shares))
+        seeming, doubted, lastingly_doubted, doubted_anyway = (
+            tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
+            for more in (
+                unsure,
+                unsure + doubts + unheard,
+                unsure + lasting + dropped + unheard,
+                unsure + lasting,
+            )
+        )
+        heard: bool | None = is_heard or not self.reported < first.ts
+        may_be_older = first.sent_ts is None and first.version != UNKNOWN  # The inventory gives no date.
+        if not heard and (may_be_heard or may_be_older):
+            heard = None
+        return Verdict(
+            first.version,
+            first.ts,
+            notice.ts,
+            failing,
+            seeming,
+            doubted,
+            heard,
+            calm_to,
+            settles_at if settles_at > self._time and (doubted or heard is None) else -math.inf,
+            tuple(proofs) if failing else (),
+            headcounts,
+            only_waits=bool(doubted) and lastingly_doubted == seeming,
+            only_silenced=not doubted_anyway,
+            unwell=tuple(unwell) if failing or doubted else (),
+        )
+
+    def _known_bad(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> _BadTo:
+        """By the verdict that the notice has had, and by those at the stint's repeats."""
+        repeats = takewhile(lambda one: one.version == first.version and one.ts > first.ts, reversed(earlier))
+        unwell = [proof for one in (notice, *repeats) if one.before for proof in one.before.unwell]
+        unwell.sort(key=lambda one: one.dated)
+        retracted = {series for one in self._ledger.retractions for series in one.series}
+        return {(one.condition, one.series): one.dated for one in unwell if one.series not in retracted}
+
+    def _sampled_conditions(self, end: float) -> Iterator[str]:
+        """Not those that come only as alerts."""
+        for name in self._shares:
+            traces = (one for stay in (*self._stays, *self._whole) for one in stay.traces.get(name, ()))
+            if any(one.stretches and not one.is_alert and one.stretches[0].first < end for one in traces):
+                yield name
+
+    # Which instances
+
+    def _speakers(self, first: Notice, notice: Notice) -> list[Stay]:
+        """Each with the traces of only those conditions on which it speaks."""
+        cohort = list(self._cohort(first, notice))
+        if len(self._shares) < 2:
+            return self._speakers_among(cohort, self._stays, first, notice)
+        found: dict[tuple[int, float, float], Stay] = {}
+        for name in self._shares:
+            narrowed = {id(stay): _on_condition(stay, name) for stay in self._stays}
+            its = [narrowed[id(stay)] for stay in cohort]
+            for stay in self._speakers_among(its, list(narrowed.values()), first, notice):
+                other = found.get(key := (stay.slot, stay.since, stay.left), stay)
+                is_ready = other.is_ready or stay.is_ready
+                found[key] = replace(stay, traces=other.traces | stay.traces, is_ready=is_ready)
+        return list(found.values())
+
+    def _speakers_among(
+        self, cohort: list[Stay], stays: list[Stay], first: Notice, notice: Notice
+    ) -> list[Stay]:
+        """The cohort. But instances that have yet to show anything do not outweigh the version's past."""
+        period = (first.ts, first.position), (notice.ts, notice.position)
+        others, tried, new = (list[Stay]() for _ in range(3))
+        for stay in cohort:
+            is_its = stay.version in (None, first.version)
+            (others if not is_its else new if self._is_untried(stay, *period) else tried).append(stay)
+
+        def standings(stays: list[Stay]) -> set[Standing | None]:
+            return {its for stay in stays for its in self._standings(stay, *period)}
+
+        if not new or (agreed := standings(tried)) not in (set(), {Standing.WELL}, {Standing.FAILING}):
+            return cohort
+        came, chosen, versions = self._came(first), set(map(id, cohort)), {stay.version for stay in new}
+        lately = max(came, min(stay.since for stay in new) - LATE_S)
+        replaced = [
+            stay
+            for stay in stays
+            if id(stay) not in chosen
+            and stay.version in versions
+            and lately < stay.left < notice.ts
+            and (stay.version or stay.since >= came or stay.left > came + KEPT_S)
+            and self._first_heard[stay.slot, stay.left] < math.inf
+        ][: len(new)]
+        if (
+            standings(replaced) == agreed
+            if tried
+            else not all(self._is_untried(stay, *period) for stay in replaced)
+        ):
+            tried, new = tried + replaced, new[len(replaced) :]
+        if standings(tried) == {Standing.WELL}:  # No first sample is waited for, as of an unready one.
+            new = [replace(stay, is_ready=False) for stay in new]
+        return [*others, *tried, *new]
+
+    def _came(self, first: Notice) -> float:
+        """Since when instances with no listed version have been started on this notice's."""
+        shown = (one.time for one in reversed(self._ledger.shown) if one.version == first.version)
+        time = next(shown, first.ts)
+        return time if time > first.ts - LATE_S > -math.inf else first.ts
+
+    def _standings(self, stay: Stay, start: Moment, end: Moment) -> set[Standing | None]:
+        """None for a word that later samples may change."""
+        return {
+            None if one.awaited_until > self._time else one.word.standing
+            for name in stay.traces
+            for one in self._testimonies(stay, name, *self._period(stay, start, end))
+        }
+
+    def _is_untried(self, stay: Stay, start: Moment, end: Moment) -> bool:
+        """Whether it joined under this version, and has had no whole run, bad or healthy."""
+        traces = [(name, trace) for name, its in stay.traces.items() for trace in its if not trace.is_alert]
+        if stay.since <= start[0] or (not traces and any(trace.stretches for trace in stay.signs)):
+            return False
+        if any(one.state == FORGOTTEN for trace in all_traces(stay) for one in trace.stretches):
+            return False
+        until = min(self._awaits_first_sample(stay, start[0], end[0]), stay.since + USUAL_SCRAPE_S + LATE_S)
+        if until > self._time and end[0] - stay.since >= self._run_s:
+            return False
+        if (standings := self._standings(stay, start, end)) & {None, Standing.FAILING}:
+            return False
+        tables = self._seen.tables.by_condition
+        return Standing.WELL not in standings or all(
+            0 < sum(one.count for one in trace.stretches if one.leads != FIRING) < tables[name].rule.samples
+            for name, trace in traces
+        )
+
+    @cached_property
+    def _run_s(self) -> float:
+        """The least time in which one of the service's instances has been seen to send a run's samples."""
+        tables = self._seen.tables.by_condition
+        runs = (
+            (tables[name].rule.samples - 1) * trace.interval_s
+            for stay in self._stays
+            for name, its in stay.traces.items()
+            for trace in its
+            if trace.interval_s
+        )
+        return min(runs, default=0.0)
+
+    def _cohort(self, first: Notice, notice: Notice) -> Iterator[Stay]:
+        """Those that ran any other version than the notice's at its date.
+
+        The inventory need not have listed just these at that time. So where they are too few, the number is
+        made up by those that the rollout had already replaced, and then by those that were listed late.
+        """
+        end, by_version = notice.ts, defaultdict[str | None, list[Stay]](list)
+        for stay in self._stays:
+            by_version[stay.version].append(stay)
+        size = sum(stay.since < end <= stay.left for stay in self._stays)
+        last_size = size or next((stay.among for stay in self._stays if stay.left < end), 0)
+        began = min([end, *(one.since for one in by_version.pop(notice.version, ()) if one.since > first.ts)])
+        # Until it listed the last of those that had begun to report by then, the inventory was behind.
+        begun = (one for one in self._stays if one.early and self._first_heard[one.slot, one.left] < end)
+        caught_up = max((one.since for one in begun), default=-math.inf)
+        for version, stays in by_version.items():
+            there, replaced, new, older = list[Stay](), list[Stay](), list[Stay](), list[Stay]()
+            is_its = version in (None, first.version)
+            for stay in stays:
+                is_older = not version and stay.left < math.inf and -math.inf < _last_heard(stay) < first.ts
+                if not version and end <= stay.left <= caught_up and _last_heard(stay) == -math.inf:
+                    is_older = True
+                if stay.left < end and not (is_older and stay.since < first.ts):
+                    replaced += [stay] * (stay.left > first.ts - LATE_S * (version == first.version))
+                elif is_older:
+                    older += [stay] * (stay.left >= end)
+                elif self._first_heard[stay.slot, stay.left] < end or stay.since + USUAL_SCRAPE_S < end:
+                    there.append(stay)
+                elif stay.since < end + LATE_S * is_its:
+                    new.append(stay)
+            lately = min(began, replaced[0].left if replaced and not there else began) - LATE_S
+            replaced = [stay for stay in replaced if stay.left >= lately]
+            replaced.sort(
+                key=lambda stay: _last_heard(stay) == -math.inf
+            )  # Silence must crowd out no sample.
+            most = max((stay.among for stay in replaced), default=0)
+            listed = len(there) + len(older) + sum(bool(version) or stay.since < end for stay in new)
+            wanted = max(len(there), min(size, max(listed, most)) if there else max(min(size, listed), most))
+            if not is_its:  # The service may have shrunk since it ran that version.
+                wanted = max(len(there), min(wanted, last_size))
+            yield from [*there, *replaced, *sorted(new, key=lambda stay: stay.since), *older][:wanted]
+
+    def _period(self, stay: Stay, start: Moment, end: Moment) -> tuple[Moment, Moment]:
+        """In which its samples count. One with a listed version ran that whatever the notices say."""
+        if stay.version is not None:
+            was_listed_late = start[0] > -math.inf and stay.since + USUAL_SCRAPE_S > end[0]
+            if was_listed_late and not self._first_heard[stay.slot, stay.left] < end[0]:
+                end = end[0] + LATE_S, 0  # Its earlier samples found no series.
+            start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
+            start = max(start, (stay.passed_at, 0))
+        return start, min(end, (stay.left, 2**62))
+
+    def _awaits_first_sample(self, stay: Stay, start: float, end: float) -> float:
+        """Until when, if a new instance of a service that reports has yet to. Infinity if it was listed so
+        late that its samples may have found no series."""
+        if not (stay.is_ready and start + MOMENT_S < end and self.reported < start):
+            return -math.inf
+        if stay.since == -math.inf or self._first_heard[stay.slot, stay.left] < math.inf:
+            return -math.inf
+        was_late = stay.since > max(start + MOMENT_S, end - USUAL_SCRAPE_S)
+        late_s = min(LATE_S, self._seen.world.policy.unknown_after_s)
+        return math.inf if was_late else stay.since + USUAL_SCRAPE_S + late_s
+
+    def _awaits_signs(self, stay: Stay, end: float) -> float:
+        """Until when, if only other signals can show that it ran, as where its errors come as alerts."""
+        if not stay.signs or any(trace.heard > -math.inf for its in stay.traces.values() for trace in its):
+            return -math.inf
+        rule = Rule(unknown_after_s=self._seen.world.policy.unknown_after_s)
+        return awaited_until(Word(Standing.UNHEARD), max(stay.signs, key=lambda one: one.heard), rule, end)
+
+    # What each says
+
+    def _testimonies(self, stay: Stay, condition: str, start: Moment, end: Moment) -> list[Testimony]:
+        if (key := (stay.slot, stay.left, condition, start, end)) not in self._said:
+            self._said[key] = list(self._testify(stay, condition, start, end))
+        return self._said[key]
+
+    def _testify(self, stay: Stay, condition: str, start: Moment, end: Moment) -> Iterator[Testimony]:
+        """One, or one for each pod that telemetry named in the instance's place towards the end."""
+        table: Table = self._seen.tables.by_condition[condition]
+        series, traces, rule = stay.series[condition], stay.traces[condition], table.rule
+        retractions = [one for one in self._ledger.retractions if series in one.series]
+        by_pod = defaultdict[int, list[tuple[Word, Trace]]](list)
+        for trace in traces:
+            keeps_state = stay.version is None and (stay.is_named or trace.pod > 0)
+            word = word_of(trace, rule, start, end, keeps_state or not rule.is_reset_by_deploy, retractions)
+            if word.standing > Standing.UNHEARD:
+                by_pod[trace.pod].append((word, trace))
+        newest = max(traces, key=lambda trace: trace.heard, default=Trace(()))
+        if not by_pod:
+            yield Testimony(
+                unheard := Word(Standing.UNHEARD), awaited_until(unheard, newest, rule, end[0]), False
+            )
+            return
+        last = max(word.last for its in by_pod.values() for word, _ in its)
+        words = {pod: max(its, key=lambda one: one[0].rank) for pod, its in by_pod.items()}
+        pods = [pod for pod, (word, trace) in words.items() if not _had_gone(word, trace, rule, last)]
+        pods = pods or [max(words, key=lambda pod: words[pod][0].last)]
+        for pod in [pod for pod in pods if pod > 0] or [max(pods)]:
+            word, trace = words[pod]
+            until = awaited_until(word, trace, rule, end[0]) if newest.heard < end[0] else -math.inf
+            is_overdue = word.standing is Standing.WELL and until > max(stay.left, end[0] + MOMENT_WAITED_S)
+            if is_overdue and (stay.is_lost or self._misfiled_from < stay.left):
+                until = math.inf  # Its last samples may be known only by names that left with it.
+            yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
+
+
+def _where_they_agree(by_all: Verdict, by_newcomers: Verdict) -> Verdict:
+    """The rest is in doubt. One that either never served or was failing is passed over all the same."""
+    theirs = by_newcomers.failing + by_newcomers.doubted
+    standards = {(one.condition, one.share) for one in theirs}
+    failing = tuple(
+        one for one in by_all.failing if not by_newcomers.heard or (one.condition, one.share) in standards
+    )
+    failed = {(one.condition, one.share) for one in failing}
+    more = [one for one in by_all.failing + theirs if (one.condition, one.share) not in failed]
+    heard = None if by_all.heard and not (by_newcomers.heard or failing) else by_all.heard
+    if not more and heard == by_all.heard:
+        return by_all
+    return replace(
+        by_all,
+        failing=failing,
+        doubted=tuple(dict.fromkeys([*by_all.doubted, *more])),
+        heard=heard,
+        settles_at=max(by_all.settles_at, by_newcomers.settles_at),
+        proofs=by_all.proofs if failing else (),
+        only_waits=False,
+    )
+
+
+def _on_condition(stay: Stay, condition: str) -> Stay:
+    return replace(stay, traces={name: its for name, its in stay.traces.items() if name == condition})
+
+
+def _had_gone(word: Word, trace: Trace, rule: Rule, last: float) -> bool:
+    """Whether a pod had missed three scrapes by the last sample of another in the same place."""
+    interval_s = max(trace.interval_s, rule.scrape_s) or USUAL_SCRAPE_S
+    return not trace.is_alert and word.last + 3 * interval_s < last
+
+
+def _has_samples(trace: Trace, start: Moment, end: Moment) -> bool:
+    return not trace.is_alert and any(
+        one.samples_within(start[0], end[0])
+        for one in trace.stretches
+        if _LONG_AGO < (one.first, one.position) < end and (one.last, one.position) >= start
+    )
+
+
+def _with_late_samples(stay: Stay, successor: Stay | None) -> Stay:
+    """Once another instance has its name, its late samples are filed under that one."""
+    if successor is None:
+        return stay
+    traces = dict(stay.traces)
+    for name, its in stay.traces.items():
+        heard = max((trace.heard for trace in its), default=-math.inf)
+        later = successor.traces.get(name, ())
+        if any(heard < one.last and one.first < stay.left for trace in later for one in trace.stretches):
+            traces[name] = list(later) if first_heard([successor]) <= heard else [*its, *later]
+    return replace(stay, traces=traces)

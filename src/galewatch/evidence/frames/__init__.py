@@ -1,0 +1,1 @@
+"""Events as the log stores them: numbered series in columns."""

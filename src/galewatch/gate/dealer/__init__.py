@@ -1,0 +1,1 @@
+"""What a gate deals out to other processes: workers' events and edits, and gateways' names."""

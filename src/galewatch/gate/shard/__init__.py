@@ -1,0 +1,1 @@
+"""From evidence and votes to levels, for the targets of some partitions. It knows nothing of actions."""

@@ -1,0 +1,45 @@
+"""Which other reasons to keep a host out of service still stand, when one of them has gone.
+
+A *drain* here is any kind of action that takes a host out of service and has an undo. A policy may have
+several, such as one for heat and one for ECC errors. Any of their undos returns the host, so each must wait
+for all the causes. This reads their evidence. The arbiter adds what depends on actions and modes
+(`arbiter/rules.py`).
+"""
+
+from galewatch.evidence.conditions.conditions import State
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.premises import Premises
+from galewatch.gate.levels import DrainCause, Persistence
+from galewatch.policy.world import Need
+
+
+def other_causes(undo: Premises) -> tuple[DrainCause, ...]:
+    """The drains, other than the one that this undoes, whose symptoms stand on its host."""
+    drains, own = undo.seen.world.drains, undo.action.undoes
+    others = (Need(kind, undo.need.target) for kind in drains if kind != own and own in drains)
+    found = ((need.kind, _persistence(Premises(need, undo.seen, undo.time))) for need in others)
+    return tuple(DrainCause(kind, persistence) for kind, persistence in found if persistence is not None)
+
+
+def _persistence(drain: Premises) -> Persistence | None:
+    """A symptom is the `firing` premises, and stands only while all of them do."""
+    symptom = [census for census in drain.censuses if census.premise.state == "firing"]
+    if not symptom:
+        return Persistence.FIRES if drain.symptoms() else None
+    each = [_persistence_of(census, drain) for census in symptom]
+    return None if None in each else max(filter(None, each))
+
+
+def _persistence_of(census: Census, drain: Premises) -> Persistence | None:
+    if (count := census.agreeing) >= census.enough:
+        return Persistence.FIRES
+    seen, owing, resolved = drain.seen, 0, 0
+    table = seen.tables.by_condition[census.premise.condition]
+    for series, instances in census.instances.items():
+        if table.owing.item(seen.tables.slots.item(series)):
+            owing += sum(one.state is State.UNKNOWN for one in instances)
+        elif seen.recovery_is_unproven(series, drain.time):
+            resolved += len(instances)
+    if count + owing >= census.enough:
+        return Persistence.OWES_A_RUN
+    return Persistence.UNPROVEN if count + owing + resolved >= census.enough else None

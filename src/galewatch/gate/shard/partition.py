@@ -1,0 +1,237 @@
+"""The needs of some targets: their votes, and which of their levels have changed at each step.
+
+Events and votes only mark needs as due. Levels are worked out at steps, so the result does not depend on how
+many entries arrive together.
+
+Invariant: a healthy target has no watch and no timer. The premises of its undos hold all the while, and only
+the arbiter knows if there is anything to undo. So an undo's level is told whenever its evidence changes, or
+that of the action which it undoes, and is then forgotten here. The arbiter keeps those that matter.
+"""
+
+from functools import partial
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from galewatch.evidence.deploys import backlog
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import Premises
+from galewatch.gate.levels import QUIET, Level, Persistence
+from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
+from galewatch.gate.shard.watches import Watch, is_recovery
+from galewatch.gate.support import Tally, Vote
+from galewatch.gate.timers import NEVER, Timers, soonest
+from galewatch.policy.world import Need
+
+PROOF_EVERY_S = 60.0
+"""For an undo that waits for a sign of life after an alert has resolved."""
+RUN_EVERY_S = 1.0
+"""For a need that waits for a newer run. Samples that change no state are not announced."""
+RUN_EVERY_S_MAX = 10.0
+BLIND_EVERY_S = 30.0
+"""For a silent target. It may report again with values between the thresholds, which change no state."""
+TIMELY_S = 1.0
+"""A sample that is no older than this when it comes speaks of the present."""
+
+_PRESENT = Level(has_gone=False)
+
+
+class Surroundings(Protocol):
+    """What the partitions of one shard have in common."""
+
+    seen: Observations
+    dismissals: dict[Need, Dismissal]
+    asked: set[Need]
+    awaited: dict[str, str | None]
+    time: float
+    sessions: dict[str, str]
+
+    def electorate(self, need: Need) -> Electorate: ...
+
+
+class Partition:
+    def __init__(self, shard: Surroundings, watches: dict[Need, Watch]) -> None:
+        self._shard, self.watches, self.timers = shard, watches, Timers(watches)
+        self.due: set[Need] = set()
+        """Needs whose evidence must be read again."""
+        self._voted: set[Need] = set()
+        """Needs whose votes must be counted again in this step."""
+        self._retold: set[Need] = set()
+        """Needs whose levels go to the arbiter in this step, whether or not they seem to have changed."""
+
+    # Inputs
+
+    def moved(self, need: Need, series: int, position: int, may_have_gone: bool) -> None:
+        """An event has changed one of the need's series.
+
+        The symptom may go and come back before the next step, so whether it has gone is asked at once.
+        """
+        self.due.add(need)
+        watch, shard = self.watches.get(need), self._shard
+        told = watch.told if watch else self._usual_level(need)
+        is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
+        if may_have_gone and is_news and is_recovery(Premises(need, shard.seen, shard.time)):
+            watch, ts = self._watch(need), shard.seen.newest(series)
+            # An alert is called resolved only while it still is, however long ago that began.
+            if ts >= shard.time - TIMELY_S or shard.seen.recovery_is_unproven(series, shard.time):
+                watch.went_at, watch.went_ts = position, NEVER
+            else:
+                watch.went_at, watch.went_ts, watch.absent_since = position, ts, shard.time
+
+    def recovered(self, need: Need, position: int) -> None:
+        watch = self._watch(need)
+        watch.went_at, watch.went_ts = position, NEVER
+
+    def may_wait(self, need: Need) -> bool:
+        """Whether nothing that the arbiter has been told of it would have to be taken back."""
+        if (watch := self.watches.get(need)) and not (watch.told.is_quiet and watch.absent_since == NEVER):
+            return False
+        return need.kind not in self._shard.seen.world.undos
+
+    def await_recovery(self, need: Need, since: float) -> None:
+        """For a symptom that was present at this time, of which the evidence may have no memory."""
+        self.due.add(need)
+        watch = self._watch(need)
+        watch.absent_since = max(since, watch.absent_since) if watch.absent_since < NEVER else since
+
+    def retell(self, need: Need) -> None:
+        """With no watch, only the policy implies what the arbiter was told. So a new policy needs this."""
+        self.due.add(need)
+        self._retold.add(need)
+
+    def patched(self, need: Need, position: int) -> None:
+        """A patch has touched the target of a need that has a watch."""
+        self.due.add(need)
+        if (watch := self.watches[need]).told.symptoms is None:
+            watch.patched_at = position
+
+    def vote(self, need: Need, vote: Vote, dated_from: float) -> None:
+        """`dated_from` is how new the samples were that its replica waited for."""
+        watch = self._watch(need)
+        watch.poll.votes.pop(vote.replica, None)
+        watch.poll.votes[vote.replica] = vote
+        self._voted.add(need)
+        # Its replica may have been waiting for samples that changed no state, and so were not announced.
+        symptoms = watch.told.symptoms
+        if symptoms.dated < dated_from if symptoms else self._is_undo(need):
+            self.due.add(need)
+
+    def withdraw(self, need: Need, replica: str) -> None:
+        if (watch := self.watches.get(need)) and watch.poll.votes.pop(replica, None):
+            self._voted.add(need)
+
+    def count_again(self) -> None:
+        """Other workers are voting now."""
+        self._voted.update(need for need, watch in self.watches.items() if watch.poll.votes)
+
+    # The step
+
+    def step(self, position: int) -> dict[Need, Level]:
+        """The levels that the arbiter should hear of."""
+        due, voted, undos = self.due, self._voted, self._shard.seen.world.undos
+        due.update(self.timers.due(self._shard.time))
+        if not (due or voted):
+            return {}
+        due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
+        if len(drains := self._shard.seen.world.drains) > 1:  # Each one's undo waits for the others' causes.
+            returns = {undos[kind] for kind in drains}
+            due.update([Need(undo, host) for kind, host in due if kind in returns for undo in returns])
+        self.due, self._voted = set(), set()
+        reviewed = ((need, self._review(need, position, need in due)) for need in sorted(due | voted))
+        levels = {need: level for need, level in reviewed if level}
+        self._retold.clear()
+        return levels
+
+    def _review(self, need: Need, position: int, reads: bool) -> Level | None:
+        shard = self._shard
+        if not shard.seen.world.knows(need):
+            self.watches.pop(need, None)
+            shard.dismissals.pop(need, None)
+            return QUIET
+        watch = self._watch(need)
+        told, poll = watch.told, watch.poll
+        found = Premises(need, shard.seen, shard.time) if reads else None
+        if found and found.notices:
+            backlog.hurry_if_failing(need, shard.seen)
+        level = watch.read(found, position) if found else told
+        if need in shard.dismissals and (
+            level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)
+        ):
+            del shard.dismissals[need]
+        tally, counts_at = self._count(need, poll, level, reads)
+        if tally is not level.tally:
+            level = replace(level, tally=tally)
+        watch.told = QUIET if level.is_quiet else level
+        reads_at = self._next_reading(found, watch) if found else NEVER
+        is_usual = level.is_quiet if self._usual_level(need) is QUIET else not level.has_gone
+        if (
+            is_usual
+            and min(counts_at, reads_at, watch.absent_since) == NEVER
+            and need not in shard.dismissals
+        ):
+            self._forget(need)
+        else:
+            self._wake(need, watch, min(counts_at, reads_at))
+        # The arbiter may have dropped an undo's level, when there was nothing to undo.
+        may_be_dropped = reads and not level.is_quiet and self._is_undo(need)
+        return level if level != told or may_be_dropped or need in self._retold else None
+
+    def _count(self, need: Need, poll: Poll, level: Level, reads: bool) -> tuple[Tally | None, float]:
+        """The tally for the level, and when time alone could change it."""
+        shard, dismissal = self._shard, self._shard.dismissals.get(need)
+        if not (poll.votes or dismissal or poll.mood != "waiting"):
+            return None, NEVER
+        before = poll.round, poll.mood
+        if reads:  # So it is after a timer and after a patch, which alone can make a vote lapse.
+            poll.drop_lapsed(shard.seen.world.deciders(need), shard.time)
+        began = level.symptoms.began if level.symptoms else None
+        tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.electorate, need), shard.time)
+        if now is None and dismissal:
+            del shard.dismissals[need]
+        elif now and now is not dismissal:
+            shard.dismissals[need] = now
+        if (poll.round, poll.mood) != before:
+            shard.asked.add(need)
+        return tally if level.symptoms else None, min(poll.changes_at, now.review_at if now else NEVER)
+
+    def _next_reading(self, found: Premises, watch: Watch) -> float:
+        """When the level could change with no word from the evidence."""
+        level = watch.told
+        if level.repeats:
+            return found.time + RUN_EVERY_S
+        if level.may_be_old:  # A newcomer's first samples change no state.
+            waited_s = found.time - min(found.time, level.failing_since)
+            return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
+        if watch.absent_since < NEVER:  # A bad run takes as long as a healthy one, so this misses none.
+            return found.time + min(max(RUN_EVERY_S, (found.time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
+        is_unproven = any(cause.persistence is Persistence.UNPROVEN for cause in level.other_causes)
+        if is_unproven or level.unsettled_since < NEVER:
+            return found.time + RUN_EVERY_S_MAX
+        if level.is_blind and found.need.kind in found.seen.world.undos:
+            return found.time + BLIND_EVERY_S
+        if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():
+            return found.time + PROOF_EVERY_S
+        return NEVER
+
+    def _wake(self, need: Need, watch: Watch, time: float) -> None:
+        """A timer that is still to come is early enough. Moving it each time would only fill the heap."""
+        was, now = watch.wake_at, self._shard.time
+        if was <= now or time < was:
+            watch.wake_at = soonest(now, time)
+            self.timers.changed(need, was)
+
+    def _watch(self, need: Need) -> Watch:
+        if (watch := self.watches.get(need)) is None:
+            watch = self.watches[need] = Watch(self._usual_level(need), Poll())
+        return watch
+
+    def _forget(self, need: Need) -> None:
+        if self.watches.pop(need).poll.round:
+            self._shard.asked.add(need)
+
+    def _is_undo(self, need: Need) -> bool:
+        return self._shard.seen.world.policy.actions[need.kind].undoes is not None
+
+    def _usual_level(self, need: Need) -> Level:
+        """Of a need with no watch. What an undo waits for, that conditions are clear, is usually so."""
+        return _PRESENT if self._shard.awaited[need.kind] == "clear" and self._is_undo(need) else QUIET

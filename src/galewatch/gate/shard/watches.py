@@ -1,0 +1,138 @@
+"""What a partition remembers of one need, and how it reads the need's level from the evidence.
+
+A veto or a dismissal lasts until the symptom has *gone*, and only an event can show that:
+
+    present ──an event clears the last instance──────────────────────────▶ gone (`went_at` moves)
+       └─────an edit takes the symptom away──▶ absent ──a whole healthy run──▶ gone
+
+An event that comes late shows only that the symptom was gone back then (`went_ts`), so it is also *absent*.
+A symptom stays present while its target has no instances, or only new ones that have never reported.
+"""
+
+import msgspec
+
+from galewatch.evidence.conditions.conditions import State
+from galewatch.evidence.conditions.silence import LONG_AGO
+from galewatch.evidence.deploys import newcomers, redeploys, scrapes
+from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census
+from galewatch.evidence.deploys.releases import without_proofs
+from galewatch.evidence.premises import Premises, explaining_fact
+from galewatch.gate.levels import Level
+from galewatch.gate.shard.drain_causes import other_causes
+from galewatch.gate.shard.polls import Poll
+from galewatch.gate.timers import NEVER
+
+
+def is_recovery(found: Premises, since: float | None = None) -> bool:
+    """A target with no instances shows no symptom, and no health either."""
+    if _is_plainly_present(found):
+        return False
+    has_gone = found.has_recovered() if since is None else found.has_gone(since)
+    return has_gone and all(census.total for census in found.censuses)
+
+
+def _is_plainly_present(found: Premises) -> bool:
+    """Whether each premise has a series that bears it out, or is unknown, with all its pods taken together.
+
+    That takes no census. A narrow target's is made anew for each event, and may be of thousands of pods.
+    """
+    seen, world, of, target = found.seen, found.seen.world, found.action.target, found.need.target
+    if of == "tenant" or len(world.topology.instances_of(of, world.targets[of][target])) > NARROW_SERIES_MAX:
+        return False
+    return all(
+        any(
+            seen.reading(series, premise.condition).state in (premise.state, State.UNKNOWN)
+            for series in world.series_about(world.policy.conditions[premise.condition].signal, of, target)
+        )
+        for premise in found.action.when
+    )
+
+
+def _is_only_unsettled(found: Premises) -> bool:
+    """Whether the unknown premises all still get samples, which have merely made no whole run.
+
+    That follows an edit of a threshold, a retraction or a silence, while values lie between the thresholds.
+    """
+    unknown = [census for census in found.censuses if census.dark == census.total]
+    return bool(unknown) and all(_is_reporting(census, found) for census in unknown)
+
+
+def _is_reporting(census: Census, found: Premises) -> bool:
+    """A series does not count if a variant of it fell silent while firing: the others say nothing of that."""
+    seen, condition = found.seen, census.premise.condition
+    slots = seen.tables.slots_of([one for one in census.instances if not seen.reading(one, condition).lost])
+    newest = seen.tables.by_condition[condition].sampled(slots, LONG_AGO)
+    return bool((newest + seen.world.policy.unknown_after_s >= found.time).any())
+
+
+class Watch(msgspec.Struct, omit_defaults=True, gc=False):
+    told: Level
+    """The level that the arbiter has."""
+    poll: Poll
+    went_at: int = 0
+    """The position of the last event that showed the symptom gone."""
+    went_ts: float = 0
+    absent_since: float = NEVER
+    """The log time from which a whole run must confirm that the symptom has gone."""
+    patched_at: int = 0
+    """The last patch while the premises did not hold. If it made them hold, no earlier prefix shows that."""
+    failing_since: float = NEVER
+    """For a rollback. A gap in the samples, as when Prometheus restarts, does not begin it afresh."""
+    wake_at: float = NEVER
+
+    def read(self, found: Premises, position: int) -> Level:
+        """The level, less the votes."""
+        if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
+            self.failing_since = NEVER
+            return Level(
+                went_at=self.went_at,
+                went_ts=self.went_ts,
+                notices=without_proofs(found.notices),
+                is_stalled=found.is_stalled(),
+                down_since=self._down_since(found),
+            )
+        symptoms = found.symptoms()
+        may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
+        symptoms = None if may_be_old else symptoms
+        seems_gone = symptoms is None and found.has_gone()
+        has_gone = seems_gone and (self.told.has_gone or not found.is_unobserved())
+        if not seems_gone:
+            self.absent_since = NEVER
+        elif self.absent_since < NEVER:
+            if is_recovery(found, self.absent_since):
+                self.absent_since, self.went_at, self.went_ts = NEVER, position, NEVER
+        elif not has_gone or (not self.told.has_gone and self.went_at == self.told.went_at):
+            self.absent_since = found.time
+        because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
+        is_rollback = bool(found.notices)
+        is_unknown = not (symptoms or has_gone) and found.is_blind()
+        is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
+        return Level(
+            symptoms=symptoms,
+            has_gone=has_gone,
+            went_at=self.went_at,
+            went_ts=self.went_ts,
+            is_blind=is_unknown and not is_unsettled,
+            unsettled_since=min(self.told.unsettled_since, found.time) if is_unsettled else NEVER,
+            other_causes=other_causes(found) if symptoms else (),
+            look_alike=because,
+            changed_at=max(stated_at, self.patched_at) if symptoms else 0,
+            notices=without_proofs(found.notices),
+            repeats=tuple(redeploys.repeats(found)) if symptoms else (),
+            persists=is_rollback and found.hold_on_all_versions(),
+            failing_since=self._failing_since(found) if is_rollback else NEVER,
+            may_be_old=may_be_old,
+            is_stalled=is_rollback and found.is_stalled(),
+            down_since=self._down_since(found) if is_rollback else NEVER,
+        )
+
+    def _down_since(self, found: Premises) -> float:
+        is_fresh = found.time <= found.notices[-1].last_ts + (found.action.reverts_deploy_within_s or 0)
+        since = min(self.told.down_since, found.time if is_fresh else NEVER)
+        return since if since < NEVER and scrapes.is_mostly_down(found) else NEVER
+
+    def _failing_since(self, found: Premises) -> float:
+        is_same_version = self.told.notices and self.told.notices[-1].version == found.notices[-1].version
+        earlier = self.failing_since if is_same_version and found.may_be_failing() else NEVER
+        self.failing_since = min(earlier, now := found.failing_since())
+        return self.failing_since if now < NEVER else NEVER

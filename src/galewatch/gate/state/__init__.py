@@ -1,0 +1,1 @@
+"""What the whole gate remembers, which both its shards and its arbiter read."""

@@ -1,0 +1,164 @@
+"""Makes each request take effect once, however many copies of it reach the log, and however late.
+
+A request has a *fingerprint*, which all its copies share. It may also have a *name* that its sender chose and
+must not use for anything else: a producer's number, or the key of an action. The answer is kept as a receipt:
+
+    accepted    under the name, or else the fingerprint. A repeat gets that answer, and other content 409.
+    refused     under the fingerprint alone. No copy can apply later, and the name is free for another try.
+
+A request with neither a key nor a producer cannot be told from its copies, and is obeyed each time.
+"""
+
+from collections.abc import Callable
+
+import xxhash
+from msgspec.structs import replace
+
+from galewatch.errors import InvalidInput, Refusal
+from galewatch.gate import records
+from galewatch.gate.state.memory import Answer, Memory, Receipt, remember
+from galewatch.log.ledger import dormant
+from galewatch.log.ledger.ledger import BATCHES_REMEMBERED, out_of_turn
+from galewatch.log.ledger.orders import content_hash
+from galewatch.log.settings import Settings
+
+ANSWERS_MAX = 8192
+RECEIPTS_MAX = 40_000
+PATCH_RECEIPTS_MAX = 262_144
+"""Patches have a table of their own, or a stream of them would soon push out every order's receipt."""
+PRODUCERS_MAX = Settings.producers_max
+MESSAGE_CHARACTERS_MAX = 2000
+
+
+class Answers:
+    def __init__(self, memory: Memory) -> None:
+        self._memory = memory
+        self.ordered = False
+        """Whether an order other than a patch has been answered since the gate last looked."""
+
+    def once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
+        """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
+        memory, order = self._memory, order.order if isinstance(order, records.Refused) else order
+        try:
+            answer = self._answer(order, obey)
+        except Refusal as error:
+            answer = _refusal(error)
+        remember(memory.answers, memory.clock.position, answer, ANSWERS_MAX)
+        self.ordered |= not isinstance(order, records.Change)
+
+    def _answer(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+        memory, is_patch = self._memory, isinstance(order, records.Change)
+        producer, seq = (order.producer, order.seq) if isinstance(order, records.Change) else (None, 0)
+        if not order.key and producer is None:
+            return self._obeyed(obey)
+        receipts = memory.patch_receipts if is_patch else memory.receipts
+        fingerprint = str(content_hash(_as_sent(order)))
+        name, content = _name_and_content(order) or (fingerprint, 0)
+        refused_as = _fingerprint_if_refused(order)
+        if receipt := receipts.get(refused_as or name) or receipts.get(name):
+            if receipt.content != content:
+                raise _name_is_taken(order, receipt.answer)
+            return receipt.answer
+        for known_as in fingerprint, *(str(content_hash(one)) for one in _as_once_kept(order)):
+            if receipt := receipts.get(known_as):
+                return receipt.answer
+        # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
+        if producer is not None and seq != (last := self._last_number(producer)) + 1:
+            refused = out_of_turn(producer, seq, last, len(memory.last_numbers) >= PRODUCERS_MAX)
+            raise Refusal(refused.code, refused.message)
+        answer = self._obeyed(obey)
+        if answer.error:
+            name, content = refused_as or fingerprint, 0
+        elif isinstance(order, records.Intent):
+            return answer  # The gateway may yet refuse it.
+        elif producer is not None:
+            self._count(producer, seq)
+        remember(receipts, name, Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX)
+        return answer
+
+    def _obeyed(self, obey: Callable[[], Answer | None]) -> Answer:
+        try:
+            return replace(obey() or Answer(), position=self._memory.clock.position)
+        except InvalidInput as error:
+            return _refusal(error)
+
+    def _last_number(self, producer: str) -> int:
+        memory = self._memory
+        return memory.last_numbers.get(producer) or dormant.last_number(memory.dormant_producers, producer)
+
+    def _count(self, producer: str, seq: int) -> None:
+        """Notes a producer's newest number. The one that has been silent the longest makes room."""
+        numbers, receipts = self._memory.last_numbers, self._memory.patch_receipts
+        numbers.pop(producer, None)
+        numbers[producer] = seq
+        receipts.pop(patch_name(producer, seq - BATCHES_REMEMBERED), None)
+        if len(numbers) > PRODUCERS_MAX:
+            last = numbers.pop(oldest := next(iter(numbers)))
+            dormant.keep(self._memory.dormant_producers, oldest, last)
+            for old in range(max(0, last - BATCHES_REMEMBERED), last):
+                receipts.pop(patch_name(oldest, old + 1), None)
+
+
+def patch_name(producer: str, seq: int) -> str:
+    return f"{seq} {producer}"
+
+
+def action_name(key: str) -> str:
+    return f"action {key}"
+
+
+def _name_and_content(order: records.Order) -> tuple[str, int] | None:
+    match order:
+        case records.Change(producer=str(producer)):
+            return patch_name(producer, order.seq), xxhash.xxh3_64_intdigest(order.patch)
+        case records.Request():
+            content = order.kind, order.target, order.params, order.override_hold_down
+            return action_name(order.key), content_hash(content)
+    return None
+
+
+def _name_is_taken(order: records.Order, first: Answer) -> Refusal:
+    if isinstance(order, records.Change):
+        return Refusal("conflict", f"batch {order.seq} of producer {order.producer!r} had other content")
+    return Refusal(
+        "conflict", f"the key {order.key!r} was used for another action: decision {first.decision}"
+    )
+
+
+def _as_sent(order: records.Order) -> object:
+    """Leaves out what a gateway filled in, which may differ from one copy to the next."""
+    match order:
+        case records.Hold(is_guess=True):
+            return replace(order, prefix=None, saw="generation", of="host", is_guess=False)
+        case records.Switch():
+            return replace(order, prefix=None, saw="generation")
+        case records.Setting() if order.digest:
+            return replace(order, value=None)
+        case records.Configure() | records.Retract():
+            return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
+    return order
+
+
+def _fingerprint_if_refused(order: records.Order) -> str | None:
+    """A lift that is refused for want of a prefix may be sent again with one, under the same key."""
+    is_bare = isinstance(order, records.Switch) and order.saw == "nothing"
+    return str(content_hash(("bare", _as_sent(order)))) if is_bare else None
+
+
+def _as_once_kept(order: records.Order) -> list[records.Order]:
+    """Earlier releases' receipts are hashes, so they cannot be converted. They cover what gateways filled
+    in."""
+    match order:
+        case records.Hold(is_guess=True):
+            guess = replace(order, prefix=None, saw="generation", is_guess=False)
+            return [replace(guess, of=of) for of in ("service", "tenant")]
+        case records.Setting(value=str(text)):
+            return [
+                replace(order, value=one, digest="") for one in (text, text.replace(',"calls":"eager"', ""))
+            ]
+    return []
+
+
+def _refusal(error: InvalidInput) -> Answer:
+    code, prefix = (error.code, error.prefix) if isinstance(error, Refusal) else ("invalid", None)
+    return Answer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX], prefix=prefix)

@@ -1,0 +1,216 @@
+"""What operators have set: the stop switch, holds, each kind's mode, and the cluster's settings.
+
+The stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what its
+sender saw, as a prefix of the log, and is refused if the switch was set after that.
+"""
+
+from collections.abc import Iterable
+from typing import get_args
+from urllib.parse import parse_qs
+
+import msgspec
+
+from galewatch.actuators import kubernetes
+from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.premises import AGENT
+from galewatch.gate.records import (
+    Follow,
+    Hold,
+    Mode,
+    SetMode,
+    Setting,
+    SettingName,
+    Stop,
+    Switch,
+    hold_name,
+)
+from galewatch.gate.state.clock import LAG_S_MAX, Clock, Moment
+from galewatch.policy.schema import Target
+
+REUSED_MAX = 4096
+"""Once so many switches have been reused, all are taken to have been."""
+_FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
+
+
+class EndedVeto(msgspec.Struct, frozen=True):
+    """A veto that a recovery ended. It stands again if that recovery is retracted."""
+
+    veto: Hold
+    since: float
+    """The log time from which a healthy run counted."""
+    positions: tuple[int, int]
+    """The recovery's samples lie between these."""
+
+
+class Controls(msgspec.Struct):
+    generation: int = 0
+    generation_after: int = 0
+    """How many decisions there were when the generation began."""
+    generation_at: int = 0
+    """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
+    untagged_generation: int = 0
+    """The one whose series numbers carry no tag: the first, or that in which 0.5.0 gave them out."""
+    inherited_series: tuple[int, ...] | None = None
+    """`Catalog.ever_named` when the first generation ended. Those mean the same in every restore."""
+    settings: dict[SettingName, Setting] = {}
+    follower: Follow | None = None
+    source_read: Moment = Moment(0.0, 0.0)
+    """When the inventory's source was last read, or was set."""
+    source_notes: bytes = b""
+    """The follower's own, from its last `SourceRead`."""
+    scrape_intervals_s: dict[str, float] = {}
+    """From the same. Gateways store a sample with its job's."""
+    stop: Stop | None = None
+    holds: dict[str, Hold] = {}
+    """By `Hold.name`."""
+    merged: dict[str, tuple[str, ...]] = {}
+    """The holds on services that an earlier release may have merged across namespaces. With each, the ids of
+    the form NAMESPACE/NAME that it is not to be copied to: they were listed then, or have had their copy."""
+    modes: dict[str, SetMode] = {}
+    set_at: dict[str, int] = {}
+    """The position of the stop, and of each hold and mode."""
+    policies_at: tuple[int, ...] = ()
+    """Where the latest policies were accepted, so that a decision can be read under its own."""
+    founded_with: dict[SettingName, str] = {}
+    reused: dict[str, None] = {}
+    """The switches on which an order has been lifted, or replaced by a different one, by their names in
+    `set_at`. A request to lift one of these may have been meant for that earlier order."""
+    vetoed_at: dict[str, float] = {}
+    """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
+    ended_vetoes: dict[str, EndedVeto] = {}
+    """By `Hold.name`, the oldest first."""
+    set_aside_at: tuple[float, ...] = ()
+    """The steady times of the last few entries that were set aside."""
+    unseen_stop: int = 0
+    """The index of an entry whose setting aside stopped all actions, until some gate has said so. The log may
+    have gone far past it by then, and no `resume` in between knew of this stop."""
+    is_halted: bool = False
+    """Deciding has failed again and again, so none is tried until the stop is lifted."""
+    fails_while_halted: bool = False
+    """Even so an entry was set aside. Vetoes are then not looked at by the clock, which may be the cause."""
+
+    def setting(self, name: SettingName) -> str | None:
+        return self.settings[name].value if name in self.settings else None
+
+    @property
+    def following(self) -> str | None:
+        """The one session whose findings may change the inventory."""
+        return self.follower.session if self.follower else None
+
+    def follow(self, order: Follow) -> None:
+        if order.source != self.setting("inventory") or self.following not in (order.replaces, order.session):
+            raise Refusal("stale", "the inventory has another source or another follower by now")
+        self.follower = order
+
+    def mode(self, kind: str) -> Mode:
+        if self.setting("actuator") is None:
+            return "shadow"
+        return self.modes[kind].mode if kind in self.modes else "live"
+
+    def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
+        """The hold on one kind of action or, with no kind, the one on all."""
+        return self.holds.get(hold_name(of, target, kind)) if self.holds else None
+
+    def types_on_hold(self, target: str, kinds: Iterable[str]) -> list[Target]:
+        """Which of a host, a tenant and a service with this id are on hold, wholly or for these kinds."""
+        return [of for of in get_args(Target) if any(self.hold_on(of, target, k) for k in (None, *kinds))]
+
+    def set_stop(self, order: Stop, position: int) -> None:
+        self._switch("stop", self.stop, order if order.stopped else None, position)
+        self.stop = order if order.stopped else None
+
+    def hold(self, order: Hold, position: int) -> None:
+        self._switch(order.name, self.holds.get(order.name), order if order.held else None, position)
+        self.vetoed_at.pop(order.name, None)
+        self.ended_vetoes.pop(order.name, None)
+        if order.held:
+            self.holds[order.name] = order
+        else:
+            del self.holds[order.name]
+            self.merged.pop(order.name, None)
+
+    def set_mode(self, order: SetMode, position: int) -> None:
+        old = self._restraint(order)
+        is_lift = isinstance(old, SetMode) and _FREEDOM[order.mode] > _FREEDOM[old.mode]
+        self._switch(mode_name(order.kind), old, None if is_lift else order, position)
+        self.modes[order.kind], self.set_at[mode_name(order.kind)] = order, position
+
+    def _switch(self, name: str, old: Switch | None, new: Switch | None, position: int) -> None:
+        """`new` is None if the old order is lifted."""
+        if old and (new is None or _are_different_wishes(old, new)) and len(self.reused) < REUSED_MAX:
+            self.reused[name] = None
+        if new:
+            self.set_at[name] = position
+        else:
+            self.set_at.pop(name, None)
+
+    def prefix_of(self, name: str) -> int:
+        """The earliest prefix that shows a switch as it now stands."""
+        return max(self.set_at.get(name, 0), self.generation_at)
+
+    def check_prefix(self, order: Stop | Hold | SetMode, clock: Clock) -> None:
+        """Refuses an order that would lift something which its sender may not have seen."""
+        if order.prefix is None:
+            return
+        if isinstance(order, Stop) and self.unseen_stop:
+            raise Refusal("stale", "the gates stopped all actions meanwhile: look, and order again")
+        if cause := self._doubt_about(order, order.prefix, clock):
+            needed, old = self.prefix_of(_name_of(order)), self._restraint(order)
+            whose = f" {old.author}'s order ({old.reason or 'no reason given'}) is in force." if old else ""
+            raise Refusal(
+                "stale", f"{cause}.{whose} If you mean it, order again with `prefix` {needed}", needed
+            )
+
+    def _doubt_about(self, order: Stop | Hold | SetMode, prefix: int, clock: Clock) -> str | None:
+        name = _name_of(order)
+        if prefix < self.generation_at:
+            return f"the cluster was recovered or restored after position {prefix}"
+        if prefix < self.prefix_of(name):
+            return f"someone set this after position {prefix}"
+        is_reused = name in self.reused or len(self.reused) >= REUSED_MAX
+        if order.saw == "nothing" and is_reused and self._restraint(order):
+            return "with no prefix, this may have been meant for an earlier order"
+        # A recovered log grows past the positions that it lost, so a number alone may be of either history.
+        awaits_resume = self.stop is not None and self.prefix_of("stop") == self.generation_at
+        is_old = prefix != self.prefix_of(name) and clock.age_s(prefix) > LAG_S_MAX
+        if order.saw == "prefix" and awaits_resume and is_old:
+            return f"the cluster was recovered or restored, and prefix {prefix} may be from before that"
+        return None
+
+    def _restraint(self, order: Stop | Hold | SetMode) -> Switch | None:
+        """The order in force on the same switch, if it holds the agent back."""
+        if isinstance(order, SetMode):
+            old = self.modes.get(order.kind)
+            return old if old and old.mode != "live" else None
+        return self.stop if isinstance(order, Stop) else self.holds.get(order.name)
+
+
+def _name_of(order: Stop | Hold | SetMode) -> str:
+    if isinstance(order, SetMode):
+        return mode_name(order.kind)
+    return "stop" if isinstance(order, Stop) else order.name
+
+
+def _are_different_wishes(old: Switch, new: Switch) -> bool:
+    return AGENT not in (old.author, new.author) and (old.author, old.reason) != (new.author, new.reason)
+
+
+def mode_name(kind: str) -> str:
+    return f"mode {kind}"
+
+
+def check_tenants(actuator: str | None, source: str | None, has_tenants_by_label: bool = False) -> None:
+    """Refuses settings under which the Kubernetes actuator could throttle the wrong namespace."""
+    if not (actuator or "").startswith(kubernetes.PREFIX):
+        return
+    cause = "the Kubernetes actuator takes a tenant's name for a namespace"
+    if source and source.startswith(kubernetes.PREFIX) and "tenant" in parse_qs(source.partition("?")[2]):
+        raise InvalidInput(
+            f"{cause}, but tenant= in the inventory's source names tenants by a label:"
+            " take tenant= out, or use a webhook actuator"
+        )
+    if has_tenants_by_label:
+        raise InvalidInput(
+            f"{cause}, so it cannot go with tenants that a label names (`by_label` in the inventory):"
+            " make each tenant a namespace and let the others leave, or use a webhook actuator"
+        )

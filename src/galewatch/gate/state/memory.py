@@ -1,0 +1,91 @@
+"""What the whole gate remembers, beside its partition's and its arbiter's own state."""
+
+from functools import cached_property
+from typing import TypeVar
+
+import msgspec
+
+from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.pages import PageState
+from galewatch.gate.state.roster import Roster
+from galewatch.gate.state.sequence import Totals
+from galewatch.log.ledger.dormant import Dormant
+from galewatch.policy.schema import Target
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """What became of an operator's record."""
+
+    decision: int | None = None
+    error: str | None = None
+    message: str = ""
+    position: int = 0
+    of: Target | None = None
+    """What a hold's target was taken to be."""
+    unchanged: bool = False
+    """The policy or inventory was in force already."""
+    version: int = 0
+    """At which it was."""
+    prefix: int | None = None
+    """As in `Refusal`."""
+
+    def raise_if_refused(self) -> None:
+        if self.error == "invalid":
+            raise InvalidInput(self.message)
+        if self.error:
+            raise Refusal(self.error, self.message, self.prefix)
+
+
+class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """See `answers.py`."""
+
+    content: int
+    answer: Answer
+
+
+class Retracted(msgspec.Struct, frozen=True):
+    position: int
+    retraction: Retraction
+
+
+class Memory(msgspec.Struct, dict=True):
+    cluster: str = ""
+    digest: str = ""
+    """A rolling hash of every change to the lasting state. Gates compare it in their marks."""
+    policy_text: str = ""
+    clock: Clock = msgspec.field(default_factory=Clock)
+    roster: Roster = msgspec.field(default_factory=Roster)
+    controls: Controls = msgspec.field(default_factory=Controls)
+    totals: Totals = msgspec.field(default_factory=Totals)
+    pages: PageState = msgspec.field(default_factory=PageState)
+    receipts: dict[str, Receipt] = {}
+    patch_receipts: dict[str, Receipt] = {}
+    last_numbers: dict[str, int] = {}
+    """Of each producer of patches. In these three tables the oldest comes first, and is forgotten first."""
+    dormant_producers: Dormant = {}
+    """The numbers that `last_numbers` has had no room for."""
+    retractions: dict[int, Retraction] = {}
+    """The latest, by position."""
+    chores_steady: float = 0
+    stop_seen_at: int = 0
+    """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
+    follows_unlabelled: bool = False
+    """The last upgrade was from 0.6.0 or earlier, whose frames tell no series apart by labels or scopes."""
+
+    @cached_property
+    def answers(self) -> dict[int, Answer]:
+        """The latest, by position, for the gateways that are waiting. No checkpoint holds them."""
+        return {}
+
+
+def remember(table: dict[K, V], key: K, value: V, limit: int) -> None:
+    """Forgets the oldest to make room."""
+    table[key] = value
+    if len(table) > limit:
+        del table[next(iter(table))]

@@ -1,0 +1,263 @@
+"""Who reasons for whom: the machines, their workers' sessions, and the groups placed on each.
+
+Invariants:
+- In each zone a group is placed on at most one worker, and only that worker's current session votes for it.
+- Moving a group ends its workers' sessions, so a replaced replica cannot vote beside its successor.
+- A move silences its workers while they load beliefs. So zones take turns, and a group loses one voice at a
+  time however many machines come or go at once.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection
+
+import msgspec
+
+from galewatch.cluster.config import ZONES, Machine
+from galewatch.gate.records import Enlist, Join, Report
+from galewatch.gate.state.clock import Clock
+from galewatch.policy.topology import Touched
+
+SILENT_AFTER_S = 1.5
+"""A worker this quiet is not waited for."""
+GONE_AFTER_S = 20.0
+"""A worker this quiet loses its groups, if its zone has another."""
+STUCK_AFTER_S, STUCK_FOR_S = 60.0, 600.0
+"""So does one that is heard for the first without voting, as in a crash loop. It may be its groups that it
+cannot bear, so it is given none for the second."""
+SHORT_FOR_S = 2.0
+"""If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
+TURN_S_MAX = 60.0
+"""The longest that a zone's move waits for the workers of the last move to vote again."""
+IMBALANCE_MAX = 1.5
+"""Groups move for balance only when a worker carries this many times its fair share."""
+
+
+def replica_name(group: str, zone: int) -> str:
+    return f"{group}/r{zone + 1}"
+
+
+def group_of(replica: str) -> str:
+    return replica.rpartition("/")[0]
+
+
+def zone_of(replica: str) -> int:
+    return int(replica.rpartition("/r")[2]) - 1
+
+
+class Worker(msgspec.Struct):
+    machine: Machine
+    session: str | None = None
+    seq: int = 0
+    prefix: int = 0
+    heard_steady: float = 0
+    groups: dict[str, None] = {}
+    """An ordered set."""
+    load: int = 0
+    peak_load: int = 0
+    """Its groups' events a second, and those of its busiest group."""
+    mute_steady: float = math.inf
+    """Since when it has been heard, and has not voted."""
+
+    def weigh(self, loads: dict[str, int]) -> None:
+        its = [load for group, load in loads.items() if group in self.groups]
+        self.load, self.peak_load = sum(its), max(its, default=0)
+
+    def is_heard(self, clock: Clock) -> bool:
+        return clock.steady - self.heard_steady < SILENT_AFTER_S
+
+    def is_gone(self, clock: Clock) -> bool:
+        return clock.steady - self.heard_steady >= GONE_AFTER_S
+
+    def is_stuck(self, clock: Clock) -> bool:
+        return clock.steady - self.mute_steady >= STUCK_AFTER_S
+
+    def hear(self, prefix: int, clock: Clock) -> None:
+        self.prefix, self.heard_steady = prefix, clock.steady
+        if not prefix:
+            self.mute_steady = min(self.mute_steady, clock.steady)
+        elif self.groups or not 0 <= clock.steady - self.mute_steady - STUCK_AFTER_S < STUCK_FOR_S:
+            self.mute_steady = math.inf
+
+    def is_voting(self, clock: Clock) -> bool:
+        """A worker that is still catching up reports prefix 0."""
+        return bool(self.session and self.prefix) and self.is_heard(clock)
+
+
+class Roster(msgspec.Struct):
+    workers: dict[str, Worker] = {}
+    loads: dict[str, int] = {}
+    """Each group's events a second, as last reported."""
+    moved_steady: float = -math.inf
+    placements: int = 0
+    """Counts the changes to any worker's groups."""
+    short_steady: float = math.inf
+    """Since when some group has been silent in most zones."""
+
+    def enlist(self, enlist: Enlist, clock: Clock) -> None:
+        # Founders are expected at once. A later machine gets no group until it has been heard.
+        heard_steady = -math.inf if self.workers else clock.steady
+        for name in enlist.without:
+            self.workers.pop(name, None)
+        for machine in enlist.machines:
+            if machine.name not in self.workers or self.workers[machine.name].machine != machine:
+                self.workers[machine.name] = Worker(machine, heard_steady=heard_steady)
+
+    def replace_all(self, machines: list[Machine], clock: Clock) -> None:
+        self.workers.clear()
+        self.enlist(Enlist(machines), clock)
+
+    def join(self, join: Join, clock: Clock) -> None:
+        worker = self.workers.get(join.worker)
+        if worker and worker.session != join.session:
+            worker.session, worker.seq = join.session, 0
+            worker.hear(0, clock)
+
+    def end_sessions(self) -> None:
+        for worker in self.workers.values():
+            worker.session = None
+
+    def end_partial_sessions(self, group_count: int) -> None:
+        """Of the workers that read only some groups' series."""
+        for worker in self.workers.values():
+            if 0 < len(worker.groups) < group_count:
+                worker.session = None
+
+    def follow(self, touched: Touched) -> None:
+        """A new group has no past, so a worker takes it on within its session."""
+        for zone in range(ZONES) if touched.groups_changed else ():
+            placed = [w.groups for w in self.workers.values() if w.machine.zone == zone and w.groups]
+            for group in touched.dropped_groups:
+                self.loads.pop(group, None)
+                for its in placed:
+                    its.pop(group, None)
+            for group in touched.new_groups if placed else ():
+                min(placed, key=len)[group] = None
+            self.placements += 1
+        for worker in self.workers.values() if touched.regrouped else ():
+            if any(new in worker.groups and old not in worker.groups for old, new in touched.regrouped):
+                worker.session = None
+
+    def hear(self, report: Report, clock: Clock) -> Worker | None:
+        """The report's worker, unless the report is a repeat or comes from a session that has ended."""
+        worker = self.workers.get(report.worker)
+        if worker is None or worker.session != report.session or report.seq <= worker.seq:
+            return None
+        worker.seq = report.seq
+        worker.hear(report.prefix, clock)
+        if report.loads:
+            self.loads.update(report.loads)
+            worker.weigh(report.loads)
+        return worker
+
+    def in_session(self, name: str, session: str) -> Worker | None:
+        worker = self.workers.get(name)
+        return worker if worker and worker.session == session else None
+
+    def sessions(self, clock: Clock) -> dict[str, str]:
+        """Of the workers that are voting."""
+        return {name: w.session for name, w in self.workers.items() if w.session and w.is_voting(clock)}
+
+    def give_up_on_silent(self, clock: Clock) -> bool:
+        """Call it about once a second. Returns whether groups must be placed now, for decisions to go on.
+
+        After a pause of the log every worker seems silent. So it is the shortage that must last, and not the
+        silence.
+        """
+        silent = [worker for worker in self.workers.values() if worker.groups and not worker.is_heard(clock)]
+        is_short = len(silent) > ZONES // 2 and (
+            max(Counter(group for worker in silent for group in worker.groups).values()) > ZONES // 2
+        )
+        self.short_steady = min(self.short_steady, clock.steady) if is_short else math.inf
+        if clock.steady - self.short_steady < SHORT_FOR_S:
+            return False
+        heard = {worker.machine.zone for worker in self.workers.values() if worker.is_heard(clock)}
+        replaceable = [worker for worker in silent if worker.machine.zone in heard]
+        for worker in replaceable:
+            worker.heard_steady = min(worker.heard_steady, clock.steady - GONE_AFTER_S - 1)
+        return bool(replaceable)
+
+    def place(self, groups: list[str], clock: Clock) -> None:
+        """Gives each group a replica in each zone, and moves as few as it can.
+
+        It looks at the groups one by one only for a zone whose totals show that some must move.
+        """
+        weights: dict[str, int] = {}
+        for zone in range(ZONES):
+            workers = [worker for worker in self.workers.values() if worker.machine.zone == zone]
+            if not workers or _is_in_order(workers, able := _able(workers, clock), len(groups)):
+                continue
+            weights = weights or self._weights(groups)
+            placed = _balance(able, weights)
+            moves = [(worker, placed.get(worker.machine.name, {})) for worker in workers]
+            moves = [(worker, new) for worker, new in moves if new.keys() != worker.groups.keys()]
+            if any(worker.groups and worker.is_voting(clock) for worker, _ in moves):
+                if self._is_settling(clock):
+                    continue
+                self.moved_steady = clock.steady
+            for worker, new in moves:
+                worker.groups, worker.session = new, None
+                self.placements += 1
+            for worker in workers:
+                worker.weigh({group: self.loads[group] for group in worker.groups})
+
+    def _weights(self, groups: list[str]) -> dict[str, int]:
+        self.loads = {group: self.loads.get(group, 0) for group in groups}
+        usual = _usual_load(sum(self.loads.values()), len(groups))
+        return {group: load + usual for group, load in self.loads.items()}
+
+    def _is_settling(self, clock: Clock) -> bool:
+        return clock.steady - self.moved_steady < TURN_S_MAX and any(
+            worker.groups and not worker.is_voting(clock) and not worker.is_gone(clock)
+            for worker in self.workers.values()
+        )
+
+
+def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
+    """A log member has the whole fleet's events to fold, so it reasons only if nobody else can.
+
+    A zone that is gone altogether keeps its placement, for which its workers hold the beliefs.
+    """
+    up = [worker for worker in workers if not worker.is_gone(clock)]
+    up = [worker for worker in up if not worker.is_stuck(clock)] or up
+    up = up or [worker for worker in workers if worker.groups] or workers
+    return [worker for worker in up if not worker.machine.holds_log] or up
+
+
+def _usual_load(total: int, group_count: int) -> int:
+    """Added to each group's: work goes half by traffic and half by head count, as incidents strike all."""
+    return total // max(group_count, 1) + 1
+
+
+def _is_lopsided(carried: Collection[int], heaviest: int) -> bool:
+    fair = sum(carried) / len(carried)
+    return max(carried) > max(fair * IMBALANCE_MAX, fair + heaviest)
+
+
+def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int) -> bool:
+    """Whether a zone's able workers have all the groups between them, and a fair share each."""
+    counts = [len(worker.groups) for worker in able]
+    if not sum(counts) == sum(len(worker.groups) for worker in workers) == group_count:
+        return False
+    usual = _usual_load(sum(worker.load for worker in able), group_count)
+    carried = [worker.load + usual * len(worker.groups) for worker in able]
+    has_idle = not all(counts) and max(counts) > 1
+    return not (has_idle or _is_lopsided(carried, usual + max(worker.peak_load for worker in able)))
+
+
+def _balance(workers: list[Worker], weights: dict[str, int]) -> dict[str, dict[str, None]]:
+    placed = {w.machine.name: {group: None for group in w.groups if group in weights} for w in workers}
+    carried = {name: sum(map(weights.__getitem__, groups)) for name, groups in placed.items()}
+    fair, heaviest = sum(weights.values()) / len(workers), max(weights.values(), default=0)
+    if _is_lopsided(carried.values(), heaviest) or not all(carried.values()):
+        for name, groups in placed.items():
+            for group in sorted(groups, key=weights.__getitem__, reverse=True):
+                if carried[name] - weights[group] / 2 > fair:
+                    carried[name] -= weights[group]
+                    del groups[group]
+    homeless = weights.keys() - {group for groups in placed.values() for group in groups}
+    for group in sorted(homeless, key=lambda group: (-weights[group], group)):
+        name = min(carried, key=carried.__getitem__)
+        placed[name][group] = None
+        carried[name] += weights[group]
+    return placed

@@ -1,0 +1,1 @@
+"""0.6.0 told no series apart by labels, and kept less about an action in force."""

@@ -1,0 +1,183 @@
+"""Rebuilds the state that an earlier release's gates had confirmed, without their rules. It does no IO.
+
+    a seal + the rows in its confirmed marks ──upgrade──▶ today's layout ──fold the evidence again──▶ a gate
+
+The rows give all that was decided. The evidence is folded from the seal by today's code, under exactly the
+edits and retractions that the earlier gates accepted. Whatever was not confirmed never left a gate, and is
+dropped. `journal/reopening.md` has the designs that lose something.
+"""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from itertools import groupby
+from typing import Any
+
+import msgspec
+import zstandard
+
+from galewatch.errors import Malformed
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.retraction import retract
+from galewatch.evidence.unlabelled import await_labels, await_scopes
+from galewatch.gate import checkpoint, lasting, records
+from galewatch.gate.arbiter.targets import TargetState
+from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
+from galewatch.gate.gate import Gate
+from galewatch.gate.history.rows import History, Row
+from galewatch.gate.lasting import Rows
+from galewatch.gate.shard.shard import Layout, Shard, ShardState
+from galewatch.gate.state.roster import Roster
+from galewatch.gate.upgrade import steps as upgrades
+from galewatch.gate.upgrade.from_0_5.recall import Recollection
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.attestations import MarkWithRows
+from galewatch.policy.world import Need, World, split_key
+
+_marks = msgspec.msgpack.Decoder(MarkWithRows)
+_FORMAT_OF_0_6_0, _FORMAT_OF_0_7_0 = 3, 4
+
+
+class MarkedRows:
+    """Every step that any mark has carried, even a faulty gate's. Digests lead to the confirmed ones."""
+
+    def __init__(self) -> None:
+        self._steps: dict[str, tuple[str, bytes]] = {}
+        """By the digest after a step: the digest before it, and its rows."""
+
+    def read(self, entries: Iterable[Entry]) -> None:
+        for entry in entries:
+            if entry.kind is Kind.MARK:
+                with contextlib.suppress(msgspec.DecodeError, zstandard.ZstdError):  # Not a sound mark.
+                    self._read(_marks.decode(entry.payload))
+
+    def _read(self, mark: MarkWithRows) -> None:
+        for index, rows in lasting.unpack_steps(mark.rows).items():
+            if (before := mark.digest_at(index - 1)) is not None:
+                self._steps[lasting.digest_after(before, index, rows)] = before, rows
+
+    def between(self, first: str, last: str) -> list[Rows]:
+        """The steps that lead from one digest to another."""
+        found = []
+        while last != first:
+            if last not in self._steps:
+                raise Malformed(f"no mark in the log holds the rows that have the digest {last}")
+            last, rows = self._steps[last]
+            found.append(msgspec.msgpack.decode(rows, type=Rows))
+        return found[::-1]
+
+
+class Reopening:
+    """Give it the entries after the seal as far as the last confirmed one, and then `finish`."""
+
+    def __init__(
+        self, history: History, sealed: bytes | None, steps: list[Rows], digest: str, taken_over_at: int = 0
+    ) -> None:
+        """`sealed` is None before a log's first seal. `digest` is the one after the last of the `steps`.
+        `taken_over_at` is the index at which the earlier release had itself taken the log over."""
+        state: dict[str, Any] = msgspec.msgpack.decode(sealed or steps[0].origin)
+        self.history = history
+        for rows in steps:
+            rows.apply_to(state)
+            self._record(rows)
+        self.ignored_labels = state["format"] <= _FORMAT_OF_0_6_0
+        # Whatever 0.7.0 took over was written by 0.6.0 or earlier.
+        self._unlabelled_through = taken_over_at * (state["format"] == _FORMAT_OF_0_7_0)
+        upgrades.upgrade(state)
+        self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
+        self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
+        saved.memory.digest = digest
+        self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
+        self._shard = Shard(self._world, self.clock, Roster(), saved.partition, Layout())
+
+    @property
+    def seen(self) -> Observations:
+        return self._shard.seen
+
+    @property
+    def targets(self) -> dict[str, TargetState]:
+        return self._saved.arbiter.targets
+
+    def recollection(self, is_of_0_4_0: bool) -> Recollection:
+        """For a state from before 0.6.0."""
+        return Recollection(self._shard.seen, self._saved.memory.retractions.values(), is_of_0_4_0)
+
+    def _record(self, rows: Rows) -> None:
+        for line in rows.decisions:
+            decision = msgspec.json.decode(line)
+            self.history.decisions.recent.append(Row(decision["number"], decision["time"], line))
+        for act in rows.ended:
+            self.history.actions.recent.append(Row(act["number"], act["finished"], msgspec.json.encode(act)))
+
+    def refold(self, entries: Iterable[Entry], set_aside: list[int]) -> None:
+        for is_skipped, run in groupby(entries, lambda entry: entry.index in set_aside):
+            if is_skipped:
+                for entry in run:
+                    self.clock.advance(entry)
+                    if not self.ignored_labels:  # Those releases took nothing from it.
+                        self._shard.salvage(entry)
+            else:
+                self._refold(list(run))
+
+    def _refold(self, entries: list[Entry]) -> None:
+        samples = replace(Samples.read(entries), ignores_labels=self.ignored_labels)
+        if self.clock.index < self._unlabelled_through:
+            samples = samples.labelled_through(self._unlabelled_through)
+        fold_before = self._shard.seen.folding(samples)
+        for entry in entries:
+            if is_step := entry.count and entry.kind is not Kind.EVENTS:
+                fold_before(entry.first)
+            self.clock.advance(entry)
+            if effect := entry.holds_record and self._noted.effects.get(entry.first):
+                self._repeat(records.unpack_record(entry.payload), effect)
+            if is_step:
+                self._shard.seen.expire(self.clock.time, self.clock.position)
+            if entry.index == self._unlabelled_through:
+                fold_before(self.clock.position + 1)
+                await_scopes(self._shard.seen, self.clock.time)
+        fold_before(self.clock.position + 1)
+
+    def _repeat(self, record: records.Record, effect: Effect) -> None:
+        if effect.retraction:
+            retract(self._shard.seen, effect.retraction, self.clock.position)
+        if isinstance(record, records.Configure):
+            self._world.version += 1
+            if record.policy:
+                if effect.freed_signals:
+                    closed = self._world.free_dropped_signals(record.policy, self.clock.time)
+                    self.history.record_catalogs(filter(None, [closed]))
+                self._world = self._world.with_policy(record.policy)
+                self._shard.follow_policy(self._world)
+        if isinstance(record, records.Configure | records.Change) and record.patch:
+            touched = self._world.apply(records.unpack_patch(record.patch), self.clock.time, effect.numbering)
+            self._shard.follow(touched)
+            self.history.record_catalogs(filter(None, [touched.closed]))
+
+    def _undos(self) -> Iterator[Need]:
+        """Of the real actions that are in force or under way."""
+        for key, state in self.targets.items():
+            kinds = [kind for kind, force in state.in_force.items() if not force.shadow]
+            for kind in (*kinds, *([state.unfinished.kind] if state.unfinished else [])):
+                if undo := self._world.undos.get(kind):
+                    yield Need(undo, split_key(key)[1])
+
+    def finish(self) -> Gate:
+        saved, memory = self._saved, self._saved.memory
+        machines = self._noted.machines or [worker.machine for worker in memory.roster.workers.values()]
+        memory.roster, memory.chores_steady, memory.stop_seen_at = Roster(), self.clock.steady, 0
+        memory.roster.replace_all(machines, self.clock)
+        memory.roster.place(self._world.groups, self.clock)
+        # Marks hold only the cases that last, and the result should not show which seal it began from.
+        cases = sorted(saved.arbiter.cases.items())
+        saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
+        self._world.topology.former.expire(self.clock.time)
+        memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
+        if self.ignored_labels:
+            await_labels(self._shard.seen, self.clock.time, self._undos())
+            upgrades.note_merged_holds(memory.controls, self._world)
+        shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
+        state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
+        gate = Gate(checkpoint.encode(state))
+        self.history.record(gate.take_over())
+        return gate

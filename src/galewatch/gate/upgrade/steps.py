@@ -1,0 +1,102 @@
+"""Brings a checkpoint from any released layout to today's, one format at a time.
+
+Each step works on plain MessagePack data, so it needs none of the earlier release's code. It also drops the
+working state, such as votes and levels, whose layout is free to change.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+from galewatch.actuators import kubernetes
+from galewatch.actuators.credentials import address_of
+from galewatch.errors import Malformed
+from galewatch.gate import checkpoint
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.timers import NEVER
+from galewatch.gate.upgrade.from_0_5.evidence import observed_from_0_5_0
+from galewatch.gate.upgrade.from_0_5.memory import memory_from_0_5_0
+from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
+from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
+from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
+from galewatch.policy.world import Need, World, split_key
+
+Plain = dict[str, Any]
+
+
+def upgrade(state: Plain) -> None:
+    while (found := state["format"]) != checkpoint.FORMAT:
+        if found not in STEPS:
+            raise Malformed(
+                f"a snapshot has format {found}, and this release reads up to {checkpoint.FORMAT}"
+            )
+        STEPS[found](state)
+        state["format"] = found + 1
+
+
+def drop_working_state(state: Plain) -> None:
+    """Of format 3 or later, or of one that has been brought that far."""
+    state["partition"] = {name: state["partition"][name] for name in ("observed", "dismissals")}
+    state["arbiter"] = {
+        name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys", "outages")
+    }
+    for case in state["arbiter"]["cases"].values():
+        for name in "level", "slot", "awaits", "wake_at":
+            case.pop(name, None)
+
+
+def _from_0_5_0(state: Plain) -> None:
+    state["partition"]["dismissals"] = {
+        need: {"count": poll["dismissals"], "review_at": poll.get("review_at", NEVER)}
+        for need, poll in state["partition"]["polls"].items()
+        if poll.get("dismissals")
+    }
+    drop_working_state(state)
+    state["world"] = world_from_0_5_0(state["world"])
+    partition, world = state["partition"], World.unpack(state["world"])
+    partition["observed"] = observed_from_0_5_0(partition["observed"], world)
+    partition["observed"]["notices"] = notices_from_0_5_0(partition["observed"]["notices"], world)
+    state["memory"] = memory_from_0_5_0(state["memory"])
+
+
+def _from_0_6_0(state: Plain) -> None:
+    drop_working_state(state)
+    observed, world = state["partition"]["observed"], World.unpack(state["world"])
+    notices_from_0_6_0(observed, world)
+    targets = state["arbiter"]["targets"].items()
+    in_force = (Need(kind, split_key(key)[1]) for key, its in targets for kind in its.get("in_force", ()))
+    debts_from_0_6_0(observed, world, in_force)
+    name_actuators(state)
+
+
+def _from_0_7_0(state: Plain) -> None:
+    drop_working_state(state)
+    controls = state["memory"]["controls"]
+    controls["reused"] = dict.fromkeys([*controls.pop("renewed", ()), *controls.pop("lifted", ())])
+
+
+def name_actuators(state: Plain) -> None:
+    """An action in force did not record its actuator. It is the present one, unless there was another."""
+    controls = state["memory"]["controls"]
+    present = controls["settings"].get("actuator", {}).get("value")
+    if present and address_of(controls["founded_with"].get("actuator") or present) == address_of(present):
+        for target in state["arbiter"]["targets"].values():
+            for force in target.get("in_force", {}).values():
+                force["actuator"] = address_of(present)
+
+
+def note_merged_holds(controls: Controls, world: World) -> None:
+    """Up to 0.6.0, a list of scrape targets gave one service for a name that several namespaces had."""
+    source = controls.setting("inventory")
+    if not source or source.startswith(kubernetes.PREFIX):
+        return
+    qualified = defaultdict[str, list[str]](list)
+    for service in sorted(world.targets["service"]):
+        qualified[service.partition("/")[2]].append(service)
+    for name, hold in controls.holds.items():
+        if hold.of == "service" and "/" not in hold.target and hold.until != "deploy":
+            controls.merged[name] = tuple(qualified[hold.target])
+
+
+STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0, 4: _from_0_7_0}
+"""By the format that each starts from."""

@@ -1,0 +1,357 @@
+"""What people may order: the stop switch, holds, modes, approvals, resolutions, settings and tokens.
+
+Each order is a log record whose author is the token's name. It is answered once the gate has applied it,
+except a stop, which is answered from the log and so needs no gate.
+
+An order takes effect once. One that is sent again under its key gets the first answer. One that waited in a
+stalled machine until its sender gave up is dropped, since the sender may have ordered otherwise since.
+"""
+
+import asyncio
+import base64
+import contextlib
+import hmac
+from typing import Annotated, Any, Literal, TypeVar, get_args
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta
+from msgspec.structs import replace
+
+from galewatch.actuators.api import KEEP_CREDENTIALS, Credentials
+from galewatch.client.client import GENERATION_HEADER
+from galewatch.cluster.config import ZONES, Machine, Port, token_digest
+from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
+from galewatch.gate import api, records
+from galewatch.gateway.api.decisions import read_action
+from galewatch.gateway.api.orders import KEY_MAX, check_sender_waits, key_of, obey, refuse, report
+from galewatch.gateway.api.scan import entry_at
+from galewatch.gateway.api.stopped import stopped_at
+from galewatch.gateway.backend import settings
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, read_json
+from galewatch.log.entries import Kind
+from galewatch.log.ledger.orders import content_hash
+from galewatch.policy.inventory import Id
+from galewatch.policy.schema import Target
+from galewatch.wire.fanout import Fanout
+
+APPROVAL_S_MAX = 7 * 86_400
+
+T = TypeVar("T")
+KindName = Annotated[str, Meta(min_length=1, max_length=200)]
+
+_WHETHER_IT_RAN = {"done": ": it ran", "claimed": ": it has started", "cancelled": ": it never ran"}
+
+routes = web.RouteTableDef()
+
+
+class Reasoned(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
+    reason: Annotated[str, Meta(max_length=1000)] = ""
+    key: Annotated[str, Meta(max_length=KEY_MAX)] = ""
+    """Makes sending it again harmless. The header `Idempotency-Key` does the same."""
+
+
+class SwitchOrder(Reasoned, kw_only=True):
+    prefix: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
+    """The head when the order was given."""
+
+
+class HoldOrder(SwitchOrder):
+    target: Id
+    of: Target | None = None
+    """Needed only if a host, a tenant or a service share the id."""
+    kind: KindName | None = None
+    """The one kind of action that it covers, if not all."""
+
+
+class ModeOrder(SwitchOrder):
+    kind: KindName
+    mode: records.Mode
+    expires_s: Annotated[float, Meta(ge=1, le=APPROVAL_S_MAX)] = 900
+
+
+class Resolution(Reasoned):
+    state: Literal["done", "failed"]
+
+
+class SettingOrder(Reasoned):
+    name: records.SettingName
+    value: Annotated[str, Meta(max_length=settings.VALUE_MAX)] | None
+    """Null unsets it. A URL's user, password and query go to a file on each machine, and are not logged."""
+
+
+class SettingView(msgspec.Struct):
+    value: str | None = None
+    author: str | None = None
+    reason: str = ""
+
+
+class TokenName(Reasoned):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}(?!\n)$")]
+
+
+class TokenOrder(TokenName):
+    roles: Annotated[list[records.Role], Meta(min_length=1, max_length=3)]
+
+
+class Token(msgspec.Struct, omit_defaults=True):
+    name: str
+    roles: list[records.Role]
+    author: str
+    token: str | None = None
+    """Shown once, when it is made. The log holds only its SHA-256."""
+
+
+class KindMode(msgspec.Struct):
+    mode: records.Mode
+    expires_s: float | None
+    author: str | None
+
+
+class ControlsView(msgspec.Struct):
+    actuator: bool
+    """Without one, every kind is in shadow mode."""
+    stop: records.Stop | None
+    holds: list[records.Hold]
+    """Each, like the stop, has the `prefix` with which an order lifts it and no newer one."""
+    modes: dict[str, KindMode]
+    follower: str | None
+    """The machine that follows the inventory's source."""
+
+    @classmethod
+    def of(cls, known: api.Settings) -> "ControlsView":
+        controls, modes = known.controls, {}
+        for kind in known.policy.actions:
+            mode, order = controls.mode(kind), controls.modes.get(kind)
+            expires_s = order.expires_s if order and mode == "approve" else None
+            modes[kind] = KindMode(mode, expires_s, order.author if order else None)
+        stop = controls.stop and replace(controls.stop, prefix=controls.prefix_of("stop"))
+        holds = [replace(hold, prefix=controls.prefix_of(name)) for name, hold in controls.holds.items()]
+        follower = controls.follower.machine if controls.follower else None
+        return cls(bool(controls.setting("actuator")), stop, holds, modes, follower)
+
+
+async def settings_at_head(backend: Backend) -> api.Settings:
+    """The gateway's own copy may be a moment old. This one is linearizable."""
+    await backend.names.reach_settings(await backend.head_index())
+    return backend.settings
+
+
+def _signed(request: web.Request, given: Reasoned) -> dict[str, Any]:
+    """What every order has."""
+    return {
+        "author": authorize(request, "operate"),
+        "reason": given.reason,
+        "key": key_of(request, given.key),
+    }
+
+
+async def _read(request: web.Request, shape: type[T], empty: T | None = None) -> T:
+    authorize(request, "operate")
+    return empty if empty is not None and not request.body_exists else await read_json(request, shape)
+
+
+def _seen(request: web.Request, given: SwitchOrder) -> dict[str, Any]:
+    """For an order that lets the agent do more: what its sender saw, by which the gate judges it.
+
+    With no prefix that is the head. `obey` then finds the sender still waiting, so whatever that orders next
+    comes later in the log.
+    """
+    if given.prefix is None:
+        return {"prefix": head_of(request).position, "saw": "nothing"}
+    return {"prefix": given.prefix, "saw": "generation" if GENERATION_HEADER in request.headers else "prefix"}
+
+
+# The stop switch, holds and modes
+
+
+@routes.get("/v1/controls")
+async def get_controls(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    return json_response(ControlsView.of(await settings_at_head(request.app[BACKEND])))
+
+
+@routes.post("/v1/stop")
+async def post_stop(request: web.Request) -> web.Response:
+    given = await _read(request, SwitchOrder, SwitchOrder())
+    order = records.Stop(True, **_signed(request, given))
+    await check_sender_waits(request)
+    backend = request.app[BACKEND]
+    appended = await backend.log.append(Kind.STOP, records.pack_record(order), resend=True)
+    report(order)
+    return json_response(await stopped_at(backend.gates, appended.index))
+
+
+@routes.post("/v1/resume")
+async def post_resume(request: web.Request) -> web.Response:
+    given = await _read(request, SwitchOrder, SwitchOrder())
+    await obey(request, records.Stop(False, **_seen(request, given), **_signed(request, given)))
+    return json_response({"stopped": False})
+
+
+@routes.post("/v1/hold")
+@routes.post("/v1/release")
+async def post_hold(request: web.Request) -> web.Response:
+    hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
+    of = hold.of or await _likely_type(hold.target, request.app[BACKEND])
+    signed = _signed(request, hold) | ({} if held else _seen(request, hold))
+    order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, **signed)
+    return json_response({"of": (await obey(request, order)).of or of, "target": hold.target, "held": held})
+
+
+async def _likely_type(target: str, backend: Backend) -> Target:
+    """Only for those who read the order in the log. The gate decides what the target is."""
+    await backend.catch_up(numbers=True)
+    settings, catalog = backend.settings, backend.names.index.catalog
+    known: list[Target] = [of for of in get_args(Target) if target in catalog.names(of)]
+    return (settings.controls.types_on_hold(target, settings.policy.actions) or known or ["host"])[0]
+
+
+@routes.post("/v1/mode")
+async def post_mode(request: web.Request) -> web.Response:
+    given = await _read(request, ModeOrder)
+    signed = _signed(request, given) | ({} if given.mode == "shadow" else _seen(request, given))
+    order = records.SetMode(given.kind, given.mode, given.expires_s, **signed)
+    # Sent again with its prefix and no key, it would look as if its own first copy had overtaken it.
+    controls = (await settings_at_head(request.app[BACKEND])).controls
+    in_force = controls.modes.get(given.kind)
+    if order.prefix is None or in_force is None or replace(in_force, key=order.key) != order:
+        await obey(request, order)
+    mode = given.mode if controls.setting("actuator") else "shadow"
+    return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author))
+
+
+# One action
+
+
+@routes.post("/v1/actions/{id}/approve")
+@routes.post("/v1/actions/{id}/cancel")
+async def post_approval(request: web.Request) -> web.Response:
+    given, action = await _read(request, Reasoned, Reasoned()), request.match_info["id"]
+    is_approved = request.path.endswith("/approve")
+    return await _obey_on_action(request, records.Approve(action, is_approved, **_signed(request, given)))
+
+
+@routes.post("/v1/actions/{id}/resolve")
+async def post_resolution(request: web.Request) -> web.Response:
+    given, action = await _read(request, Resolution), request.match_info["id"]
+    return await _obey_on_action(request, records.Resolve(action, given.state, **_signed(request, given)))
+
+
+async def _obey_on_action(request: web.Request, order: records.Approve | records.Resolve) -> web.Response:
+    """Whoever is too late needs to know whether it ran."""
+    backend = request.app[BACKEND]
+    try:
+        await read_action(backend, order.action)
+    except web.HTTPNotFound as error:  # The id may be one that an action is yet to get.
+        await refuse(request, order, Refusal(NOT_FOUND, error.text or ""))
+    try:
+        await obey(request, order)
+    except Refusal as error:
+        if error.code != "conflict":
+            raise
+        state = (await read_action(backend, order.action)).state
+        raise Refusal(error.code, f"{error}. Its state is {state}{_WHETHER_IT_RAN.get(state, '')}") from None
+    return json_response(await read_action(backend, order.action))
+
+
+# Settings
+
+
+@routes.get("/v1/settings")
+async def get_settings(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    logged = (await settings_at_head(request.app[BACKEND])).controls.settings
+    views = {name: SettingView() for name in get_args(records.SettingName)}
+    return json_response(
+        views | {name: SettingView(s.value, s.author, s.reason) for name, s in logged.items()}
+    )
+
+
+@routes.post("/v1/settings")
+async def post_setting(request: web.Request) -> web.Response:
+    given, backend = await _read(request, SettingOrder), request.app[BACKEND]
+    order = records.Setting(given.name, None, **_signed(request, given))
+    if given.value is not None:
+        known = await settings_at_head(backend)
+        # The same on every machine that gets this order, and of no use in guessing the password.
+        order = replace(order, digest=_derived(request, order.key, given.value).hex()[:12])
+        try:
+            value, taken = await asyncio.to_thread(
+                settings.check, given.name, given.value, known.policy, order.digest
+            )
+        except InvalidInput as error:
+            position = (await refuse(request, order, error)).position  # An earlier copy took effect.
+            first = records.unpack_record((await entry_at(backend, position)).payload)
+            assert isinstance(first, records.Setting)
+            return json_response(SettingView(first.value, first.author, first.reason))
+        if taken:
+            await _hand_out(backend, known.machines, taken)
+        order = replace(order, value=value)
+    await obey(request, order)
+    return json_response(SettingView(order.value, order.author, order.reason))
+
+
+async def _hand_out(backend: Backend, machines: list[Machine], taken: Credentials) -> None:
+    """Most members must have the file before the log names it. Any other machine fetches it from them."""
+    here = [backend.site.machine]
+    with contextlib.closing(Fanout(backend.site, Port.EXECUTOR)) as executors:
+        # This machine goes first, since machines that share a folder must not all write the file at once.
+        kept = await executors.ask(here, KEEP_CREDENTIALS, taken)
+        kept |= await executors.ask(machines if kept else (), KEEP_CREDENTIALS, taken)
+    if sum(machine.holds_log and machine.name in kept for machine in machines) <= ZONES // 2:
+        raise Unavailable(f"only {len(kept)} machines could write the credentials to their folder's secrets/")
+
+
+def _derived(request: web.Request, *parts: str) -> bytes:
+    """Bytes that only the holder of the request's token can work out."""
+    return hmac.digest(
+        request.headers["Authorization"].encode(errors="replace"), repr(parts).encode(), "sha256"
+    )
+
+
+# Tokens
+
+
+@routes.get("/v1/tokens")
+async def get_tokens(request: web.Request) -> web.Response:
+    authorize(request, "operate")
+    return json_response([Token(t.name, t.roles, t.author) for t in request.app[BACKEND].tokens.listed()])
+
+
+async def _obey_in_log(request: web.Request, order: records.Grant | records.Revoke) -> None:
+    """The log's ledger answers these, and no gate."""
+    backend = request.app[BACKEND]
+    await check_sender_waits(request)
+    await backend.gates.append(order)
+    await backend.tokens.reach(await backend.log.barrier())
+    if refusal := backend.tokens.table.receipts.get(content_hash(order)):
+        raise InvalidInput(refusal)
+    report(order)
+
+
+@routes.post("/v1/tokens")
+async def post_token(request: web.Request) -> web.Response:
+    given = await _read(request, TokenOrder)
+    signed, roles = _signed(request, given), sorted(set(given.roles))
+    key, tokens = signed.pop("key"), request.app[BACKEND].tokens
+
+    def made_from(*parts: str) -> tuple[str, records.Grant]:
+        """A repeat must show the same token, so it follows from the key, which is then not logged."""
+        token = base64.urlsafe_b64encode(_derived(request, key, given.name, *parts)).decode().rstrip("=")
+        return token, records.Grant(given.name, token_digest(token), roles, key=token_digest(key), **signed)
+
+    token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
+    if content_hash(grant) not in tokens.table.receipts:
+        # Another request, or the same one after a recovery, must not bring a revoked token back.
+        token, grant = made_from(str(tokens.basis.generation), signed["author"], given.reason, *roles)
+    await _obey_in_log(request, grant)
+    return json_response(Token(given.name, roles, signed["author"], token))
+
+
+@routes.post("/v1/tokens/revoke")
+async def post_revocation(request: web.Request) -> web.Response:
+    given = await _read(request, TokenName)
+    await _obey_in_log(request, records.Revoke(given.name, **_signed(request, given)))
+    return json_response({"revoked": given.name})

@@ -1,0 +1,210 @@
+"""Evidence in, and the log out."""
+
+import asyncio
+import contextlib
+import math
+import time
+from itertools import repeat
+from typing import cast
+
+import msgspec
+import xxhash
+import zstandard
+from aiohttp import web
+
+from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
+from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Refusal, Unavailable
+from galewatch.evidence.event import Event
+from galewatch.evidence.frames.frame import Frame
+from galewatch.gate.records import FORMAT, unpack_patch
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.http.bodies import media_type_of
+from galewatch.gateway.http.http import (
+    BACKEND,
+    INTAKE,
+    authorize,
+    authorize_for_now,
+    authorize_sender,
+    check_tokens,
+    current_names,
+    head_of,
+    json_response,
+    lines_response,
+    numbering,
+    query_limit,
+    query_number,
+    read_body,
+    read_json,
+)
+from galewatch.gateway.intake.columns import Columns, numbers_of
+from galewatch.gateway.intake.intake import BODY_BYTES_MAX
+from galewatch.log.entries import Batch, Entry, Kind, Refused, Stored
+from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.log.ledger.ledger import bar, members_in
+
+NUMBER_BITS = {COLUMNS: 32, WIDE_COLUMNS: 64}
+LOG_LIMIT_MAX = 100_000
+LOG_PAGE_BYTES_MAX = 64 << 20
+
+routes = web.RouteTableDef()
+_lines = msgspec.json.Encoder()
+
+
+@routes.post("/v1/events")
+async def post_events(request: web.Request) -> web.Response:
+    """It waits for no barrier. The leader checks that the tokens and names were new enough, as it appends."""
+    await authorize_for_now(request, "send")
+    sender = authorize_sender(request)
+    backend, intake, (producer, seq) = request.app[BACKEND], request.app[INTAKE], numbering(request)
+    intake.admit(sender, min(request.content_length or 0, BODY_BYTES_MAX))
+    intake.crowding.admit(producer, began := time.monotonic())
+    body = await read_body(request, BODY_BYTES_MAX)
+    intake.crowding.arrived(producer, began, time.monotonic())
+    bits, digest = NUMBER_BITS.get(media_type_of(request)), xxhash.xxh3_64_intdigest(body) if producer else 0
+
+    async def store(columns: Columns | None) -> Stored:
+        authorize(request, "send")  # Again, by the copy that the basis speaks of.
+        basis, index = backend.basis, backend.names.index
+        if backend.names.is_stuck and not is_current:
+            basis = msgspec.structs.replace(basis, names_time=math.inf)
+        try:
+            with index.spelling_out() if basis.is_ageless else contextlib.nullcontext():
+                rows = (
+                    columns.rows(
+                        index, _tagged(backend, basis.generation), backend.settings.controls.inherited_series
+                    )
+                    if columns
+                    else index.rows_of_lines(body)
+                )
+        except InvalidInput as error:
+            if columns and not is_current:  # Another machine may have given out a number that is news here.
+                raise Outdated(str(error)) from None
+            if isinstance(error, Refusal) and (stored := await first_answer(basis)):
+                return stored
+            raise
+        if not len(rows.series):
+            raise InvalidInput("the body holds no event")
+        batch = Batch(len(rows.series), producer, seq, digest)
+        try:
+            return await intake.store_rows(sender, rows, batch, len(body), basis)
+        except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
+            if stored := await first_answer(basis):
+                return stored
+            raise
+
+    async def first_answer(basis: Basis) -> Stored | None:
+        """For a batch that earlier names may have let in. None means that no copy is stored, or will be."""
+        if producer is None:
+            return None
+        bars = [bar(producer, seq, digest)]
+        (verdict,) = (await backend.log.append(Kind.EVENTS, b"", bars, resend=True, basis=basis)).verdicts
+        if isinstance(verdict, Refused) and (
+            verdict.code == "too_old" or MAY_BE_FORGOTTEN in verdict.message
+        ):
+            raise Refusal(verdict.code, verdict.message)
+        return verdict if isinstance(verdict, Stored) and verdict.count else None
+
+    with intake.room_for(sender, len(body)):
+        columns, is_current = Columns(body, bits) if bits else None, False
+        try:
+            stored = await store(columns)
+        except Outdated:
+            await check_tokens(request)
+            authorize(request, "send")
+            with contextlib.suppress(Unavailable):  # With no gate, the events can go by their names.
+                await current_names(request, numbers=True)
+                is_current = True
+            stored = await store(columns)
+    return json_response({"first": stored.first, "count": stored.count})
+
+
+class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    signal: str
+    service: str | None = None
+    host: str | None = None
+    tenant: str | None = None
+    instance: str | None = None
+
+
+@routes.post("/v1/series")
+async def post_series(request: web.Request) -> web.Response:
+    """The number of each series named, for sending columns; 0 for one that is not declared."""
+    sender, backend, intake = authorize_sender(request), request.app[BACKEND], request.app[INTAKE]
+    intake.admit(sender)
+    bits = query_number(request, "bits", 32, 32, 64)
+    if bits not in NUMBER_BITS.values():
+        raise InvalidInput("bits: give 32 or 64")
+    await current_names(request, numbers=True)
+    # Nothing waits once the body has come, so only one request at a time holds the names that it decodes to.
+    names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
+    keys = [(name.signal, name.service, name.host, name.tenant) for name in names]
+    instances = [name.instance for name in names]
+    tagged, inherited = _tagged(backend, backend.basis.generation), backend.settings.controls.inherited_series
+    numbers = numbers_of(keys, backend.names.index, bits, tagged, instances, inherited)
+    return json_response(numbers.tolist())
+
+
+@routes.get("/v1/head")
+async def get_head(request: web.Request) -> web.Response:
+    """Unlike the head in a machine's status, this one is linearizable."""
+    authorize(request, "read")
+    head = head_of(request)
+    return json_response({"position": head.position, "generation": head.latest.generation})
+
+
+class _EventLine(msgspec.Struct, gc=False):
+    position: int
+    time: float
+    type: str
+    event: Event
+
+
+@routes.get("/v1/log")
+async def get_log(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
+    limit = query_limit(request, 1000, LOG_LIMIT_MAX)
+    stop = min(position + limit, head_of(request).position + 1)
+    page = bytearray()
+    async with backend.log_readers:
+        while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:
+            for entry in await backend.log.entries_at(position, stop - position):
+                end = min(stop, entry.last + 1)
+                if position < end and len(page) < LOG_PAGE_BYTES_MAX:
+                    page += await _render(backend, entry, position, end)
+                    position = end
+        if "zstd" in map(str.strip, request.headers.get("Accept-Encoding", "").split(",")):
+            response = lines_response(await asyncio.to_thread(zstandard.compress, page, 1))
+            response.headers["Content-Encoding"] = "zstd"
+            return response
+    return lines_response(page)
+
+
+async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> bytes:
+    if entry.kind is not Kind.EVENTS:
+        return _lines.encode_lines([{"position": entry.first, "time": entry.time, **_describe(entry)}])
+    await asyncio.sleep(0)  # Evidence goes on arriving while a long page is made.
+    frame = Frame(entry)
+    events = frame.events(await backend.names.catalog_of(frame), start - entry.first, stop - entry.first)
+    lines = map(_EventLine, range(start, stop), repeat(entry.time), repeat("event"), events)
+    return _lines.encode_lines(lines)
+
+
+def _describe(entry: Entry) -> dict[str, object]:
+    if entry.kind is Kind.TICK:
+        return {"type": "tick", "term": entry.term}
+    if entry.kind is Kind.MEMBERS:
+        return {"type": "members", "members": members_in(entry)}
+    # Untyped, so that a record of an earlier release reads as it was written.
+    fields: dict[str, object] = msgspec.msgpack.decode(entry.payload[len(FORMAT) :])
+    fields.pop("digest", None)
+    if isinstance(fields.get("patch"), bytes) and not fields.get("founders"):
+        fields["patch"] = unpack_patch(cast(bytes, fields["patch"]))
+    elif isinstance(whole := fields.pop("patch", fields.pop("inventory", None)), bytes):
+        fields["inventory_digest"] = xxhash.xxh3_64_hexdigest(whole)
+    return fields
+
+
+def _tagged(backend: Backend, generation: int) -> int:
+    """The generation whose tag the series' numbers carry."""
+    return 0 if generation == backend.settings.controls.untagged_generation else generation

@@ -1,0 +1,120 @@
+"""How a gateway logs a person's order, and how it refuses one.
+
+The gate gives every answer, so that all copies of a request under one key get the same
+(`gate/state/answers.py`). A gateway that finds fault with an order therefore logs its refusal. If it simply
+answered 400, a late copy could pass once the cause had gone, or a repeat of an order that took effect could
+be told that it had not.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import AsyncIterator
+
+import msgspec
+import xxhash
+from aiohttp import web
+
+from galewatch.client.client import GENERATION_HEADER
+from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
+from galewatch.gate import records
+from galewatch.gate.state.memory import Answer
+from galewatch.gateway.http.http import BACKEND, MESSAGE_CHARACTERS_MAX, head_of
+from galewatch.log.ledger.basis import Basis
+
+log = logging.getLogger(__name__)
+
+IDEMPOTENCY_KEY = "Idempotency-Key"
+KEY_MAX = 200
+UNREPORTED = "digest", "patch", "policy", "policy_text"
+HANG_UP_S = 0.005
+"""A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
+_ANY_TOKENS = 2**63 - 1
+
+
+def key_of(request: web.Request, given: str = "") -> str:
+    """An order that comes with no key gets one, so that this machine can send it to the log again."""
+    key = given or request.headers.get(IDEMPOTENCY_KEY) or secrets.token_hex(16)
+    if len(key) > KEY_MAX or not key.isprintable():
+        raise InvalidInput(f"an order's key must be at most {KEY_MAX} printable characters")
+    return key
+
+
+def key_with_content(request: web.Request, body: bytes, given: str = "") -> str:
+    """For a record that the gateway works out from the body, so that two copies of it may differ."""
+    return f"{key_of(request, given)} {xxhash.xxh3_64_hexdigest(body)}"
+
+
+async def obey(
+    request: web.Request, order: records.GateOrder, patience_s: float = 2, basis: Basis | None = None
+) -> Answer:
+    """Logs an order that has its key, and gives the gate's answer."""
+    if not _only_restrains(order):
+        if error := _from_another_history(request, order):
+            return await refuse(request, order, error)
+        # A new generation may still begin before the record is appended.
+        basis = basis or Basis(head_of(request).latest.generation, _ANY_TOKENS)
+    await check_sender_waits(request)
+    answer = await request.app[BACKEND].order(order, resend=True, patience_s=patience_s, basis=basis)
+    report(order)
+    return answer
+
+
+async def refuse(request: web.Request, order: records.GateOrder, error: InvalidInput) -> Answer:
+    """Raises the error, as every later copy will. If a copy came before, it gives that one's answer
+    instead."""
+    return await request.app[BACKEND].order(refused(order, error), resend=True)
+
+
+def refused(order: records.GateOrder, error: InvalidInput) -> records.Refused:
+    code = error.code if isinstance(error, Refusal) else "invalid"
+    return records.Refused(order, code, str(error)[:MESSAGE_CHARACTERS_MAX], author=order.author)
+
+
+@contextlib.asynccontextmanager
+async def carried_out_here(request: web.Request, author: str, what: str) -> AsyncIterator[None]:
+    """For an order that the gateway carries out, and no gate. Once refused, it stays refused under its
+    key."""
+    intent = records.Intent(what, author=author, key=key_of(request))
+    await obey(request, intent)
+    try:
+        yield
+    except web.HTTPNotFound as error:
+        await refuse(request, intent, Refusal(NOT_FOUND, error.text or ""))
+    except InvalidInput as error:
+        await refuse(request, intent, error)
+
+
+def _only_restrains(order: records.GateOrder) -> bool:
+    """Such an order is obeyed whatever its sender saw, since it can only keep the agent from acting."""
+    match order:
+        case records.Hold(held=True) | records.SetMode(mode="shadow") | records.Approve(approved=False):
+            return True
+    return False
+
+
+def _from_another_history(request: web.Request, order: records.GateOrder) -> Refusal | None:
+    """Whether its sender looked at a log that this one does not continue, as from before a recovery."""
+    head, named = head_of(request), request.headers.get(GENERATION_HEADER)
+    if named is not None and not (named.isascii() and named.isdecimal() and len(named) < 20):
+        raise InvalidInput(f"{GENERATION_HEADER}: {named!r} is not the number of a generation")
+    if named is not None and int(named) != head.latest.generation:
+        cause = f"this was ordered in generation {named}, and the cluster is in {head.latest.generation}"
+    elif isinstance(order, records.Switch) and (order.prefix or 0) > head.position:
+        cause = f"prefix {order.prefix} is past the head, {head.position}"
+    else:
+        return None
+    return Refusal("stale", f"{cause}. It may have been recovered or restored since: look, and order again")
+
+
+async def check_sender_waits(request: web.Request) -> None:
+    await asyncio.sleep(HANG_UP_S)
+    if request.transport is None or request.transport.is_closing():
+        raise Unavailable("the order's sender has gone")
+
+
+def report(order: records.Order) -> None:
+    fields = msgspec.to_builtins(order, builtin_types=[bytes])
+    shown = {name: value for name, value in fields.items() if name not in UNREPORTED}
+    log.info("%s ordered %s", order.author, fields["type"], extra={"order": shown})

@@ -1,0 +1,65 @@
+"""The patch that turns the inventory in force into a given one, while other patches go on arriving.
+
+The difference is taken from a copy, which takes seconds. Whatever later patches name is then set as the given
+inventory has it, and the leader takes the result only if no patch has come since: see `Sequencer.objection`.
+So at the record's position the inventory becomes exactly the given one.
+"""
+
+from collections.abc import Sequence
+from typing import TypeVar
+
+from galewatch.errors import Unavailable
+from galewatch.gate import records
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Head
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.orders import type_of
+from galewatch.policy.inventory import Host, Inventory, Patch, Removed, Service, Tenant
+from galewatch.policy.schema import Target
+
+Item = TypeVar("Item", Host, Tenant, Service)
+
+
+class Replacement:
+    def __init__(self, wanted: Inventory, difference: Patch, head: Head) -> None:
+        """`difference` is from an inventory that was in force at or after `head`."""
+        self._wanted, self._head = wanted, head
+        self._named: dict[Target, set[str]] = {"host": set(), "tenant": set(), "service": set()}
+        self.note(difference)
+
+    def note(self, patch: Patch) -> None:
+        """It does no harm if the patch was refused."""
+        for of, items in patch.items().items():
+            self._named[of].update(item.id for item in items)
+        for of, removed in patch.removed().items():
+            self._named[of].update(removed)
+        self._named["service"].update(update.service for update in patch.updates)
+
+    def patch(self) -> Patch:
+        hosts, no_hosts = _chosen(self._wanted.hosts, self._named["host"])
+        tenants, no_tenants = _chosen(self._wanted.tenants, self._named["tenant"])
+        services, no_services = _chosen(self._wanted.services, self._named["service"])
+        return Patch(hosts, tenants, services, Removed(no_hosts, no_tenants, no_services))
+
+    async def catch_up(self, log: LogClient) -> Basis:
+        """Notes the patches that were logged meanwhile, and returns the basis that `patch` then has."""
+        head, index = await log.barrier(), self._head.index
+        if head.latest.generation != self._head.latest.generation:
+            raise Unavailable("the log has begun a new generation")
+        while index < head.latest.edit:
+            if not (entries := await log.entries(index + 1, wait_s=2)):
+                raise Unavailable(f"no member within reach has committed entry {index + 1}")
+            for entry in entries:
+                if type_of(entry) == b"change":
+                    change = records.unpack_record(entry.payload)
+                    assert isinstance(change, records.Change)
+                    self.note(records.unpack_patch(change.patch))
+            index = entries[-1].index
+        self._head = head
+        return Basis(head.latest.generation, head.index, head.index)
+
+
+def _chosen(items: Sequence[Item], names: set[str]) -> tuple[list[Item], list[str]]:
+    """Those with these names, and the names that none has."""
+    chosen = [item for item in items if item.id in names]
+    return chosen, sorted(names.difference(item.id for item in chosen))

@@ -1,0 +1,229 @@
+"""Why a decision was made, from the log alone: no replica has to be alive to answer."""
+
+from contextlib import aclosing
+
+import msgspec
+from aiohttp import web
+
+from galewatch.evidence.conditions.conditions import leads_to
+from galewatch.evidence.frames.variants import PLAIN
+from galewatch.evidence.premises import AGENT
+from galewatch.gate import api
+from galewatch.gate.decisions import Decision, Voter
+from galewatch.gate.records import Configure, Proposal, Report, unpack_record
+from galewatch.gate.state.clock import LAG_ENTRIES_MAX, LAG_S_MAX
+from galewatch.gateway.api.controls import settings_at_head
+from galewatch.gateway.api.decisions import read_action, read_decision
+from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, scan
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_number
+from galewatch.policy.caps import rules_in_force
+from galewatch.policy.catalog import Key
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
+
+SERIES_SHOWN_MAX = 8
+SAMPLES_BEFORE, SAMPLES_AFTER = 12, 12
+CONTEXT_S = 45.0
+"""How far from a premise's position its samples are looked for."""
+
+Premise = dict[str, str | int]
+Series = tuple[Key, int]
+"""Its names, and its variant."""
+
+routes = web.RouteTableDef()
+
+
+class Check(msgspec.Struct):
+    name: str
+    passed: bool
+    detail: str
+
+
+@routes.get(r"/v1/decisions/{number:[1-9]\d{0,17}}/why")
+async def get_why(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend, with_evidence = request.app[BACKEND], query_number(request, "evidence", 1, 0, 1)
+    line = await read_decision(backend, int(request.match_info["number"]))
+    decision = msgspec.json.decode(line, type=Decision)
+    voters = sorted(decision.supporters + decision.others, key=lambda voter: voter.replica)
+    premises = decision.premises if with_evidence else []
+    own = await _policy_at(backend, decision.position)
+    policy = own or backend.settings.policy
+    return json_response(
+        {
+            "decision": decision,
+            "action": await read_action(backend, decision.action.id) if decision.action else None,
+            "votes": [await _vote(backend, decision, voter) for voter in voters],
+            "checks": _checks(decision, policy),
+            "policy": "its own" if own else "today's",
+            "evidence": [await _evidence(backend, decision, premise, policy) for premise in premises],
+        }
+    )
+
+
+async def _policy_at(backend: Backend, position: int) -> Policy | None:
+    """None if it was applied under an earlier release, or very many policies ago."""
+    earlier = [at for at in (await settings_at_head(backend)).controls.policies_at if at <= position]
+    if not earlier:
+        return None
+    record = unpack_record((await entry_at(backend, earlier[-1])).payload)
+    assert isinstance(record, Configure)
+    return record.policy
+
+
+async def read_proposal(backend: Backend, decision: Decision, voter: Voter) -> Proposal:
+    report = unpack_record((await entry_at(backend, voter.position)).payload)
+    assert isinstance(report, Report)
+    # An owner's proposal names no group, and the slot may be named after an earlier owner.
+    by_seat = {p.second: p for p in report.proposals if p.need == (decision.kind, decision.subject)}
+    return by_seat.get(voter.replica.rpartition("/")[0]) or by_seat[""]
+
+
+async def _vote(backend: Backend, decision: Decision, voter: Voter) -> dict[str, object]:
+    proposal = await read_proposal(backend, decision, voter)
+    return {
+        "replica": voter.replica,
+        "position": voter.position,
+        "counted": voter in decision.supporters,
+        **msgspec.structs.asdict(proposal),
+        "lineage": [msgspec.structs.asdict(reason) for reason in proposal.lineage],
+    }
+
+
+def _checks(decision: Decision, policy: Policy) -> list[Check]:
+    """What the gate recorded when it closed the slot. The policy supplies only the wording."""
+    checks, by_agent = [], decision.by == AGENT
+    if decision.supporters or not by_agent:
+        behind = decision.position - 1 - decision.prefix
+        bound = f"within {LAG_ENTRIES_MAX} entries" if behind <= LAG_ENTRIES_MAX else f"under {LAG_S_MAX:g} s"
+        entries = "1 entry" if behind == 1 else f"{behind:,} entries"
+        checks.append(Check("fresh", True, f"its prefix was {entries} behind, and so {bound}"))
+    if decision.premises:
+        checks.append(Check("still true", True, "its premises held at the position where it was decided"))
+    if decision.premises and not decision.rule:
+        checks.append(Check("supported", decision.outcome == "act", decision.reason))
+    declared = policy.actions.get(decision.kind)
+    # An id with no era is from a release whose gate left look-alikes to the replicas.
+    if by_agent and decision.action and decision.action.id.count("-") > 1 and declared and declared.unless:
+        excuses = " or ".join(f'"{caution.because}"' for caution in declared.unless)
+        checks.append(Check("unless", True, f"nothing showed the look-alike {excuses}"))
+    is_overridden = not by_agent and decision.reason.endswith("(hold-down overridden)")
+    rules = rules_in_force(policy)  # With the caps that a policy gets without declaring them.
+    for name in decision.rules_passed:
+        rule = rules.get(name)
+        if isinstance(rule, HoldDown) and is_overridden:
+            checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
+        elif rule is None or bears_on(rule, decision.kind, rules.values()):
+            checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
+    if decision.rule == "unless":
+        detail = f"{decision.reason}. The policy declares this look-alike, and no vote can override it"
+        checks.append(Check("unless", False, detail))
+    elif decision.rule:
+        # The gate's name for a hold on one kind. An approval that expired leaves one too, and is no person.
+        checks.append(Check("hold" if decision.rule == "operator" else decision.rule, False, decision.reason))
+    return checks
+
+
+def _describe(rule: Rule) -> str:
+    if isinstance(rule, HoldDown):
+        return f"{rule.seconds:g} s between actions on one target"
+    if isinstance(rule, Exclusive):
+        return f"no {rule.actions[0]} beside a related {rule.actions[1]}"
+    if isinstance(rule, Budget):
+        floor = f" (or {rule.at_least}, if that is more)" if rule.at_least else ""
+        window = f"in any {rule.within_s:g} s" if rule.within_s else "at once"
+        return f"{rule.action} on at most {rule.share * 100:g}% of the {rule.per}{floor} {window}"
+    if isinstance(rule, Keep):
+        return f"{rule.action} leaves each service at least {rule.hosts} of its hosts in service"
+    same = " with the same parameters" if rule.same_params else ""
+    return f"the same action{same} at most {rule.times} times in {rule.per_s:g} s"
+
+
+async def _evidence(
+    backend: Backend, decision: Decision, premise: Premise, policy: Policy
+) -> dict[str, object]:
+    since = int(premise["since"])
+    condition, action = (
+        policy.conditions.get(str(premise.get("condition"))),
+        policy.actions.get(decision.kind),
+    )
+    signal = condition.signal if condition else None
+    if "deploy" in premise:
+        signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
+    index, samples = await backend.head_index(), dict[Series, list[Found]]()
+    # Under today's policy, an edit may have given the kind another target, or the condition another signal.
+    if signal and action and since and policy.signals[signal].of in (action.target, "instance"):
+        about, subject = policy.signals[signal].of, {action.target: decision.subject}
+        is_declared = backend.settings.policy.signals.get(signal) == policy.signals[signal]
+        series = await backend.gates.ask_any(api.SERIES, api.About(signal, subject)) if is_declared else []
+        catalog = (await backend.names.refresh(index)).catalog
+        present = await backend.names.keys_of(series, catalog.version)
+        sought = Sought(signal, about, {action.target: {decision.subject}})
+        if (about, action.target) == ("instance", "tenant"):
+            sought = Sought(signal, about, {"service": {key[1] or "" for key in present}})
+        before = await _collect(
+            backend, sought, len(present), since, 1 if condition else since, SAMPLES_BEFORE
+        )
+        samples = {key: found[::-1] for key, found in before.items()}
+        if condition:
+            after = await _collect(backend, sought, len(present), since + 1, decision.position, SAMPLES_AFTER)
+            samples |= {key: samples.get(key, []) + found for key, found in after.items()}
+        # Unless it has moved since, in which case the silent ones may have come later.
+        if (heard := {key for key, _ in samples}) <= set(present):
+            samples |= {(key, PLAIN): [] for key in present if key not in heard}
+
+    def leads(found: Found) -> str | None:
+        return leads_to(condition, found.reading(policy.unknown_after_s)) if condition else None
+
+    def agreeing(key: Series) -> int:
+        return sum(leads(found) == premise.get("state") for found in samples[key])
+
+    shown = sorted(samples, key=agreeing, reverse=True)[:SERIES_SHOWN_MAX]
+    positions = [found.position for key in shown for found in samples[key]]
+    retracted = [
+        (taken, await backend.names.keys_of(taken.series, taken.catalog_version))
+        for taken in (one.retraction for one in await backend.gates.ask_any(api.RETRACTIONS, index))
+        if any(map(taken.covers, positions))
+    ]
+    return {
+        "premise": premise,
+        "signal": signal,
+        "fires": condition.fires if condition else None,
+        "clears": condition.clears if condition else None,
+        "series_total": len(samples),
+        "series": [
+            {
+                **dict(zip(PARTS, key[0][1:], strict=True)),
+                "labels": next((found.labels for found in samples[key] if found.labels), None),
+                "samples": [
+                    {
+                        "position": found.position,
+                        "ts": found.ts,
+                        "value": found.value,
+                        "text": found.text,
+                        "leads": leads(found),
+                        "retracted": any(
+                            one.covers(found.position) and key[0] in keys for one, keys in retracted
+                        ),
+                    }
+                    for found in samples[key]
+                ],
+            }
+            for key in shown
+        ],
+    }
+
+
+async def _collect(
+    backend: Backend, sought: Sought, expected: int, start: int, end: int, most: int
+) -> dict[Series, list[Found]]:
+    """It stops early once the expected number of series have `most` samples each."""
+    samples: dict[Series, list[Found]] = {}
+    async with backend.log_readers, aclosing(scan(backend, sought, start, end, CONTEXT_S)) as steps:
+        async for step in steps:
+            for found in step:
+                if len(its := samples.setdefault((found.key, found.variant), [])) < most:
+                    its.append(found)
+            if sum(map(len, samples.values())) == most * max(expected, len(samples), 1):
+                break
+    return samples

@@ -1,0 +1,163 @@
+"""A gateway's connections to the log, the gate and the replicas, and its copies of what they know."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+import msgspec
+
+from galewatch.bell import Bell
+from galewatch.cluster.config import ZONES, Port, Site
+from galewatch.errors import Refusal, Unavailable
+from galewatch.gate import api, records
+from galewatch.gate.client import GateClient
+from galewatch.gateway.backend.names import SLOW_S as SLOW_S
+from galewatch.gateway.backend.names import Names
+from galewatch.gateway.backend.polls import DecisionPolls
+from galewatch.gateway.backend.settings import founding
+from galewatch.gateway.backend.tokens import TokenCopy
+from galewatch.gateway.backend.unmatched import Unmatched
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Head
+from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.parse import parse_accepted_policy, parse_policy
+from galewatch.wire.machine import MachineClient
+from galewatch.wire.rpc import Link
+
+log = logging.getLogger(__name__)
+
+REFRESH_EVERY_S = 0.5
+RETRY_S = 0.1
+FOUNDING_TURN_S = 1.5
+LOG_PAGES_AT_ONCE = 4
+LARGE_ANSWERS_AT_ONCE = 8
+WARN_EVERY_S = 60.0
+REVIEW_UNMATCHED_EVERY_S = 1.0
+
+
+class Backend:
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        self.log = LogClient(site)
+        self.gates = GateClient(site, self.log)
+        self.order = self.gates.order
+        self.names = Names(self.gates)
+        self.decisions = DecisionPolls(self.gates)
+        self.replicas = Link(site, site.machine, Port.REPLICAS)
+        self.executor = Link(site, site.machine, Port.EXECUTOR)
+        self.supervisor = MachineClient(site)
+        self.log_readers = asyncio.Semaphore(LOG_PAGES_AT_ONCE)
+        self.large_answers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
+        self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
+        self.tokens = TokenCopy(site, self.log)
+        self.unmatched = Unmatched()
+        self._warned_at: dict[str, float] = {}
+        self._bell = Bell()
+
+    @property
+    def configured(self) -> bool:
+        return self.names.settings is not None and self.names.settings.version > 0
+
+    @property
+    def settings(self) -> api.Settings:
+        self.check_configured()
+        assert self.names.settings
+        return self.names.settings
+
+    def check_configured(self) -> None:
+        """Before the cluster is founded, the gate would refuse a sound order, or apply a patch to nothing."""
+        if not self.configured:
+            raise Unavailable(
+                f"{self.site.machine.name} has not read the policy and inventory from the log yet"
+            )
+
+    @property
+    def basis(self) -> Basis:
+        """Of events that are authorised and numbered now."""
+        tokens, names = self.tokens.basis, self.names
+        if tokens.generation != names.generation:
+            raise Outdated("the log has begun a new generation")
+        return Basis(tokens.generation, tokens.tokens_index, names.cursor.numbers, names.cursor.numbers_time)
+
+    async def catch_up(self, *, numbers: bool = False) -> Head:
+        """Brings in every token, policy and patch that was answered before this call. See `Names.reach`."""
+        head = await self.log.barrier()
+        await self.tokens.reach(head)
+        await self.names.reach(head, numbers=numbers)
+        return head
+
+    async def head_index(self) -> int:
+        """Reading the gate from this index on makes the read linearizable."""
+        return (await self.log.barrier()).index
+
+    async def warn(self, key: str, summary: str) -> None:
+        """Has a person paged. The gate pages once an hour for a key, so there is no need to log each time."""
+        if key not in self._warned_at or time.monotonic() - self._warned_at[key] > WARN_EVERY_S:
+            await self.gates.append(records.Warn(key, summary))
+            self._warned_at[key] = time.monotonic()
+
+    async def watch_unmatched(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REVIEW_UNMATCHED_EVERY_S)
+            with contextlib.suppress(Unavailable):
+                if self.unmatched.has_suspects:
+                    await self.catch_up(numbers=True)
+                patience_s = self.settings.policy.unknown_after_s
+                for example in self.unmatched.review(self.names.index.are_absent, time.time(), patience_s):
+                    await self.warn(
+                        f"unmatched {example.signal}",
+                        f"Telemetry has matched nothing in the inventory for over {patience_s:g} s, so it"
+                        f" leads to no action: {example}. `galewatch status` has more examples",
+                    )
+
+    def configure(self, replaces: int, author: str, policy: bytes | None = None) -> records.Configure:
+        """The record that applies a policy, which this validates. It has no patch yet."""
+        parse = parse_policy if replaces else parse_accepted_policy  # `init` has accepted the first.
+        return records.Configure(
+            replaces,
+            self.site.cluster.id[:8],
+            parse(policy) if policy is not None else None,
+            policy.decode("utf-8-sig", "replace") if policy else "",
+            author=author,
+        )
+
+    async def keep_current(self) -> None:
+        """The tokens are refreshed apart, so that they never wait for a gate."""
+        await asyncio.gather(self._keep(self.tokens.reach), self._keep(self.names.keep_up_with))
+
+    async def _keep(self, refresh: Callable[[Head], Awaitable[None]]) -> NoReturn:
+        while True:
+            try:
+                await refresh(await self.log.barrier())
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+            else:
+                self._bell.ring()
+                await asyncio.sleep(REFRESH_EVERY_S if self.configured else RETRY_S)
+
+    async def found(self) -> None:
+        """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
+        if self.site.cluster.generation:
+            return  # An empty log then means that the recovered one was not copied. It must not act.
+        turn_s = FOUNDING_TURN_S * self.site.machine.zone
+        while not await self._bell.wait(lambda: self.names.settings, SLOW_S):
+            pass
+        while self.site.machine.holds_log and not await self._bell.wait(lambda: self.configured, turn_s):
+            turn_s = FOUNDING_TURN_S * ZONES
+            with contextlib.suppress(Unavailable, Refusal):
+                await self.gates.ask(api.REACH, await self.head_index())
+                if (await self.gates.ask(api.STATUS, None)).version == 0:
+                    await self.order(await asyncio.to_thread(self._first_record), patience_s=SLOW_S)
+
+    def _first_record(self) -> records.Configure:
+        site = self.site
+        return msgspec.structs.replace(
+            self.configure(0, "init", (site.folder / "policy.yaml").read_bytes()),
+            patch=records.pack_patch(parse_inventory((site.folder / "inventory.json").read_bytes())),
+            founders=site.cluster.machines,
+            settings=founding(site),
+        )

@@ -1,0 +1,178 @@
+"""A gateway's copy of the settings, the series' numbers and the aliases, which one stream keeps current.
+
+The copy is refreshed twice a second, and whenever a request needs more. That is enough for events that give
+their subjects' ids. One that the copy cannot number carries its names, the gate reads a number that has just
+been retired by its name, and the leader declines a frame whose `basis` is too old for that.
+Whatever resolves an alias, or hands out a number, must `reach` the head of the log first.
+"""
+
+import asyncio
+from collections import deque
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.errors import Unavailable
+from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.index import SeriesIndex, Slots
+from galewatch.gate import api
+from galewatch.gate.client import GateClient
+from galewatch.ingest.directory import Directory
+from galewatch.log.entries import Head, Latest
+from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Key, Naming
+from galewatch.policy.schema import Subject
+
+SLOW_S = 60.0
+"""For calls whose cost grows with the inventory."""
+PATIENCE_S = 2.5
+"""How long a request waits for the copy to catch up."""
+CLOSED_KEPT = 2
+"""Readers go through the log in order, so they need few closed epochs at a time."""
+
+
+class Names:
+    def __init__(self, gates: GateClient) -> None:
+        self._gates = gates
+        self.settings: api.Settings | None = None
+        self.index, self.directory = SeriesIndex(Catalog(), {}), Directory()
+        self.cursor, self.generation = api.Cursor(), -1
+        self.is_stuck = False
+        """A request has waited for the gates in vain, and none has told it anything since."""
+        self._wanted_index = self._wanted_numbers = 0
+        self._pull: asyncio.Task[None] | None = None
+        self._closed = deque[Catalog](maxlen=CLOSED_KEPT)
+
+    async def reach(self, head: Head, *, numbers: bool = False) -> None:
+        """Afterwards the policy and aliases are as new as the head. The newest numbers may not be."""
+        latest = self._follow_generation(head)
+        await self._await(latest.edit, latest.edit if numbers else latest.policy)
+
+    async def refresh(self, log_index: int) -> SeriesIndex:
+        """Learns everything up to this entry of the log, settings and numbers too."""
+        await self._await(log_index, log_index, SLOW_S)
+        return self.index
+
+    async def reach_settings(self, log_index: int) -> None:
+        await self._await(log_index, 0)
+
+    async def keep_up_with(self, head: Head) -> None:
+        """Takes whatever the gate has, and does not hurry it."""
+        latest, cursor = self._follow_generation(head), self.cursor
+        if self._pull is None and cursor.numbers >= latest.edit and self.settings:
+            # Nothing has changed, so a gate that has restarted meanwhile need not send everything again.
+            # A head may come late, and says nothing of the entries after it, however far the aliases go.
+            self.cursor = replace(
+                cursor, aliases=max(cursor.aliases, head.index), numbers=max(cursor.numbers, head.index)
+            )
+        await asyncio.shield(self._start_pull())
+
+    def _follow_generation(self, head: Head) -> Latest:
+        latest = head.latest
+        if latest.generation != self.generation:
+            # After a restore, the same indexes may hold other entries.
+            self.cursor, self.generation = api.Cursor(), latest.generation
+            self._wanted_index, self._wanted_numbers = head.index, 0
+            self._closed.clear()
+        return latest
+
+    async def _await(self, index: int, numbers: int, patience_s: float = PATIENCE_S) -> None:
+        if self._has(index, numbers):
+            return
+        try:
+            async with asyncio.timeout(patience_s):
+                while not self._has(index, numbers):
+                    self._wanted_index = max(self._wanted_index, index)
+                    self._wanted_numbers = max(self._wanted_numbers, numbers)
+                    await asyncio.shield(self._start_pull())
+        except TimeoutError:
+            self.is_stuck = True
+            raise Unavailable("this machine has yet to catch up with the policy and inventory") from None
+        except Unavailable:
+            self.is_stuck = True
+            raise
+
+    def _has(self, index: int, numbers: int) -> bool:
+        cursor = self.cursor
+        return cursor.settings >= index and cursor.aliases >= index and cursor.numbers >= numbers
+
+    def _start_pull(self) -> asyncio.Task[None]:
+        """One runs at a time. It outlives the requests that wait for it, since a whole catalog takes long."""
+        if self._pull is None:
+            self._pull = asyncio.create_task(self._pull_once())
+            self._pull.add_done_callback(lambda pull: pull.cancelled() or pull.exception())
+        return self._pull
+
+    async def _pull_once(self) -> None:
+        generation = self.generation
+        wanted = api.NewsWanted(self.cursor, self._wanted_index, self._wanted_numbers)
+        self._wanted_numbers = 0  # If marks are stuck, later pulls for aliases alone must not wait for them.
+        try:
+            news = await self._gates.ask_any(api.NEWS, wanted, SLOW_S)
+            names, index = news.names, self.index
+            if names.whole:
+                index = await asyncio.to_thread(_index_of, names.whole)
+            directory = Directory() if names.aliases.is_whole else self.directory
+            if generation == self.generation:
+                if names.numberings:
+                    index.follow_changes(*_as_one(names.numberings))
+                told = names.aliases
+                directory.update(told.hosts, told.services, told.instances, told.renamed)
+                self.index, self.directory, self.cursor = index, directory, names.cursor
+                self.settings, self.is_stuck = news.settings or self.settings, False
+        finally:
+            self._pull = None
+
+    # Reading frames
+
+    async def catalog_of(self, frame: Frame) -> Catalog:
+        """A frame gives the oldest version of its batches, so it may hold names that came after that."""
+        index, version = self.index, frame.catalog_version
+        if version >= index.catalog.epoch_start:
+            series = frame.columns[0][frame.columns[0] != STRAY]
+            is_known = series.max(initial=0) < index.catalog.size and index.named.take(series).all()
+            if version > index.catalog.version or not is_known:
+                await self.refresh(frame.entry.index)
+        return await self.catalog(version)
+
+    async def keys_of(self, series: list[int], version: int) -> list[Key]:
+        catalog = await self.catalog(version)
+        return [key for key in catalog.keys_of(np.array(series, np.int64)) if key]
+
+    async def catalog(self, version: int) -> Catalog:
+        """The one that reads a frame of this version. The copy must be at least that new."""
+        if version >= self.index.catalog.epoch_start:
+            return self.index.catalog
+        for catalog in self._closed:
+            if catalog.epoch_start <= version <= catalog.version:
+                return catalog
+        stored = await self._gates.ask_any(api.CLOSED_CATALOG, version, SLOW_S)
+        if stored is None:
+            raise Unavailable(f"the gate does not have the catalog of version {version} yet")
+        self._closed.append(catalog := await asyncio.to_thread(msgspec.json.decode, stored, type=Catalog))
+        return catalog
+
+
+def _as_one(numberings: list[api.Renumbering]) -> tuple[int, list[Naming], Slots, Slots]:
+    """What many patches did together. Following a change costs much the same however many slots it has."""
+    is_present: dict[Subject, dict[int, bool]] = {of: {} for of in SUBJECTS}
+    for numbering in numberings:
+        for slots_of, present in (numbering.left, False), (numbering.joined, True):
+            for of, slots in slots_of.items():
+                is_present[of].update(dict.fromkeys(slots, present))
+    joined, left = (
+        {
+            of: [slot for slot, present in slots.items() if present is wanted]
+            for of, slots in is_present.items()
+        }
+        for wanted in (True, False)
+    )
+    return numberings[-1].version, [naming for one in numberings for naming in one.named], joined, left
+
+
+def _index_of(whole: api.WholeCatalog) -> SeriesIndex:
+    index = SeriesIndex(whole.catalog, whole.signals, whole.labels)
+    index.follow(
+        whole.catalog.version, [], np.unpackbits(np.frombuffer(whole.present, np.uint8)).view(np.bool_)
+    )
+    return index

@@ -1,0 +1,146 @@
+"""The cluster's settings: the actuator, pager, reasoner, archive and the inventory's source.
+
+They live in the log. `cluster.json` holds only those that a new cluster is founded with.
+"""
+
+import secrets
+from pathlib import Path
+
+from galewatch.actuators import credentials
+from galewatch.actuators.api import Credentials
+from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
+from galewatch.cluster.config import Cluster, ReasonerSettings, Site
+from galewatch.discovery.open import check_source
+from galewatch.errors import InvalidInput
+from galewatch.gate.records import SettingName
+from galewatch.gate.state.controls import Controls, check_tenants
+from galewatch.log.archive.archive import check_address
+from galewatch.policy.schema import Policy
+from galewatch.replica.models import setting as reasoner
+from galewatch.trouble import Trouble
+
+VALUE_MAX = 4096
+_ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
+"""Up to 0.5.0, `cluster.json` had this where nobody had chosen a reasoner."""
+
+
+def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, Credentials | None]:
+    """The text to log, and any credentials that were taken out of it. `tag` goes into their file's name."""
+    if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
+        raise InvalidInput(f"the {name} must be 1 to {VALUE_MAX} printable characters")
+    if name == "reasoner":
+        return reasoner.check(value, f"{name}-{tag}")
+    if name == "archive":
+        check_address(value)
+        return value, None
+    if name == "inventory" and not _is_http(value):
+        check_source(value)
+        return value, None
+    if name == "actuator" and (path := kubeconfig_in(value)):
+        check_kubeconfig(path)
+        check_kinds(value, policy)
+        return value, None
+    if name == "actuator" and not _is_http(value):
+        raise InvalidInput(
+            "the actuator must be an http:// or https:// URL, or kubernetes:///PATH/TO/KUBECONFIG"
+        )
+    return credentials.split(value, name, f"{name}-{tag}")
+
+
+def check_kinds(actuator: str | None, policy: Policy) -> None:
+    """An action that the actuator cannot do would otherwise come to light only in an incident."""
+    if (kinds := kinds_of(actuator or "")) is None:
+        return
+    for kind, action in policy.actions.items():
+        if kinds.get(kind) != action.target:
+            able = ", ".join(f"{name} of a {target}" for name, target in kinds.items())
+            raise InvalidInput(
+                f"the actuator cannot do the policy's {kind} of a {action.target}, only {able}"
+            )
+
+
+def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) -> str | None:
+    """For `init`: checks a setting, keeps its credentials in the folder, and gives the text to write down."""
+    if value is None:
+        return None
+    text, taken = check(name, value, policy, secrets.token_hex(4))
+    if taken:
+        credentials.keep(folder, taken)
+    return text
+
+
+def founding(site: Site) -> dict[SettingName, str]:
+    """What a new cluster's log gets from `cluster.json`. A password written there goes to its own file."""
+    settings = _in_file(site.cluster)
+    check_tenants(settings.get("actuator"), settings.get("inventory"))
+    for name, value in settings.items():
+        secret_name, taken = f"{name}-{secrets.token_hex(4)}", None
+        if name == "reasoner":
+            settings[name], taken = reasoner.check(value, secret_name)
+        elif name == "archive":
+            check_address(value)
+        elif _is_http(value):
+            settings[name], taken = credentials.split(value, name, secret_name)
+        if taken:
+            credentials.keep(site.folder, taken)
+    return settings
+
+
+def differences(cluster: Cluster, controls: Controls) -> list[Trouble]:
+    """Where the log's settings may not be what a person thinks, as after an edit of `cluster.json`."""
+    found = []
+    error, at_init = (
+        _error_in(text) for text in (controls.setting("reasoner"), controls.founded_with.get("reasoner"))
+    )
+    if error and not at_init:
+        summary = (
+            f"The reasoner errs on purpose in {error:.0%} of its calls. Unless this is a benchmark,"
+            " run `galewatch settings set reasoner` again with no `error`."
+        )
+        found.append(Trouble("reasoner_errs", summary))
+    for name, written in _in_file(cluster).items():
+        if name == "reasoner" and cluster.reasoner == _ONCE_THE_DEFAULT:
+            continue
+        logged = controls.setting(name) or (
+            reasoner.as_text(ReasonerSettings()) if name == "reasoner" else ""
+        )
+        here, there, at_first = (
+            _shown(name, v) for v in (written, logged, controls.founded_with.get(name, ""))
+        )
+        if here not in (there, at_first):
+            summary = (
+                f"cluster.json's {name} ({here}) is ignored. The cluster's is "
+                f"{there or 'unset'}: change it with `galewatch settings set {name}`, "
+                "or take it out of the file."
+            )
+            found.append(Trouble(f"{name}_in_file", summary))
+    return found
+
+
+def _in_file(cluster: Cluster) -> dict[SettingName, str]:
+    written: dict[SettingName, str | None] = {
+        "actuator": cluster.actuator,
+        "pager": cluster.pager,
+        "reasoner": None if cluster.reasoner == ReasonerSettings() else reasoner.as_text(cluster.reasoner),
+        "archive": cluster.archive,
+        "inventory": cluster.inventory,
+    }
+    return {name: value for name, value in written.items() if value}
+
+
+def _shown(name: SettingName, value: str) -> str:
+    try:
+        if name == "reasoner":
+            return reasoner.shown(value)
+        logged = credentials.split(value, name, "x")[0] if _is_http(value) else value
+        return credentials.place_of(logged) if name == "actuator" else credentials.address_of(logged)
+    except InvalidInput:
+        return "not a valid URL"
+
+
+def _is_http(value: str) -> bool:
+    return value.lower().startswith(("http://", "https://"))
+
+
+def _error_in(setting: str | None) -> float:
+    return reasoner.parse(setting).error

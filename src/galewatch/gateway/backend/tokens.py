@@ -1,0 +1,70 @@
+"""A gateway's copy of the tokens. It comes from the log's ledger, and needs no gate."""
+
+import asyncio
+import contextlib
+import hmac
+from typing import get_args
+
+from galewatch.cluster.config import Site, token_digest
+from galewatch.errors import Unavailable
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Head
+from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.log.ledger.tokens import FIRST_TOKEN, Grant, Role, Tokens
+
+
+class TokenCopy:
+    def __init__(self, site: Site, log: LogClient) -> None:
+        self._site, self._log = site, log
+        self._first = Grant(FIRST_TOKEN, site.cluster.first_token_digest, list(get_args(Role)), author="init")
+        self._tokens: Tokens | None = None
+        self._by_digest: dict[str, Grant] = {}
+        self.basis = Basis(generation=-1, tokens_index=0)
+        self._fetching = asyncio.Lock()
+
+    @property
+    def is_loaded(self) -> bool:
+        return self.basis.generation >= 0
+
+    @property
+    def table(self) -> Tokens:
+        if self._tokens is None:
+            raise Unavailable(f"{self._site.machine.name} has not read the tokens from the log yet")
+        return self._tokens
+
+    def listed(self) -> list[Grant]:
+        return [self._first] * (not self.table.is_first_revoked) + list(self.table.granted.values())
+
+    def find(self, token: str) -> Grant | None:
+        digest = token_digest(token)
+        if not self.table.is_first_revoked and hmac.compare_digest(digest, self._first.digest):
+            return self._first
+        return self._by_digest.get(digest)
+
+    async def recall(self) -> None:
+        """With no copy and no quorum, takes the tokens that the nearest member has committed.
+
+        The basis stays as it was, so nothing is written or read from the log under them.
+        """
+        if self._tokens is None:
+            _, tokens = await self._log.tokens(0)
+            if self._tokens is None:
+                self._take(tokens)
+
+    def _take(self, tokens: Tokens) -> None:
+        self._tokens, self._by_digest = tokens, {grant.digest: grant for grant in tokens.granted.values()}
+
+    async def reach(self, head: Head) -> None:
+        """Makes the copy at least as new as the head."""
+        latest = head.latest
+        if not self.basis.lacks(latest, 0):
+            return
+        async with self._fetching:
+            if self.basis.lacks(latest, 0):
+                if not latest.tokens:  # No entry has ever spoken of tokens, so there is only the first.
+                    with contextlib.suppress(Outdated):  # Another gateway has said so.
+                        await self._log.restate_tokens(Tokens(), Basis(latest.generation, head.index))
+                    latest = (await self._log.barrier()).latest
+                index, tokens = await self._log.tokens(latest.tokens)
+                self._take(tokens)
+                self.basis = Basis(latest.generation, index)

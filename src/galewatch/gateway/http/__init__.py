@@ -1,0 +1,1 @@
+"""What all routes share: connections, bodies, tokens and errors, each within its limits."""

@@ -1,0 +1,215 @@
+"""What all routes share: tokens and roles, errors, query numbers and bodies."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from galewatch.client.client import GENERATION_HEADER
+from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
+from galewatch.gate.records import Role
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.http.bodies import read_body as read_body
+from galewatch.gateway.intake.intake import Intake
+from galewatch.log.entries import Head
+
+T = TypeVar("T")
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+BACKEND = web.AppKey("backend", Backend)
+INTAKE = web.AppKey("intake", Intake)
+
+JSON_BYTES_MAX = 64 << 10
+PRODUCER_CHARACTERS_MAX = 200
+MESSAGE_CHARACTERS_MAX = 2000
+"""An error may quote its input, which may be megabytes long."""
+
+OWN_VIEW_PATIENCE_S = 0.5
+
+_CHECK_FOR_THEMSELVES = frozenset(
+    {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /metrics"}
+)
+"""The first two come too often for a barrier each, and the others need no quorum."""
+_NEED_ONLY_THE_LOG = frozenset({"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/status", "/metrics"})
+_HEAD = web.RequestKey[Head | str]("head")
+
+log = logging.getLogger(__name__)
+
+
+@web.middleware
+async def with_current_tokens(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Brings the gateway's copy of the tokens up to the head of the log, for `authorize`."""
+    if f"{request.method} {request.path}" not in _CHECK_FOR_THEMSELVES and _bearer(request) is not None:
+        await check_tokens(request)
+    return await handler(request)
+
+
+async def check_tokens(request: web.Request) -> None:
+    """A failure is left for `authorize` to raise, since OTLP's routes have their own form for errors."""
+    backend = request.app[BACKEND]
+    try:
+        request[_HEAD] = head = await backend.log.barrier()
+        await backend.tokens.reach(head)
+    except Unavailable as error:
+        request[_HEAD] = str(error)  # The error itself refers to the request, which would make a cycle.
+
+
+async def check_tokens_if_able(request: web.Request) -> None:
+    """For what a machine says of itself even without a quorum. It then goes by the tokens last read."""
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(check_tokens(request), OWN_VIEW_PATIENCE_S)
+    request.pop(_HEAD, None)
+
+
+def head_of(request: web.Request) -> Head:
+    """A head of the log from after the request came. It saves a route its own barrier."""
+    head = request[_HEAD]
+    if isinstance(head, str):
+        raise Unavailable(head)
+    return head
+
+
+async def current_names(request: web.Request, *, numbers: bool = False) -> None:
+    """Makes the gateway read the request under every policy and patch that was answered before it came."""
+    await request.app[BACKEND].names.reach(head_of(request), numbers=numbers)
+
+
+def _bearer(request: web.Request) -> str | None:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else None
+
+
+def authorize(request: web.Request, role: Role) -> str:
+    """The name of the request's token, which must have this role. One that may operate may also read."""
+    if (token := _bearer(request)) is None:
+        raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
+    if _HEAD in request:
+        head_of(request)
+    grant = request.app[BACKEND].tokens.find(token)
+    if grant is None:
+        raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
+    if role not in grant.roles and not (role == "read" and "operate" in grant.roles):
+        raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
+    if request.path not in _NEED_ONLY_THE_LOG:
+        request.app[BACKEND].check_configured()
+    return grant.name
+
+
+async def authorize_for_now(request: web.Request, role: Role) -> str:
+    """With no barrier. It serves only for a write that gives the leader its basis, to have the last word."""
+    try:
+        return authorize(request, role)
+    except (web.HTTPError, Unavailable):  # The token may have just been granted.
+        if _bearer(request) is not None:
+            await check_tokens(request)
+        return authorize(request, role)
+
+
+def authorize_sender(request: web.Request) -> int:
+    """Who is sending evidence, as far as sharing out an overloaded gateway goes."""
+    return hash((authorize(request, "send"), request.remote, request.query.get("producer")))
+
+
+@web.middleware
+async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except Refusal as error:
+        more = {} if error.prefix is None else {"prefix": error.prefix}
+        return _error(404 if error.code == NOT_FOUND else 409, error.code, str(error), None, **more)
+    except InvalidInput as error:
+        return _error(400, "invalid", str(error))
+    except RecursionError:
+        return _error(400, "invalid", "the body is nested too deeply")
+    except Unavailable as error:
+        return _error(503, "unavailable", str(error), {"Retry-After": "1"})
+    except web.HTTPError as error:
+        headers = {"WWW-Authenticate": "Bearer"} if error.status == 401 else {}
+        code = "too_large" if error.status == 413 else error.reason.lower().replace(" ", "_")
+        return _error(error.status, code, error.text or error.reason, headers)
+    except web.HTTPException:
+        raise  # A redirect.
+    except Exception as error:
+        log.exception("%s %s failed", request.method, request.path)
+        return _error(500, "internal", f"a fault in Galewatch, which this machine has logged: {error!r}")
+
+
+def _error(
+    status: int, code: str, message: str, headers: dict[str, str] | None = None, **more: int
+) -> web.Response:
+    if len(message) > MESSAGE_CHARACTERS_MAX:
+        half = MESSAGE_CHARACTERS_MAX // 2
+        message = f"{message[:half]} ... {message[-half:]}"
+    # The standard encoder, since a message may quote input that is not valid Unicode.
+    return web.json_response({"error": code, "message": message, **more}, status=status, headers=headers)
+
+
+def takes_turns(handler: Handler) -> Handler:
+    """For a route whose answer grows with the fleet. Only a few are made at a time, and the rest wait."""
+
+    @functools.wraps(handler)
+    async def in_turn(request: web.Request) -> web.StreamResponse:
+        authorize(request, "read")
+        async with request.app[BACKEND].large_answers:
+            if request.transport is None:
+                raise Unavailable("the request's sender has gone")
+            return await handler(request)
+
+    return in_turn
+
+
+async def name_generation(request: web.Request, response: web.StreamResponse) -> None:
+    """Positions and decision numbers from one generation may mean something else in the next."""
+    # Every request that reads or writes the log has first brought the tokens into its generation.
+    if (tokens := request.app[BACKEND].tokens).is_loaded:
+        response.headers[GENERATION_HEADER] = str(tokens.basis.generation)
+
+
+def json_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+def lines_response(body: bytes | bytearray) -> web.Response:
+    return web.Response(body=body, content_type="application/x-ndjson")
+
+
+def query_number(request: web.Request, name: str, default: T, low: float, high: float = 2**63 - 1) -> T:
+    """A number of the same type as its default."""
+    if name not in request.query:
+        return default
+    text, kind = request.query[name], type(default)
+    try:
+        number = msgspec.convert(text, kind, strict=False)
+    except msgspec.ValidationError:
+        number = None
+    if not isinstance(number, int | float) or not low <= number <= high:
+        what = "a whole number" if kind is int else "a number"
+        raise InvalidInput(f"{name}: {text!r} is not {what} from {low} to {high}")
+    return number
+
+
+def numbering(request: web.Request) -> tuple[str | None, int]:
+    """Its producer and number, if it has them."""
+    producer, seq = request.query.get("producer"), query_number(request, "seq", 0, 1)
+    if (producer is None) != (seq == 0):
+        raise InvalidInput("give both producer and seq, or neither")
+    if producer is not None and not (0 < len(producer) <= PRODUCER_CHARACTERS_MAX and producer.isprintable()):
+        raise InvalidInput(f"producer: give 1 to {PRODUCER_CHARACTERS_MAX} printable characters")
+    return producer, seq
+
+
+def query_limit(request: web.Request, default: int, most: int) -> int:
+    """A limit is a ceiling, so one above ours is no error."""
+    return min(query_number(request, "limit", default, 0), most)
+
+
+async def read_json(request: web.Request, shape: type[T], limit: int = JSON_BYTES_MAX) -> T:
+    try:
+        return msgspec.json.decode(await read_body(request, limit), type=shape)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInput(str(error)) from None

@@ -1,0 +1,1 @@
+"""From parsed requests to log entries, at a pace that the gates can follow."""

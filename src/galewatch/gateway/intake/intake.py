@@ -1,0 +1,271 @@
+"""From parsed requests to log entries: coalesces whatever is waiting into one frame.
+
+An entry costs every log member and every gate about as much as a thousand events do. So small frames leave
+a few milliseconds apart, and only a few frames are in flight. Requests queue meanwhile, and frames grow with
+the load. A request that finds the gateway idle does not wait. When the gates are the limit, modest
+senders go first and are not held back.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from typing import NoReturn
+
+import msgspec
+from aiohttp import web
+
+from galewatch.bell import Bell
+from galewatch.errors import Refusal, Unavailable
+from galewatch.evidence.frames.frame import Rows, pack_frame
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.intake.crowding import Crowding
+from galewatch.gateway.intake.pace import Pace
+from galewatch.gateway.intake.shares import Shares
+from galewatch.gateway.intake.statements import Statements, service_without_version
+from galewatch.ingest.collector import no_version
+from galewatch.log.entries import Batch, Kind, Refused, Stored
+from galewatch.log.ledger.basis import Basis, Outdated
+
+BODY_BYTES_MAX = 16 << 20
+HELD_BYTES_MAX = 96 << 20
+"""Of request bodies, from their last byte to their answer. Beyond it, requests are turned away."""
+HELD_BYTES_RESERVED = 16 << 20
+"""More room, for modest senders only."""
+HELD_BYTES_EACH = 4096
+FRAMES_IN_FLIGHT = 3
+FRAME_GAP_S = 0.004
+SMALL_FRAME_EVENTS = 4000
+FRAME_EVENTS_MAX = 65_536
+FRAME_BATCHES_MAX = 1024
+FRAME_BYTES_MAX = 8 << 20
+FRAME_BULK_BYTES_MAX = 1 << 20
+BULK_BYTES_PER_SHARE = 4
+"""Texts and labels cost the log's links as samples cost the gates, so they have shares of their own."""
+QUEUED_S_MAX = 0.4
+STATEMENT_WEIGHT = 100
+"""A fact or a deploy notice takes the gate through Python, which costs as much as this many samples."""
+STATEMENTS_MAX = 50_000
+"""In one request, since nothing is decided while it is folded. A body of up to 4 MiB may have more."""
+ALWAYS_TAKEN_BYTES = 4 << 20
+
+log = logging.getLogger(__name__)
+
+
+class _Failure(msgspec.Struct, frozen=True):
+    """An exception in a future would make a cycle through its traceback, and keep the request's body."""
+
+    kind: type[Unavailable]
+    message: str
+
+
+class _Waiting(msgspec.Struct, frozen=True):
+    rows: Rows
+    batch: Batch
+    weight: int
+    """What it costs the gate, in samples."""
+    size: int
+    bulk: int
+    """The bytes of its texts, labels and names."""
+    is_modest: bool
+    """In both respects."""
+    basis: Basis
+    since: float
+    answer: asyncio.Future[Stored | Refused | _Failure]
+
+    @property
+    def footing(self) -> tuple[int, int, int, bool]:
+        """What all of a frame's batches must share."""
+        return self.rows.epoch, self.basis.generation, self.basis.tokens_index, self.basis.is_ageless
+
+
+class _Lane:
+    def __init__(self, resend: bool) -> None:
+        self.resend = resend
+        """Only a frame whose batches all have producers may be sent again after a failover."""
+        self.modest, self.others = deque[_Waiting](), deque[_Waiting]()
+        self.flights = 0
+
+
+class Intake:
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._lanes = {(resend, bulky): _Lane(resend) for resend in (False, True) for bulky in (False, True)}
+        """The leader holds back or declines a large frame, so what is bulky travels apart from the rest."""
+        self._last_of_producer: dict[str, tuple[_Lane, _Waiting]] = {}
+        self._bell = Bell()
+        self._held_bytes = 0
+        self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
+        self._statements = Statements(backend)
+        self.crowding = Crowding()
+        self.events_stored = 0
+
+    def admit(self, sender: int, size: int = 0) -> None:
+        """Raises if there is no room now. Asking before a body is read saves reading it in vain."""
+        modest = self._shares.is_modest(sender, time.monotonic())
+        if self._pace.gate_lags and not modest:
+            self._refuse(sender, "the gate is more than a second behind the log")
+        if self._held_bytes + size + HELD_BYTES_EACH > HELD_BYTES_MAX + modest * HELD_BYTES_RESERVED:
+            self._refuse(sender, "too many events are waiting to be stored")
+
+    @contextlib.contextmanager
+    def room_for(self, sender: int, size: int) -> Iterator[None]:
+        """Holds room for a body that has arrived, until the block ends."""
+        self.admit(sender, size)
+        self._held_bytes += size + HELD_BYTES_EACH
+        try:
+            yield
+        finally:
+            self._held_bytes -= size + HELD_BYTES_EACH
+
+    async def store_rows(
+        self, sender: int, rows: Rows, batch: Batch, size: int, basis: Basis | None = None
+    ) -> Stored:
+        """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
+        basis = basis or self._backend.basis
+        signals = self._backend.settings.policy.signals if rows.details else {}
+        estimate = self._statements.estimate(rows, signals)
+        if not (count := estimate.statements):
+            return await self._store(sender, rows, batch, batch.count, size, basis)
+        if count > STATEMENTS_MAX and size > ALWAYS_TAKEN_BYTES:
+            cause = (
+                f"one request may hold {STATEMENTS_MAX:,} facts and deploy notices, not {count:,}: split it"
+            )
+            raise web.HTTPRequestEntityTooLarge(ALWAYS_TAKEN_BYTES, size, text=cause)
+        if "deploy" in estimate.work_s and (service := service_without_version(rows, signals)) is not None:
+            await self._backend.warn(*no_version(service))  # First, so that none is stored in silence.
+        key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
+        weight = batch.count + STATEMENT_WEIGHT * count
+        async with self._statements.turn(
+            sender, estimate.work_s, self._pace.machines, key, estimate.is_release
+        ):
+            stored = await self._store(sender, rows, batch, weight, size, basis)
+        self._statements.stored(estimate)
+        return stored
+
+    async def _store(
+        self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis
+    ) -> Stored:
+        now, bulk = time.monotonic(), len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
+        is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
+        is_light = self._shares.take(sender, weight, now)
+        waiting = _Waiting(
+            rows,
+            batch,
+            weight,
+            size,
+            bulk,
+            is_light and not is_bulky,
+            basis,
+            now,
+            asyncio.get_running_loop().create_future(),
+        )
+        with self._lane_for(waiting, is_bulky) as lane:
+            (lane.modest if is_light else lane.others).append(waiting)
+            self._bell.ring()
+            verdict = await waiting.answer
+        if isinstance(verdict, _Failure):
+            raise verdict.kind(verdict.message)
+        if isinstance(verdict, Refused):
+            raise Refusal(verdict.code, verdict.message)
+        self.events_stored += verdict.count
+        self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
+        self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
+        return verdict
+
+    @contextlib.contextmanager
+    def _lane_for(self, waiting: _Waiting, is_bulky: bool) -> Iterator[_Lane]:
+        """A batch follows its producer's last while that is unanswered, so that it cannot overtake it."""
+        producer, lasts = waiting.batch.producer, self._last_of_producer
+        if producer is None:
+            yield self._lanes[False, is_bulky]
+            return
+        lane = lasts[producer][0] if producer in lasts else self._lanes[True, is_bulky]
+        lasts[producer] = lane, waiting
+        try:
+            yield lane
+        finally:
+            if producer in lasts and lasts[producer][1] is waiting:
+                del lasts[producer]
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._pace.run())
+            tasks.create_task(self._statements.run())
+            for lane in self._lanes.values():
+                tasks.create_task(self._keep_sending(lane, tasks))
+
+    def _refuse(self, sender: int, cause: str) -> NoReturn:
+        self._shares.refuse(sender)
+        raise Unavailable(f"overloaded: {cause}")
+
+    async def _keep_sending(self, lane: _Lane, tasks: asyncio.TaskGroup) -> NoReturn:
+        pace = self._pace
+
+        def may_send() -> object:
+            return lane.flights < FRAMES_IN_FLIGHT and (lane.modest or (lane.others and pace.has_room))
+
+        not_before = 0.0
+        while True:
+            if not await self._bell.wait(may_send, 60):
+                continue
+            if (early_s := not_before - time.monotonic()) > 0:
+                await asyncio.sleep(early_s)
+            queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
+            if frame := _take_frame(queues):
+                events = sum(waiting.weight for waiting in frame)
+                gap_s = max(FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), pace.frame_gap_s)
+                not_before = time.monotonic() + gap_s
+                lane.flights += 1
+                pace.sending(events)
+                tasks.create_task(self._send(frame, events, lane))
+
+    async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
+        answers: Sequence[Stored | Refused | _Failure]
+        batches, index = [waiting.batch for waiting in frame], None
+        basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
+        try:
+            payload = pack_frame([waiting.rows for waiting in frame])
+            is_modest = all(waiting.is_modest for waiting in frame)
+            appended = await self._backend.log.append(
+                Kind.EVENTS, payload, batches, resend=lane.resend, basis=basis, is_modest=is_modest
+            )
+        except Unavailable as error:
+            # Those who queued behind this frame have waited as long, and would fail the same way.
+            stale = time.monotonic() - QUEUED_S_MAX
+            for queue in () if isinstance(error, Outdated) else (lane.modest, lane.others):
+                while queue and queue[0].since < stale:
+                    frame.append(queue.popleft())
+            answers = [_Failure(type(error), str(error))] * len(frame)
+        except Exception as error:
+            # Whichever request is to blame, the others' senders must try again, and the gateway must live.
+            log.exception("a frame of %d batches could not be appended", len(frame))
+            answers = [_Failure(Unavailable, f"its frame could not be appended: {error}")] * len(frame)
+        else:
+            index, answers = appended.index, appended.verdicts
+        finally:
+            lane.flights -= 1
+            self._pace.sent(events, index)
+        for waiting, answer in zip(frame, answers, strict=True):
+            if not waiting.answer.done():
+                waiting.answer.set_result(answer)
+
+
+def _take_frame(queues: list[deque[_Waiting]]) -> list[_Waiting]:
+    """All of one epoch, since a frame is read with one catalog, and all authorised by the same tokens."""
+    frame: list[_Waiting] = []
+    events = size = bulk = 0
+    for queue in queues:
+        while (
+            queue
+            and events < FRAME_EVENTS_MAX
+            and (not frame or size + queue[0].size <= FRAME_BYTES_MAX)
+            and (not frame or bulk + queue[0].bulk <= FRAME_BULK_BYTES_MAX)
+            and len(frame) < FRAME_BATCHES_MAX
+            and (not frame or queue[0].footing == frame[0].footing)
+        ):
+            frame.append(queue.popleft())
+            events, size, bulk = events + frame[-1].weight, size + frame[-1].size, bulk + frame[-1].bulk
+    return frame

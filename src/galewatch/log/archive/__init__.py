@@ -1,0 +1,1 @@
+"""Where old segments go: a shared folder, or S3-compatible storage."""

@@ -1,0 +1,307 @@
+"""The server's tasks that move old segments to the archive, and bring a new archive up to date.
+
+Invariants:
+- `created` is logged only once a majority of the members has been seen to share the archive.
+- `gathered` is logged only once every segment that was sealed before the change of archive has been read back
+  from the new one. A marker for a later segment can only point to the new one.
+- A segment stays on this disk while a gate may need it to start, unless the disk is short of room.
+- While this disk has plenty of room, no segment leaves it for what may be a mount point without its mount.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NoReturn, TypeVar
+
+import msgspec
+
+from galewatch.cluster.config import Site
+from galewatch.errors import InvalidInput, Malformed, Unavailable
+from galewatch.log import ranges
+from galewatch.log.archive.archive import Archive, check_address
+from galewatch.log.archive.sightings import ARCHIVE, LOOK_EVERY_S, Lookout, Sighting, unpack
+from galewatch.log.archive_setting import ArchiveChange, Archives
+from galewatch.log.client import LogClient
+from galewatch.log.raft.member import Member
+from galewatch.log.ranges import Ranges
+from galewatch.log.segment import Segment
+from galewatch.log.settings import Settings
+from galewatch.log.storage.disk import Disk, DiskFull
+from galewatch.trouble import Trouble
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_LOOK_S = 0.1
+_ROUNDS_PER_CHECK = 30
+"""With nothing to move, a round only looks for one object, and the full check is this many rounds apart."""
+_PLENTY_OF_ROOM = 1 / 4
+"""The share of the data's disk that must be free for it to keep segments back from the root's file system."""
+
+
+class _Duty:
+    """Work that is done in rounds, on a thread of its own, and how it has been faring."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._thread = ThreadPoolExecutor(1, "archive")
+        self._worked_at = self._loop.time()
+        self.failure = ""
+        self.failing_since = math.inf
+
+    async def call(self, work: Callable[..., T], *arguments: object) -> T:
+        result = await self._loop.run_in_executor(self._thread, work, *arguments)
+        self._worked_at = self._loop.time()
+        return result
+
+    def failed(self, cause: str) -> None:
+        if cause != self.failure:
+            logger.warning("the archive cannot be used for now: %s", cause)
+        self.failure, self.failing_since = cause, min(self.failing_since, self._worked_at)
+
+    def succeeded(self) -> None:
+        self.failure, self.failing_since, self._worked_at = "", math.inf, self._loop.time()
+
+
+def _founding_address(site: Site) -> str | None:
+    """One that a setting could not have is left unused, since it may hold a key."""
+    try:
+        if site.cluster.archive is not None:
+            check_address(site.cluster.archive)
+    except InvalidInput as error:
+        logger.warning("cluster.json's archive is ignored: %s", error)
+        return None
+    return site.cluster.archive
+
+
+class Archiver:
+    def __init__(
+        self,
+        site: Site,
+        member: Member,
+        disk: Disk,
+        settings: Settings,
+        propose: Callable[[bytes], None],
+        root_device: int | None = None,
+    ) -> None:
+        """`propose` appends an `ARCHIVE` entry, if it can.
+
+        `root_device` is the number of the root's file system, unless the data folder is on that one too.
+        """
+        self._root_device, self._has_kept_back = root_device, False
+        self._site = site
+        self._first = _founding_address(site)
+        self._member = member
+        self._disk = disk
+        self._settings = settings
+        self._propose = propose
+        self._loop = asyncio.get_running_loop()
+        self._moving, self._gathering, self._looking_out = _Duty(), _Duty(), _Duty()
+        self._archive = Archive(Archives(), site.cluster.id, site.machine.name)
+        # Each zone keeps one segment more than the last, so one member uploads and the others only check.
+        self._kept = settings.segments_kept + site.machine.zone
+        self._checked_at = -math.inf
+        self._ungathered: Ranges | None = None
+        """The entries that this member has yet to read back from a new archive, once it has begun to."""
+
+    @property
+    def archive(self) -> Archive:
+        """As the log now has it. The one that `init` named is used until the log says otherwise."""
+        archives, first = self._member.store.ledger.archives, self._first
+        archives = msgspec.structs.replace(archives, gathered_index=0)  # Progress makes it no other archive.
+        if first is not None and first not in (archives.current, *archives.former):
+            former, drained = [*archives.former, first], [*archives.drained, first]
+            archives = msgspec.structs.replace(archives, former=former, drained=drained)
+        if archives != self._archive.archives:
+            self._archive = Archive(archives, self._site.cluster.id, self._site.machine.name)
+            self._checked_at, self._ungathered = -math.inf, None
+        return self._archive
+
+    def troubles(self) -> list[Trouble]:
+        for duty in (self._moving, self._gathering, self._looking_out):
+            if self._loop.time() >= duty.failing_since + self._settings.trouble_s:
+                summary = f"{self._site.machine.name} cannot use the archive: {duty.failure}"
+                return [Trouble("archive_failing", summary)]
+        return []
+
+    async def run(self) -> None:
+        """Apart, so that a former archive that is slow or dead keeps no segment from the present one."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_doing(self._moving, self._move))
+            tasks.create_task(self._keep_doing(self._gathering, self._gather))
+
+    async def sighting(self) -> Sighting | None:
+        """The archive's, if it can be read now."""
+        if self.archive.archives.created:
+            with contextlib.suppress(Unavailable):
+                return unpack(await _Duty().call(self.archive.sighting, self._member.members.generation))
+        return None
+
+    async def keep_looking_out(self) -> NoReturn:
+        """See `sightings.py`."""
+        duty = self._looking_out
+        while True:
+            if self._member.leads and self.archive.archives.created:
+                try:
+                    with contextlib.closing(LogClient(self._site)) as log:
+                        await self._look_out(duty, self.archive, log)
+                except Unavailable as error:
+                    duty.failed(f"its sighting of the log cannot be read: {error}")
+            else:
+                duty.succeeded()
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _look_out(self, duty: _Duty, archive: Archive, log: LogClient) -> None:
+        """Each leader checks the log against the archive's sighting before it writes another."""
+        member, generation = self._member, self._member.members.generation
+        kept = unpack(await duty.call(archive.sighting, generation))
+        duty.succeeded()
+
+        async def keep(sighting: bytes) -> None:
+            if lookout.generation != generation:
+                return
+            if not duty.failure:
+                duty.succeeded()  # The minute since the last one was no time of failure.
+            try:
+                await duty.call(archive.keep_sighting, generation, sighting)
+            except Unavailable as error:
+                duty.failed(f"it takes no sighting, so snapshots that are put back may go unnoticed: {error}")
+                raise
+            duty.succeeded()
+
+        lookout: Lookout = Lookout(log, self._site.cluster.id, ARCHIVE, kept, keep)
+        while member.leads and archive is self.archive and member.members.generation == generation:
+            await lookout.look()
+
+    async def _keep_doing(self, duty: _Duty, do_round: Callable[[Archive], Awaitable[None]]) -> NoReturn:
+        while True:
+            archive, leads = self.archive, self._member.leads
+            try:
+                await do_round(archive)
+            except (Unavailable, DiskFull) as error:
+                duty.failed(str(error))
+            else:
+                duty.succeeded()
+            rest_until = self._loop.time() + self._settings.archive_retry_s
+            while self._loop.time() < rest_until and archive is self.archive and leads == self._member.leads:
+                await asyncio.sleep(min(_LOOK_S, self._settings.archive_retry_s))
+
+    async def _move(self, archive: Archive) -> None:
+        archives, member, first = archive.archives, self._member, self._first
+        if archives.position < 0 and first is not None:
+            self._record(ArchiveChange("set", first, 0))
+        elif archives.created:
+            await self._move_segments(archive)
+        elif archives.current is not None and member.ready and member.census.whole:
+            # Markers show that the first archive has been used before, so its place must be there.
+            if archives.current != first or archives.former or not member.store.shelf.archived:
+                await self._moving.call(archive.create)
+            await self._check(archive)
+            self._record(ArchiveChange("created", archives.current, archives.position))
+
+    async def _check(self, archive: Archive) -> None:
+        await self._moving.call(archive.check, [voter.name for voter in self._member.members.voters])
+        self._checked_at = self._loop.time()
+
+    async def _move_segments(self, archive: Archive) -> None:
+        shelf, duty = self._member.store.shelf, self._moving
+        old = self._old_segments()
+        if old and await self._keeps_back_from(archive):
+            old = []
+        is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
+        if old or duty.failure or is_due:
+            await self._check(archive)
+        for local in old:
+            if archive is not self.archive:
+                return
+            try:
+                shelf.add(await duty.call(archive.take, self._disk, local))
+            except Malformed as error:
+                self._member.found_damage(local, str(error))
+            else:
+                await duty.call(self._disk.remove, local.name)
+        # An archive that was emptied or swapped would otherwise be found out only by the next reader.
+        oldest = shelf.holding(shelf.archived[0][0]) if shelf.archived and archive.archives.gathered else None
+        if oldest is None:
+            await duty.call(archive.look_for_sign)
+        elif not await duty.call(archive.holds, oldest.object_name):
+            await duty.call(archive.gather, self._disk, oldest)
+
+    async def _keeps_back_from(self, archive: Archive) -> bool:
+        """Members on one host cannot tell a bare mount point from a folder that is meant as the archive.
+
+        It then lies on the root's file system, which a container or a reinstall throws away while the data's
+        volume lives on. An archive on the data's own file system lasts as long as the data.
+        """
+        if self._root_device is None or await self._moving.call(archive.device) != self._root_device:
+            return False
+        free_bytes, total_bytes = await self._moving.call(self._disk.room)
+        if not self._has_kept_back:
+            self._has_kept_back = True
+            logger.warning(
+                "the archive %s is on the root file system: is it mounted? "
+                "Segments stay on the data's disk while over a quarter of that is free",
+                archive.archives.current,
+            )
+        return free_bytes > total_bytes * _PLENTY_OF_ROOM
+
+    def _old_segments(self) -> list[Segment]:
+        store = self._member.store
+        if store.short_of_room:
+            return store.shelf.local[:-1]
+        old, attested = store.shelf.local[: -self._kept], store.ledger.attested
+        if not attested.confirmed:
+            return old  # No gate has ever read this log.
+        # A gate starts from the newest seal, or from the one before if it cannot get that.
+        needed_after = min((seal.index for seal in attested.seals[-2:]), default=0)
+        return [one for one in old if one.last_index <= needed_after]
+
+    async def _gather(self, archive: Archive) -> None:
+        """Goes on past a segment that cannot be had, and logs how far it has got for the next leader."""
+        archives, member, store = archive.archives, self._member, self._member.store
+        if archives.gathered or not archives.created or not member.leads:
+            return
+        if self._ungathered is None:
+            self._ungathered = ranges.span(1, store.sealed_index)
+        known = ranges.union(ranges.span(1, store.ledger.archives.gathered_index), member.census.lost)
+        left = self._ungathered = ranges.difference(self._ungathered, known)
+        await self._gathering.call(archive.check, [voter.name for voter in member.members.voters])
+        failures, told_at = [], self._loop.time()
+        for index in [
+            one.first_index for one in store.shelf.segments if ranges.contains(left, one.first_index)
+        ]:
+            try:
+                done = await self._gather_segment(archive, index)
+            except Unavailable as error:
+                failures.append(str(error))
+                self._gathering.failed(failures[0])
+                done = []
+            if archive is not self.archive or not member.leads:
+                return
+            left = self._ungathered = ranges.difference(left, done)
+            if left and left[0][0] > index and self._loop.time() - told_at >= self._settings.archive_retry_s:
+                told_at = self._loop.time()
+                self._record(ArchiveChange("created", archives.current, archives.position, left[0][0] - 1))
+        if failures:
+            raise Unavailable(f"{len(failures)} segments cannot be copied to it. The first: {failures[0]}")
+        if not left:
+            self._record(ArchiveChange("gathered", archives.current, archives.position))
+
+    async def _gather_segment(self, archive: Archive, index: int) -> Ranges:
+        """Returns its entries, or none if this member's copy has just gone. A peer then supplies another."""
+        if held := self._member.store.shelf.holding(index):
+            try:
+                await self._gathering.call(archive.gather, self._disk, held)
+            except Malformed as error:
+                self._member.found_damage(held, str(error))
+            else:
+                return held.indexes
+        return []
+
+    def _record(self, change: ArchiveChange) -> None:
+        if self._member.leads:
+            self._propose(msgspec.msgpack.encode(change))

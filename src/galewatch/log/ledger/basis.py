@@ -1,0 +1,73 @@
+"""Lets a writer append only if what it knows of the log is still good enough.
+
+A gateway checks tokens and numbers events from copies that are a moment old. Asking the log before each
+request whether they are current would cost a round. Instead a write carries its *basis*, how far those copies
+go, and the leader declines it if the log has since had something that they must not miss.
+
+See journal/current-names.md for what the alternatives cost.
+"""
+
+import math
+
+import msgspec
+
+from galewatch.errors import Unavailable
+from galewatch.log.entries import Entry, Latest
+from galewatch.log.ledger import restraints
+from galewatch.log.ledger.orders import FORMAT, type_of
+from galewatch.log.ledger.tokens import bears_on_tokens
+
+NAMES_AGE_S_MAX = 5.0
+"""Of log time. Numbers may miss patches for this long, since the gate reads them by name for twice that."""
+
+
+class Outdated(Unavailable):
+    """The leader declined a write for its basis. Catch up, and make it anew."""
+
+
+class Basis(msgspec.Struct, frozen=True, array_like=True):
+    generation: int
+    tokens_index: int
+    """The writer knows the tokens as they were at this entry."""
+    names_index: int | None = None
+    """The same for the policy and the series' numbers, if the write depends on them."""
+    names_time: float = 0.0
+    """No patch that those numbers miss has an earlier log time. Infinite if its events carry their names."""
+
+    @property
+    def is_ageless(self) -> bool:
+        return self.names_time == math.inf
+
+    def lacks(self, latest: Latest, time: float) -> str | None:
+        """What keeps an entry that rests on this from being appended at that log time."""
+        if self.generation != latest.generation:
+            return "the log has begun a new generation"
+        if self.tokens_index < latest.tokens:
+            return "the tokens have changed"
+        if self.names_index is not None and self.names_index < latest.policy:
+            return "the policy has changed"
+        if self.names_index is not None and self.names_index < latest.edit:
+            return "the inventory changed too long ago" if time - self.names_time > NAMES_AGE_S_MAX else None
+        return None
+
+
+class _Configure(msgspec.Struct):
+    policy: msgspec.Raw = msgspec.Raw()
+
+
+def latest_after(latest: Latest, entry: Entry) -> Latest:
+    if bears_on_tokens(entry):
+        return msgspec.structs.replace(latest, tokens=entry.index)
+    if (record := type_of(entry)) in restraints.TYPES:
+        return msgspec.structs.replace(latest, restraints=restraints.after(latest.restraints, entry))
+    if record not in (b"change", b"configure"):
+        return latest
+    policy = entry.index if record == b"configure" and _holds_policy(entry) else latest.policy
+    return msgspec.structs.replace(latest, edit=entry.index, policy=policy)
+
+
+def _holds_policy(entry: Entry) -> bool:
+    try:
+        return bool(msgspec.msgpack.decode(memoryview(entry.payload)[len(FORMAT) :], type=_Configure).policy)
+    except msgspec.DecodeError:
+        return False

@@ -1,0 +1,253 @@
+"""The log's own replicated state: a fold over committed entries, and all that a snapshot holds.
+
+It holds only what must be known while no gate runs. Readers keep their own checkpoints.
+"""
+
+import bisect
+import struct
+from collections import OrderedDict
+from collections.abc import Iterator
+
+import msgspec
+
+from galewatch.cluster.config import Machine
+from galewatch.errors import MAY_BE_FORGOTTEN
+from galewatch.log import records
+from galewatch.log.archive_setting import Archives, change_in
+from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
+from galewatch.log.ledger import dormant, tokens
+from galewatch.log.ledger.attestations import Attested
+from galewatch.log.ledger.basis import latest_after
+from galewatch.log.ledger.tokens import Tokens
+from galewatch.wire.frames import unpack
+
+BATCHES_REMEMBERED = 64
+_BARS_REMEMBERED = 8
+"""For one number. A bar matters only for the seconds in which a gateway's older names are still taken."""
+_TERMS_REMEMBERED = 1024
+_SEQ = struct.Struct("<Q")
+_BATCH = struct.Struct("<QIQ")
+"""First position, count and digest."""
+_DIGEST_MASK = (1 << 64) - 1
+
+ORIGIN = Entry(0, 0, 1, 0, 0.0, 0.0, Kind.TICK, [], [], b"")
+"""Stands before the first entry."""
+
+
+class Members(msgspec.Struct, frozen=True):
+    """The payload of a MEMBERS entry. It is in force from when it is appended, committed or not."""
+
+    voters: list[Machine]
+    joining: Machine | None = None
+    """A learner: it is sent the log, but has no vote yet."""
+    leaving: str | None = None
+    """The voter to remove once the learner has become one."""
+    generation: int = 0
+    forebears: list[int] = []
+    """The latest generations before this one."""
+
+    @property
+    def machines(self) -> list[Machine]:
+        return [*self.voters, self.joining] if self.joining else self.voters
+
+    @property
+    def majority(self) -> int:
+        return len(self.voters) // 2 + 1
+
+    def votes(self, name: str) -> bool:
+        return any(voter.name == name for voter in self.voters)
+
+
+_MEMBERS = msgspec.msgpack.Decoder(Members)
+
+
+def members_in(entry: Entry) -> Members:
+    return unpack(_MEMBERS, entry.payload)
+
+
+# A producer's history is one bytes object: its last number, then its last batches, oldest first, then those
+# that are barred from its next number. That is under 1,500 bytes, and nothing for the collector to walk.
+#
+# A batch with a count of 0 is a *bar*. A gateway appends one before it refuses a batch that another gateway
+# may have taken. If a batch with that digest is stored, the bar gets its answer. If not, none ever will be
+# under that number, which stays free for other content.
+
+
+def bar(producer: str, seq: int, digest: int) -> Batch:
+    return Batch(0, producer, seq, digest)
+
+
+def _bars_start(history: bytes) -> int:
+    start = len(history)
+    while start > _SEQ.size and not _BATCH.unpack_from(history, start - _BATCH.size)[1]:
+        start -= _BATCH.size
+    return start
+
+
+def judge(history: bytes | None, batch: Batch, forgets: bool = False) -> Stored | Refused | None:
+    """The answer to a batch that must not be stored, or None if it is the producer's next."""
+    history = history or _SEQ.pack(0)
+    (last,), bars, own_digest = _SEQ.unpack_from(history), _bars_start(history), batch.digest & _DIGEST_MASK
+    if batch.seq == last + 1:
+        if any(digest == own_digest for _, _, digest in _BATCH.iter_unpack(history[bars:])):
+            return Refused("stale", f"batch {batch.seq} of producer {batch.producer!r} was refused before")
+        return None
+    offset = bars - (last - batch.seq + 1) * _BATCH.size
+    if batch.seq > last or offset < _SEQ.size:
+        return out_of_turn(batch.producer or "", batch.seq, last, forgets)
+    first, count, digest = _BATCH.unpack_from(history, offset)
+    if digest != own_digest or batch.count not in (0, count):
+        return Refused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
+    return Stored(first, count)
+
+
+def out_of_turn(producer: str, seq: int, last: int, forgets: bool) -> Refused:
+    """For a number that is neither the producer's next, nor one whose answer is remembered.
+
+    `forgets` says that the table of producers is full. Until it is, one that it lacks has stored nothing.
+    """
+    if not last:
+        doubt = f": {MAY_BE_FORGOTTEN}" * forgets
+        return Refused("gap", f"producer {producer!r} is not known, so its next batch is 1, not {seq}{doubt}")
+    if seq > last:
+        return Refused("gap", f"the next batch of producer {producer!r} is {last + 1}, not {seq}")
+    return Refused(
+        "too_old", f"batch {seq} of producer {producer!r} is too old to check: its next is {last + 1}"
+    )
+
+
+def batches_in(history: bytes) -> Iterator[tuple[int, int, int]]:
+    """Each one's number, first position and digest, oldest first."""
+    batches = list(_BATCH.iter_unpack(history[_SEQ.size : _bars_start(history)]))
+    for seq, (first, _, digest) in enumerate(batches, _SEQ.unpack_from(history)[0] - len(batches) + 1):
+        yield seq, first, digest
+
+
+def extend(history: bytes | None, batch: Batch, first: int) -> bytes:
+    history = history or _SEQ.pack(0)
+    bars, own = _bars_start(history), _BATCH.pack(first, batch.count, batch.digest & _DIGEST_MASK)
+    stored = history[_SEQ.size : bars] if batch.seq > 1 else b""
+    if not batch.count:
+        return _SEQ.pack(batch.seq - 1) + stored + (history[bars:] + own)[-_BARS_REMEMBERED * _BATCH.size :]
+    return _SEQ.pack(batch.seq) + (stored + own)[-BATCHES_REMEMBERED * _BATCH.size :]
+
+
+def numbered_batches(entry: Entry) -> Iterator[tuple[str, Batch, int]]:
+    """The producer and first position of each batch that `entry` stores or bars under a number."""
+    skipped = set(entry.skipped)
+    first = entry.first
+    for number, batch in enumerate(entry.batches):
+        if number not in skipped:
+            if batch.producer is not None:
+                yield batch.producer, batch, first
+            first += batch.count
+
+
+class _Snapshot(msgspec.Struct, frozen=True):
+    last: Entry
+    members: Members | None
+    term_starts: list[tuple[int, int]]
+    producers: list[tuple[str, bytes]]
+    stop_index: int = 0
+    attested: Attested = msgspec.field(default_factory=Attested)
+    archives: Archives = Archives()
+    latest: Latest | None = None
+    tokens: Tokens | None = None
+    dormant_producers: dormant.Dormant = {}
+
+
+_SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
+
+
+class Ledger:
+    def __init__(self, producers_max: int) -> None:
+        self.last = ORIGIN
+        self.members: Members | None = None
+        self.stop_index = 0
+        self.attested = Attested()
+        self.archives = Archives()
+        self.latest = Latest()
+        self.tokens: Tokens | None = None
+        self.producers: OrderedDict[str, bytes] = OrderedDict()
+        """The one that has been silent the longest comes first, and is the first to become dormant."""
+        self._dormant: dormant.Dormant = {}
+        self._producers_max = producers_max
+        self._term_starts: list[tuple[int, int]] = []
+
+    @property
+    def head(self) -> Head:
+        return Head(self.last.index, self.last.last, self.stop_index, self.latest)
+
+    @property
+    def forgets(self) -> bool:
+        return len(self.producers) >= self._producers_max
+
+    def history_of(self, producer: str) -> bytes | None:
+        """A dormant producer's has its last number, and no batches."""
+        if (history := self.producers.get(producer)) is not None:
+            return history
+        last = dormant.last_number(self._dormant, producer)
+        return _SEQ.pack(last) if last else None
+
+    def apply(self, entry: Entry) -> None:
+        if entry.term != self.last.term:
+            self._term_starts.append((entry.index, entry.term))
+            del self._term_starts[:-_TERMS_REMEMBERED]
+        if entry.kind == Kind.MEMBERS:
+            self.members = members_in(entry)
+            self.latest = msgspec.structs.replace(self.latest, generation=self.members.generation)
+        elif entry.kind == Kind.STOP:
+            self.stop_index = entry.index
+        elif entry.kind == Kind.ARCHIVE:
+            self.archives = self.archives.after(change_in(entry.payload))
+        for producer, batch, first in numbered_batches(entry):
+            self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
+            if len(self.producers) > self._producers_max:
+                oldest, history = self.producers.popitem(last=False)
+                if last := _SEQ.unpack_from(history)[0]:
+                    dormant.keep(self._dormant, oldest, last)
+        self.attested.apply(entry)
+        if entry.kind is not Kind.EVENTS:
+            self.latest, self.tokens = latest_after(self.latest, entry), tokens.after(self.tokens, entry)
+        self.last = entry
+
+    def includes(self, entry: Entry) -> bool:
+        """Whether `entry` is known to be among the committed entries that this ledger sums up."""
+        at = bisect.bisect_right(self._term_starts, entry.index, key=lambda start: start[0])
+        return entry.index <= self.last.index and at > 0 and self._term_starts[at - 1][1] == entry.term
+
+    def snapshot(self) -> bytes:
+        last = msgspec.structs.replace(self.last, batches=[], skipped=[], payload=b"")
+        producers = list(self.producers.items())
+        return records.encode(
+            _Snapshot(
+                last,
+                self.members,
+                self._term_starts,
+                producers,
+                self.stop_index,
+                self.attested,
+                self.archives,
+                self.latest,
+                self.tokens,
+                self._dormant,
+            )
+        )
+
+    @classmethod
+    def restore(cls, data: bytes, producers_max: int) -> "Ledger":
+        snapshot, _ = records.decode(_SNAPSHOT, data)
+        ledger = cls(producers_max)
+        ledger.last = snapshot.last
+        ledger.members = snapshot.members
+        ledger.stop_index = snapshot.stop_index
+        ledger.archives = snapshot.archives
+        index, generation = snapshot.last.index, snapshot.members.generation if snapshot.members else 0
+        ledger.latest = snapshot.latest or Latest(index, index, index, generation)
+        ledger.tokens = snapshot.tokens
+        ledger.attested = snapshot.attested
+        ledger.attested.index = snapshot.last.index
+        ledger.producers = OrderedDict(snapshot.producers)
+        ledger._dormant = snapshot.dormant_producers
+        ledger._term_starts = snapshot.term_starts
+        return ledger

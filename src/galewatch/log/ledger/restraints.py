@@ -1,0 +1,36 @@
+"""Tells from the log's head whether a person has lately held a target back, or cancelled an action.
+
+Names are hashed to a few places, each of which has the index of the newest such order. So the head stays
+small, and a stream of orders about other targets seldom makes an executor check again.
+"""
+
+import msgspec
+import xxhash
+
+from galewatch.log.entries import RESTRAINT_PLACES, Entry, Head
+from galewatch.log.ledger.orders import FORMAT
+
+TYPES = b"hold", b"approve", b"resolve"
+
+
+class _About(msgspec.Struct):
+    target: str = ""
+    action: str = ""
+
+
+def after(newest: tuple[int, ...], entry: Entry) -> tuple[int, ...]:
+    try:
+        about = msgspec.msgpack.decode(memoryview(entry.payload)[len(FORMAT) :], type=_About)
+    except ValueError:
+        return newest
+    place = _place(about.target or about.action)
+    return (*newest[:place], entry.index, *newest[place + 1 :])
+
+
+def newest_on(head: Head, target: str, action: str) -> int:
+    """No stop, and no order about that target or that action, comes after this index."""
+    return max(head.stop_index, *(head.latest.restraints[_place(name)] for name in (target, action)))
+
+
+def _place(name: str) -> int:
+    return xxhash.xxh3_64_intdigest(name.encode()) % RESTRAINT_PLACES

@@ -1,0 +1,117 @@
+"""The cluster's bearer tokens. They are part of the log's ledger, so that a stop needs no gate.
+
+The ledger folds the records that grant and revoke them. It can start doing so only from a *restatement*, an
+entry that holds the whole table, because snapshots that 0.5.0 wrote have none. Until then a member knows no
+tokens, and nobody is let in on its word.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.orders import FORMAT, Order, content_hash, type_of
+
+Role = Literal["send", "read", "operate"]
+
+FIRST_TOKEN = "admin"
+TOKENS_MAX = 10_000
+RECEIPTS_MAX = 40_000
+
+
+class Grant(Order, frozen=True):
+    name: str
+    digest: str
+    roles: list[Role]
+
+
+class Revoke(Order, frozen=True):
+    name: str
+
+
+class _NewGeneration(Order, frozen=True, tag="generation"):
+    revoke_tokens: bool = False
+
+
+class Tokens(msgspec.Struct):
+    granted: dict[str, Grant] = {}
+    """By name. The first token is not among them: its digest is in the cluster's folder."""
+    is_first_revoked: bool = False
+    receipts: dict[int, str] = {}
+    """By an order's fingerprint, as in `gate/state/answers.py`: why it was refused, or "". Oldest first."""
+
+    def obey(self, order: Grant | Revoke) -> None:
+        if (fingerprint := content_hash(order)) in self.receipts:
+            return
+        refusal = self._grant(order) if isinstance(order, Grant) else self._revoke(order.name)
+        if order.key:
+            self.receipts[fingerprint] = refusal
+            if len(self.receipts) > RECEIPTS_MAX:
+                del self.receipts[next(iter(self.receipts))]
+
+    def _grant(self, grant: Grant) -> str:
+        if grant.name in self.granted or grant.name in (FIRST_TOKEN, "agent"):
+            return f"the name {grant.name!r} is taken"
+        if len(self.granted) >= TOKENS_MAX:
+            return f"there are already {TOKENS_MAX} tokens, which is the limit"
+        self.granted[grant.name] = grant
+        return ""
+
+    def _revoke(self, name: str) -> str:
+        is_first = name == FIRST_TOKEN
+        if not is_first and name not in self.granted:
+            return f"no token is named {name!r}"
+        others_operate = any("operate" in one.roles and one.name != name for one in self.granted.values())
+        if not others_operate and (is_first or self.is_first_revoked):
+            return "that is the last token that can operate: create another first"
+        self.is_first_revoked |= is_first
+        self.granted.pop(name, None)
+        return ""
+
+
+class _Restatement(msgspec.Struct, array_like=True, tag="tokens"):
+    """The payload of a `Kind.MARK` entry, which takes no position, and which 0.5.0 passes over."""
+
+    tokens: Tokens
+
+
+_RESTATEMENT_BEGINS = b"\x92\xa6tokens"
+_orders: msgspec.msgpack.Decoder[Grant | Revoke | _NewGeneration] = msgspec.msgpack.Decoder(
+    Grant | Revoke | _NewGeneration
+)
+
+
+def pack_restatement(tokens: Tokens) -> bytes:
+    return msgspec.msgpack.encode(_Restatement(tokens))
+
+
+def _change_in(entry: Entry) -> Tokens | Grant | Revoke | _NewGeneration | None:
+    try:
+        if entry.kind is Kind.MARK and entry.payload.startswith(_RESTATEMENT_BEGINS):
+            return msgspec.msgpack.decode(entry.payload, type=_Restatement).tokens
+        if entry.kind is Kind.MARK or type_of(entry) not in (b"grant", b"revoke", b"generation"):
+            return None
+        order = _orders.decode(entry.payload[len(FORMAT) :])
+    except msgspec.DecodeError:
+        return None  # Nothing that a client writes may stop the log.
+    return None if isinstance(order, _NewGeneration) and not order.revoke_tokens else order
+
+
+def bears_on_tokens(entry: Entry) -> bool:
+    """A gateway makes the first restatement only while no entry has."""
+    return _change_in(entry) is not None
+
+
+def after(tokens: Tokens | None, entry: Entry) -> Tokens | None:
+    """The tokens after an entry. It changes those that it is given. None stands for unknown."""
+    change = _change_in(entry)
+    if isinstance(change, Tokens):
+        return change
+    if tokens is None or change is None:
+        return tokens
+    if isinstance(change, _NewGeneration):
+        tokens.granted.clear()
+        tokens.is_first_revoked = True
+    else:
+        tokens.obey(change)
+    return tokens

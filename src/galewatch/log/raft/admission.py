@@ -1,0 +1,105 @@
+"""Which frames of events a leader appends now, which wait, and which it declines.
+
+Whatever is appended holds up everything after it, stops and decisions included. So the leader lets in only as
+many bytes as it has lately been committing in half a second. The rest wait here, outside the log, where
+declining them still means that they were not stored.
+
+- Records never wait here, and small frames go ahead of large ones. A frame of modest senders counts as small,
+  since their gateway bounds what they send.
+- A large frame goes in once the log has all but caught up, however large it is. If that was slow, a gap
+  follows, in which the several rounds of a decision can pass.
+- No frame overtakes an earlier one of the same producer.
+"""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.raft.state import State
+from galewatch.log.requests import Declined
+from galewatch.log.storage.tail import weight
+
+OVERLOADED = Declined("overloaded: the log's disks or links are not keeping up", overloaded=True)
+SMALL_FRAME_BYTES = 64 << 10
+_MEASURED_S = 1.0
+_QUEUED_S = 0.5
+_GAP_S_MAX = 1.25
+"""Less than a frame may wait, so that a lone sender is not declined for it."""
+
+
+class Write(NamedTuple):
+    request: int
+    kind: Kind
+    payload: bytes
+    batches: Sequence[Batch]
+    basis: Basis | None
+    came_at: float
+    is_modest: bool
+
+
+class Admission:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._waiting: list[Write] = []
+        self._commits = deque[tuple[float, int]]()
+        """When each recent one was, and its bytes."""
+        self._committed_bytes = 0
+        """The sum of those."""
+        self._last_large_index = 0
+        self._last_large_at = self._gap_until = state.now
+
+    def add(self, write: Write) -> None:
+        if sum(len(one.payload) for one in self._waiting) >= self._state.settings.uncommitted_bytes_max:
+            self._state.requests.answer(write.request, OVERLOADED)
+        else:
+            self._waiting.append(write)
+
+    def committed(self, entries: list[Entry]) -> None:
+        size = sum(map(weight, entries))
+        self._commits.append((self._state.now, size))
+        self._committed_bytes += size
+        self._forget_old_commits()
+        if entries[0].index <= self._last_large_index <= entries[-1].index:
+            late_s = self._state.now - self._last_large_at - _QUEUED_S
+            self._gap_until = self._state.now + min(late_s, _GAP_S_MAX)
+
+    def admitted(self) -> Iterator[Write]:
+        """The caller appends each before it takes the next."""
+        state, waiting, producers_waiting, large_waits = self._state, self._waiting, set[str](), False
+        self._waiting = []
+        for write in waiting:
+            is_small = write.is_modest or len(write.payload) <= SMALL_FRAME_BYTES
+            producers = {batch.producer for batch in write.batches if batch.producer is not None}
+            in_turn = (is_small or not large_waits) and producers.isdisjoint(producers_waiting)
+            # Just after a pause, the leader would stamp events with the time at which the pause began.
+            if in_turn and self._has_room(len(write.payload), is_small) and state.wall_clock():
+                yield write
+                if not is_small:
+                    self._last_large_index, self._last_large_at = state.store.tail.last.index, state.now
+            elif state.now - write.came_at >= state.settings.admission_s:
+                state.requests.answer(write.request, OVERLOADED)
+            else:
+                self._waiting.append(write)
+                producers_waiting |= producers
+                large_waits |= not is_small
+
+    def decline_all(self, declined: Declined) -> None:
+        for write in self._waiting:
+            self._state.requests.answer(write.request, declined)
+        self._waiting = []
+
+    def _has_room(self, size: int, is_small: bool) -> bool:
+        store, floor = self._state.store, self._state.settings.admitted_bytes_min
+        self._forget_old_commits()
+        room = floor + self._committed_bytes * _QUEUED_S / _MEASURED_S
+        if is_small:
+            since = max(store.commit_index, self._last_large_index)
+            return store.tail.weight_between(since, store.tail.last.index) <= room
+        queued = store.tail.weight_between(store.commit_index, store.tail.last.index)
+        return queued + size <= room or (queued <= floor / 2 and self._state.now >= self._gap_until)
+
+    def _forget_old_commits(self) -> None:
+        while self._commits and self._state.now - self._commits[0][0] > _MEASURED_S:
+            self._committed_bytes -= self._commits.popleft()[1]

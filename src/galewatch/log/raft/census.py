@@ -1,0 +1,164 @@
+"""Who holds which entries. Each member tells all the others, once a second and whenever its segments change.
+
+From that a member knows what it can still copy and from whom, what nobody has, and how many copies of the
+rarest entry there are.
+
+Invariant: an entry is called lost only once every other member has said that it lacks it, and has said so
+after hearing that this member does. Anything that it said before may be out of date.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from galewatch.log import ranges
+from galewatch.log.messages import Holdings, Stamp
+from galewatch.log.raft.state import State
+from galewatch.log.ranges import Ranges
+
+_ROUNDS_FRESH = 3
+"""A member that has missed this many rounds no longer counts as a copy."""
+
+
+class _Heard(NamedTuple):
+    holdings: Holdings
+    at: float
+
+
+class Census:
+    def __init__(self, state: State, incarnation: int) -> None:
+        self._state = state
+        self._stamp = self._asked = Stamp(incarnation, 0)
+        self._asked_about: Ranges = []
+        """What has been missing ever since the holdings with the stamp `_asked` were sent."""
+        self._heard: dict[str, _Heard] = {}
+        self._told: tuple[Ranges, Ranges] | None = None
+        self._told_at = -math.inf
+        self._commits = deque([(-math.inf, state.store.commit_index)])
+        """When each round began and what had committed, back to one older than all fresh holdings."""
+
+    @property
+    def missing(self) -> Ranges:
+        """The sealed entries that this member should hold, and does not."""
+        store = self._state.store
+        sealed = ranges.span(1, max(store.tail.base_index, store.shelf.last_index))
+        return ranges.difference(sealed, ranges.union(store.shelf.on_disk, store.shelf.archived))
+
+    @property
+    def obtainable(self) -> Ranges:
+        """The missing entries that a peer has, or knows to be archived."""
+        missing = self.missing
+        return missing and ranges.intersection(missing, ranges.union(*map(self._known_to, self._state.peers)))
+
+    @property
+    def lost(self) -> Ranges:
+        asked = ranges.intersection(self.missing, self._asked_about)
+        return ranges.difference(asked, self.obtainable) if asked and not self.unheard else []
+
+    @property
+    def unheard(self) -> list[str]:
+        """A member that is being replaced may be gone for good, so nobody waits for its word."""
+        state, heard = self._state, (one.holdings for one in self._heard.values())
+        answered = {one.sender for one in heard if one.after and one.after.follows(self._asked)}
+        return [name for name in state.peers if name not in answered and name != state.members.leaving]
+
+    @property
+    def whole(self) -> bool:
+        """Whether this member holds everything that any other still does."""
+        return self.missing == self.lost
+
+    @property
+    def reaches_room(self) -> bool:
+        """Whether this member, as the leader, would have a majority whose disks take writes."""
+        own = self.own_holdings
+        lately = self._stamp._replace(serial=self._stamp.serial - _ROUNDS_FRESH)
+        hear_us = [one for one in self._fresh() if one.after and one.after.follows(lately)]
+        able = {one.sender for one in (own, *hear_us) if one.takes_writes}
+        return own.takes_writes and self._state.is_majority(able)
+
+    def sources(self, index: int) -> list[str]:
+        """The peers that can give the segment with that entry, or its marker."""
+        return [name for name in self._state.peers if ranges.contains(self._known_to(name), index)]
+
+    def with_a_copy(self, index: int) -> list[str]:
+        """The peers that are up, and have that entry on their own disks."""
+        return [one.sender for one in self._fresh() if ranges.contains(one.on_disk, index)]
+
+    @property
+    def in_touch(self) -> list[str]:
+        return [one.sender for one in self._fresh()]
+
+    @property
+    def own_holdings(self) -> Holdings:
+        return self._holdings(None)
+
+    def fewest_copies(self, peers: list[Holdings] | None = None) -> int:
+        """Of any committed entry that is not archived, on this disk and the peers', by default as last heard.
+
+        The last few seconds' entries are left out, since the holdings may be older than they are.
+        """
+        everyone = [self.own_holdings, *(self._fresh() if peers is None else peers)]
+        archived = ranges.union(*(one.archived for one in everyone))
+        counted = ranges.difference(ranges.span(1, max(one.settled for one in everyone)), archived)
+        # The count can fall only where a counted range begins, or just after one that somebody holds.
+        edges = [first for first, _ in counted] + [last + 1 for one in everyone for _, last in one.on_disk]
+        return min(
+            (
+                sum(ranges.contains(one.on_disk, index) for one in everyone)
+                for index in edges
+                if ranges.contains(counted, index)
+            ),
+            default=len(everyone),
+        )
+
+    def tick(self) -> None:
+        state, shelf, round_s = self._state, self._state.store.shelf, self._state.settings.census_s
+        gap_s = round_s if self._told == (shelf.on_disk, shelf.archived) else state.settings.resend_s
+        if state.now - self._told_at < gap_s or not state.store.repaired:
+            return
+        self._told, self._told_at = (shelf.on_disk, shelf.archived), state.now
+        self._commits.append((state.now, state.store.commit_index))
+        while state.now - self._commits[1][0] > (_ROUNDS_FRESH + 1) * round_s:
+            self._commits.popleft()
+        self._stamp = self._stamp._replace(serial=self._stamp.serial + 1)
+        if ranges.difference(self.missing, self._asked_about):
+            self._asked = self._stamp
+        self._asked_about = self.missing
+        for name in state.peers:
+            state.send(name, self._holdings(self._last_stamp(name)))
+
+    def on_holdings(self, holdings: Holdings) -> None:
+        last = self._last_stamp(holdings.sender)
+        if last is None or last.incarnation != holdings.stamp.incarnation:
+            self._told = None  # One of us has just started, and should not wait for the next round.
+        if last is None or not last.follows(holdings.stamp):
+            self._heard[holdings.sender] = _Heard(holdings, self._state.now)
+
+    def _holdings(self, after: Stamp | None) -> Holdings:
+        state, store = self._state, self._state.store
+        unsealed = ranges.span(max(store.tail.base_index, store.shelf.last_index) + 1, store.durable_index)
+        on_disk = ranges.union(store.shelf.on_disk, unsealed)
+        takes_writes = not store.short_of_room and not store.stalled(state.now)
+        return Holdings(
+            state.name,
+            state.term,
+            self._stamp,
+            after,
+            self._commits[0][1],
+            on_disk,
+            store.shelf.archived,
+            takes_writes,
+        )
+
+    def _last_stamp(self, name: str) -> Stamp | None:
+        return self._heard[name].holdings.stamp if name in self._heard else None
+
+    def _known_to(self, name: str) -> Ranges:
+        heard = self._heard.get(name)
+        return ranges.union(heard.holdings.on_disk, heard.holdings.archived) if heard else []
+
+    def _fresh(self) -> list[Holdings]:
+        state = self._state
+        since = state.now - _ROUNDS_FRESH * state.settings.census_s
+        heard = (self._heard[name] for name in state.peers if name in self._heard)
+        return [one.holdings for one in heard if one.at >= since]

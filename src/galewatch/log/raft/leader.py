@@ -1,0 +1,419 @@
+"""One term of leadership (Ongaro's thesis, chapters 3, 4 and 6.4).
+
+Invariants:
+- An entry commits when a majority of voters have it on disk and it is of this term. The leader's own disk is
+  one among them: it writes while it replicates, and need not be in that majority.
+- A read is answered only after this term has committed an entry, and a majority has answered something that
+  was made after the read arrived: a heartbeat, or an entry. No lease is involved.
+- Membership changes by one voter at a time, each change after the last has committed and after this term has
+  committed an entry. A leader never removes itself: it hands over first.
+- A member that is short of room is sent nothing while a majority can do without it. Once none can, only stops
+  and what they need are appended, and go to everyone. So the reserves are spent on nothing else.
+  Meanwhile segments are kept short, so that a snapshot and a few entries bring such a member up to date.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from operator import attrgetter
+from typing import NamedTuple
+
+import msgspec
+
+from galewatch.cluster.config import Machine
+from galewatch.errors import InvalidInput
+from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
+from galewatch.log.ledger import generation
+from galewatch.log.ledger.basis import Basis
+from galewatch.log.ledger.ledger import Members
+from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver, Won
+from galewatch.log.raft.admission import OVERLOADED, Admission, Write
+from galewatch.log.raft.ration import Ration
+from galewatch.log.raft.replication import Stream
+from galewatch.log.raft.sequencer import Sequencer
+from galewatch.log.raft.slow_leader import Sluggishness
+from galewatch.log.raft.state import READING_LASTS_S, State
+from galewatch.log.requests import Declined
+from galewatch.log.settings import SLOWEST_BYTES_PER_S
+from galewatch.log.storage.tail import SEGMENT_END
+
+_DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
+_ERA_BYTES = 4
+"""Random, in each term's opening tick. Two copies of one cluster differ from their next election on."""
+_FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE
+_DATED = Kind.RECORD, Kind.TICK, Kind.MEMBERS
+"""These are not appended while the time is unknown. A stop is, since nothing may hold one up."""
+
+
+class _Read(NamedTuple):
+    """Either its round of heartbeats or the commit of the next entry confirms it."""
+
+    request: int
+    head: Head
+    round: int
+    next_index: int
+
+
+class Leader:
+    def __init__(self, state: State, restored: bool) -> None:
+        self._state = state
+        self._sequencer = Sequencer(state)
+        self._admission = Admission(state)
+        self.ration = Ration()
+        self._sluggishness = Sluggishness(state)
+        self._streams: dict[str, Stream] = {}
+        self._by_speed: list[Stream] = []
+        self._open_streams(state.members)
+        self._hurry = False
+        self._waiting_since = state.now
+        """Since when the uncommitted entries have seen no commit."""
+        self.flows_until = -math.inf
+        """Until then more events are expected, and with them appends that other things can ride on."""
+        self._reads: deque[_Read] = deque()
+        self._round = 0
+        self._rounds_at = deque([-math.inf])
+        """When each began, back to the oldest whose replies could tell the time."""
+        self._has_news = False
+        self._handing_over_until = -math.inf
+        self._heir_asked_at = -math.inf
+        self._marked_at = state.now
+        """When the last record or tick was appended."""
+        self._busy = False
+        """Events have come since then."""
+        store = state.store
+        for kind, payload in generation.opening_entries(
+            state.members, state.configured, store.tail.last, restored, state.clock.time()
+        ):
+            self._append(kind, payload)
+        inherited = store.tail.between(store.commit_index, store.tail.last.index)
+        stops = [entry.index for entry in inherited if entry.kind == Kind.STOP]
+        opening, _ = self._append(Kind.TICK, state.rng.randbytes(_ERA_BYTES))
+        self._opening = Head(
+            opening.index, opening.last, max(stops, default=store.ledger.stop_index), self._latest()
+        )
+        if state.store.ledger.members is None and state.store.tail.latest_change is None:
+            self._change_members(state.members)
+
+    @property
+    def commit_overdue_s(self) -> float:
+        state, store = self._state, self._state.store
+        if store.commit_index == store.tail.last.index:
+            return 0.0
+        waited_s = state.now - self._waiting_since
+        stuck = sum(stream.stalled for stream in self._by_speed) + store.stuck(state.now)
+        if len(state.members.voters) - stuck < state.members.majority:
+            return waited_s  # It is not the sending that takes the time.
+        uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
+        return waited_s - uncommitted / SLOWEST_BYTES_PER_S
+
+    def append(
+        self,
+        request: int,
+        kind: Kind,
+        payload: bytes,
+        batches: Sequence[Batch],
+        basis: Basis | None,
+        is_modest: bool,
+    ) -> None:
+        write = Write(request, kind, payload, batches, basis, self._state.now, is_modest)
+        if kind == Kind.EVENTS and not self._obstacle(kind):
+            self._admission.add(write)
+            self._take_admitted()
+        else:
+            self._take(write)
+
+    def _take_admitted(self) -> None:
+        for write in self._admission.admitted():
+            self._take(write)
+
+    def _take(self, write: Write) -> None:
+        state, (request, kind, payload, batches, basis, *_) = self._state, write
+        if declined := self._obstacle(kind) or self._sequencer.objection(kind, payload, basis):
+            state.requests.answer(request, declined)
+        else:
+            state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
+
+    def _latest(self) -> Latest:
+        return msgspec.structs.replace(self._sequencer.latest, generation=self._state.members.generation)
+
+    def read(self, request: int) -> None:
+        store = self._state.store
+        head = store.ledger.head if store.commit_index > self._opening.index else self._opening
+        self._reads.append(_Read(request, head, self._round + 1, store.tail.last.index + 1))
+
+    def replace(self, old: str, new: Machine) -> bool:
+        """Starts the replacement unless it is under way. Returns whether it is complete."""
+        members = self._state.members
+        if members.joining and members.leaving != old and members.votes(old):
+            raise InvalidInput(
+                f"{members.joining.name} is replacing {members.leaving}: finish that before the next"
+            )
+        if not self._may_change_members():
+            return False
+        if new in members.voters and not members.votes(old):
+            return True
+        if members.leaving is not None and members.joining is None:
+            return False
+        if not members.votes(old):
+            raise InvalidInput(f"{old} does not hold the log: {', '.join(v.name for v in members.voters)} do")
+        if members.votes(new.name):
+            raise InvalidInput(f"{new.name} holds the log already: a new member needs a new name")
+        if (members.joining, members.leaving) != (new, old):
+            self._change_members(Members(members.voters, new, old))
+        return False
+
+    def begin_generation(self, ended: int, cause: str, above: int) -> None:
+        """Unless that one has ended already. It may have to be asked again."""
+        state = self._state
+        if state.members.generation == ended and self._may_change_members():
+            earliest = max(state.clock.time(), above + 1)
+            for kind, payload in generation.beginning(state.members, cause, earliest, []):
+                self._append(kind, payload)
+
+    def hand_over(self) -> None:
+        """Stop taking entries, and ask a follower that has them all to take over. Gives up if none can."""
+        state = self._state
+        if self._heirs() and state.now >= self._handing_over_until + state.settings.hand_over_s:
+            self._handing_over_until = state.now + state.settings.hand_over_s
+
+    def resign(self) -> None:
+        declined = Declined(f"{self._state.name} no longer leads")
+        self._admission.decline_all(declined)
+        for read in self._reads:
+            self._state.requests.answer(read.request, declined)
+
+    def on_reply(self, reply: Accepted | Rejected | HeartbeatReply | Won) -> None:
+        stream = self._streams.get(reply.sender)
+        if stream is None:
+            return
+        stream.heard_at = self._state.now
+        match reply:
+            case Accepted():
+                stream.on_accepted(reply)
+            case Rejected():
+                stream.on_rejected(reply)
+            case Won():
+                self._sluggishness.on_won(reply.sender)
+            case HeartbeatReply():
+                stream.round = max(stream.round, reply.round)
+                stream.stalled, stream.fit, stream.whole = reply.stalled, reply.fit, reply.whole
+                stream.short_of_room, stream.reaches_room = reply.short_of_room, reply.reaches_room
+                stream.slow_disk = reply.slow_disk
+                if (since := self._round - reply.round) in range(len(self._rounds_at)):
+                    self._state.note_wall_clock(reply.sender, reply.wall, self._rounds_at[-1 - since])
+
+    def on_restart(self, name: str) -> None:
+        """What it acknowledged before may be gone."""
+        self._streams.pop(name, None)
+        self._open_streams(self._state.members)
+
+    def excuse(self, stall_s: float) -> None:
+        for stream in self._streams.values():
+            stream.heard_at = min(self._state.now, stream.heard_at + stall_s)
+
+    def has_quorum(self) -> bool:
+        """A majority must answer. If too few of them can write, we stay only if nobody could do better."""
+        state, majority = self._state, self._state.members.majority
+        heard = [s for s in self._by_speed if state.now - s.heard_at < state.settings.quorum_silence_s]
+        stalled = sum(stream.stalled for stream in heard) + state.store.stuck(state.now)
+        answering, may_write = len(heard) + 1, len(state.members.voters) - stalled
+        return answering >= majority and (answering - stalled >= majority or may_write < majority)
+
+    def tick(self) -> None:
+        state, store, settings = self._state, self._state.store, self._state.settings
+        stuck = store.stalled(state.now) and (store.full or self._outpaced())
+        if stuck or store.short_of_room or self._needs_reserves():
+            self.hand_over()
+        self._give_way_if_sluggish()
+        due = state.now - self._marked_at >= (settings.busy_tick_s if self._busy else settings.idle_tick_s)
+        if due and not self._obstacle(Kind.TICK):
+            self._append(Kind.TICK, b"")
+        if self._has_backlog_for_the_full() and not self._obstacle(Kind.TICK):
+            self._append(Kind.MARK, SEGMENT_END)
+        if state.members.leaving is not None and self._may_change_members():
+            self._continue_replacement()
+
+    def advance(self) -> None:
+        """Acts on all the inputs since the last call at once, so that they share messages."""
+        state, store = self._state, self._state.store
+        flowing = state.now < self.flows_until
+        if store.commit_index < store.tail.last.index:
+            self._commit()
+        self._take_admitted()
+        awaited = self._reads[-1].head.index if self._reads else 0
+        self._replicate(flowing, awaited)
+        self._send_heartbeats(flowing)
+        if self._reads and store.commit_index >= self._opening.index:
+            confirmed = self._reached(self._round, _ROUND)
+            while self._reads and (
+                self._reads[0].round <= confirmed or self._reads[0].next_index <= store.commit_index
+            ):
+                read = self._reads.popleft()
+                state.requests.answer(read.request, read.head)
+        if state.now < self._handing_over_until:
+            self._ask_heir()
+
+    def _commit(self) -> None:
+        state = self._state
+        index = self._reached(state.store.durable_index, _DURABLE)
+        if index >= self._opening.index and (committed := state.commit(index, index)):
+            self._sequencer.committed(committed)
+            self._admission.committed(committed)
+            self._sluggishness.committed(committed, self._sequencer.times()[1])
+            self._waiting_since = state.answered_at = state.now
+            # Readers act on records and ticks. News of mere events can always ride on the next append.
+            self._has_news |= any(entry.kind != Kind.EVENTS for entry in committed)
+
+    def _replicate(self, flowing: bool, awaited: int) -> None:
+        """Entries go at once only to the quickest followers that make a majority. The rest get them in
+        batches, already committed, and so need not sync each. A reader is about to look for `awaited`."""
+        state, settings = self._state, self._state.settings
+        commit, last = state.store.commit_index, state.store.tail.last.index
+        late = commit < last and state.now - self._waiting_since > settings.hedge_s
+        everyone, self._hurry = self._hurry or late, False
+        self._by_speed.sort(key=_DURABLE, reverse=True)
+        quickest = self._by_speed[: state.members.majority - 1]
+        news = self._has_news and not flowing
+        needs_reserves = self._needs_reserves()
+        for stream in self._streams.values():
+            if stream.short_of_room and not needs_reserves:
+                continue
+            if everyone or stream in quickest:
+                stream.pump(last)
+            elif news or stream.sent < awaited or state.now - stream.sent_at >= settings.unhurried_s:
+                stream.pump(commit)
+
+    def _open_streams(self, members: Members) -> None:
+        state = self._state
+        names = [machine.name for machine in members.machines if machine.name != state.name]
+        self._streams = {name: self._streams.get(name) or Stream(state, name) for name in names}
+        self._by_speed = [stream for name, stream in self._streams.items() if members.votes(name)]
+
+    def _reached(self, own: int, measure: Callable[[Stream], int]) -> int:
+        """The highest value that a majority of voters have reached."""
+        members, streams = self._state.members, self._streams
+        values = sorted([measure(streams[v.name]) if v.name in streams else own for v in members.voters])
+        return values[-members.majority]
+
+    def _needs_reserves(self) -> bool:
+        """Whether no majority can take an entry without a member that is short of room."""
+        state, followers = self._state, self._by_speed
+        if not state.store.short_of_room and not any(stream.short_of_room for stream in followers):
+            return False
+        able = sum(stream.answers and not (stream.short_of_room or stream.stalled) for stream in followers)
+        return able + (not state.store.short_of_room) < state.members.majority
+
+    def _has_backlog_for_the_full(self) -> bool:
+        store = self._state.store
+        if not any(stream.short_of_room for stream in self._by_speed):
+            return False
+        unsealed = store.tail.weight_between(store.tail.segment_starts[-1] - 1, store.tail.last.index)
+        return unsealed > max(self._state.settings.backlog_bytes_max, len(store.snapshot))
+
+    def _obstacle(self, kind: Kind) -> Declined | None:
+        state, store = self._state, self._state.store
+        if kind not in _FROM_RESERVE and self._needs_reserves():
+            return Declined("the log's disks are full, so it takes nothing but a stop", overloaded=True)
+        if kind not in _FROM_RESERVE and store.short_of_room:
+            return Declined(f"the disk of {state.name} is full")
+        if state.now < self._handing_over_until:
+            return Declined(f"{state.name} is handing over leadership")
+        # After a pause, an entry would be dated from before it. Events wait in `Admission` instead.
+        if kind in _DATED and not state.wall_clock():
+            return Declined(f"{state.name} has yet to hear the time from a majority of the members")
+        uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
+        if kind != Kind.STOP and (uncommitted >= state.settings.uncommitted_bytes_max or store.backlogged):
+            return OVERLOADED
+        return None
+
+    def _append(
+        self, kind: Kind, payload: bytes, batches: Sequence[Batch] = ()
+    ) -> tuple[Entry, list[Stored | Refused]]:
+        state = self._state
+        if state.store.commit_index == state.store.tail.last.index:
+            self._waiting_since = state.now
+        if kind == Kind.EVENTS:
+            self.flows_until, self._busy = state.now + state.settings.lull_s, True
+        else:
+            if kind.takes_positions:
+                self._marked_at, self._busy = state.now, False
+            self._hurry |= state.now >= self.flows_until
+        return self._sequencer.append(kind, payload, batches)
+
+    def _send_heartbeats(self, flowing: bool) -> None:
+        """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
+        state, store, commit = self._state, self._state.store, self._state.store.commit_index
+        read = self._reads[-1] if self._reads else None
+        wanted = read is not None and read.round > self._round and read.next_index > store.tail.last.index
+        gap_s = state.settings.flowing_heartbeat_s if flowing else state.settings.heartbeat_s
+        if wanted or state.now - self._rounds_at[-1] >= gap_s:
+            self._round += 1
+            self._rounds_at.append(state.now)
+            while state.now - self._rounds_at[0] > READING_LASTS_S:
+                self._rounds_at.popleft()
+        elif flowing or not self._has_news:
+            return
+        self._has_news = False
+        for name, stream in self._streams.items():
+            state.send(name, Heartbeat(state.name, state.term, commit, self._round, stream.answers))
+
+    def _heirs(self) -> list[str]:
+        """While the reserves are needed, only a member that could do without them is any better."""
+        state, needs_reserves = self._state, self._needs_reserves()
+        return [
+            name
+            for name, stream in self._streams.items()
+            if (stream.reaches_room if needs_reserves else stream.fit)
+            and stream.answers
+            and state.members.votes(name)
+            and name != state.members.leaving
+        ]
+
+    def _give_way_if_sluggish(self) -> None:
+        quick = {name: its.durable for name in self._heirs() if not (its := self._streams[name]).slow_disk}
+        self._sluggishness.tick(quick)
+
+    def _outpaced(self) -> bool:
+        """Whether a follower has synced entries that came after those we are stuck on.
+
+        If not, all are slow.
+        """
+        job = self._state.store.running
+        return job is not None and any(stream.durable > job.last_index for stream in self._by_speed)
+
+    def _ask_heir(self) -> None:
+        state, last_index = self._state, self._state.store.tail.last.index
+        # Without our disk, the followers that we can reach may be too few to commit what is left.
+        drained = state.store.commit_index == last_index or state.store.stalled(state.now)
+        if drained and state.now - self._heir_asked_at >= state.settings.resend_s:
+            for name in self._heirs():
+                if self._streams[name].durable == last_index:
+                    self._heir_asked_at = state.now
+                    state.send(name, TakeOver(state.name, state.term))
+                    return
+
+    def _may_change_members(self) -> bool:
+        store = self._state.store
+        change = store.tail.latest_change
+        return store.commit_index >= max(
+            self._opening.index, change[0] if change else 0
+        ) and not self._obstacle(Kind.MEMBERS)
+
+    def _continue_replacement(self) -> None:
+        state, members = self._state, self._state.members
+        if members.joining is not None:
+            learner = self._streams[members.joining.name]
+            if learner.whole and learner.answers:
+                self._change_members(Members(members.machines, None, members.leaving))
+        elif members.leaving == state.name:
+            self.hand_over()
+        else:
+            self._change_members(
+                Members([voter for voter in members.voters if voter.name != members.leaving])
+            )
+
+    def _change_members(self, members: Members) -> None:
+        now = self._state.members
+        members = msgspec.structs.replace(members, generation=now.generation, forebears=now.forebears)
+        self._open_streams(members)
+        self._append(Kind.MEMBERS, msgspec.msgpack.encode(members))

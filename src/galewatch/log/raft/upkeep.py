@@ -1,0 +1,237 @@
+"""Keeping the shelf whole: copying missing segments from peers, and reading old ones back to find damage.
+
+A gap left by a snapshot and a segment lost to damage are the same problem. Files are read and written by
+chores, which the driver runs one at a time, apart from the store's jobs, so that neither holds up the other.
+One segment is fetched while the last is being checked and stored.
+
+Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
+"""
+
+import bisect
+import contextlib
+import logging
+import math
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from galewatch.errors import Malformed
+from galewatch.log import ranges, segment
+from galewatch.log.messages import Markers, Piece, Scrub, WantPiece
+from galewatch.log.raft.census import Census
+from galewatch.log.raft.state import State
+from galewatch.log.ranges import Ranges
+from galewatch.log.segment import Segment
+from galewatch.log.storage.disk import PARTIAL, Disk, DiskFull, read_file, replace_file
+
+logger = logging.getLogger(__name__)
+
+Outcome = Callable[[], None]
+Chore = Callable[[], Outcome]
+"""Runs away from the event loop and touches only the disk. Its outcome goes to `Member.chore_done`."""
+
+_CHORES_MAX = 32
+_STORING_MAX = 2
+_MARKERS_AT_ONCE = 1024
+
+
+class Upkeep:
+    def __init__(self, state: State, disk: Disk, census: Census) -> None:
+        self.lacks_room = False
+        """The last copy did not fit."""
+        self._state = state
+        self._disk = disk
+        self._census = census
+        self._chores: deque[Chore] = deque()
+        self._running = False
+        self._source: str | None = None
+        self._wanted = 0
+        self._pieces: list[bytes] = []
+        self._received_bytes = 0
+        self._ask_at = -math.inf
+        """When to ask, and then another peer: the last request has had its time, or there is none."""
+        self._storing: list[tuple[int, int]] = []
+        self._scrub_at = state.now + state.settings.scrub_s
+        self._list_at = state.now + state.settings.listing_s
+        self._scrubbed_index = state.rng.randint(0, state.store.shelf.last_index)
+        """The scrub walks backwards from here, so that new segments cannot keep it from the old ones."""
+
+    def take_chore(self) -> Chore | None:
+        if self._running or not self._chores or not self._state.store.repaired:
+            return None
+        self._running = True
+        return self._chores.popleft()
+
+    def chore_done(self, outcome: Outcome) -> None:
+        self._running = False
+        outcome()
+
+    def discard(self, damaged: Segment, reason: str) -> None:
+        """The file stays where it is until a good copy replaces it, or it is found sound after all."""
+        if self._state.store.shelf.holding(damaged.first_index) == damaged:
+            logger.warning("%s is damaged, and will be copied from a peer: %s", damaged.name, reason)
+            self._state.store.shelf.discard(damaged)
+
+    def tick(self) -> None:
+        state, local = self._state, self._state.store.shelf.local
+        if state.now >= self._ask_at:
+            self._ask(another=True)
+        if state.now >= self._list_at and not self._chores:
+            self._list_at = state.now + state.settings.listing_s
+            nowhere = ranges.difference(self._census.missing, self._census.obtainable)
+            self._chores.append(partial(self._list, list(local), nowhere))
+        if state.now >= self._scrub_at and local and not self._chores:
+            self._scrub_at = state.now + state.settings.scrub_s
+            at = bisect.bisect_left(local, self._scrubbed_index, key=lambda held: held.first_index)
+            self._scrubbed_index = local[at - 1].first_index
+            self._chores.append(partial(self._scrub, local[at - 1]))
+
+    def on_want(self, want: WantPiece) -> None:
+        state = self._state
+        held = state.store.shelf.holding(want.index)
+        if held is None or len(self._chores) >= _CHORES_MAX:
+            self._give(want, None, 0, b"")
+        elif held.archived:
+            markers = state.store.shelf.markers_from(held, _MARKERS_AT_ONCE)
+            state.send(want.sender, Markers(state.name, state.term, markers))
+        else:
+            self._chores.append(partial(self._read_piece, want, held))
+
+    def on_scrub(self, scrub: Scrub) -> None:
+        held = self._state.store.shelf.holding(scrub.index)
+        if held is not None and not held.archived and len(self._chores) < _CHORES_MAX:
+            self._chores.append(partial(self._scrub, held))
+
+    def on_piece(self, piece: Piece) -> None:
+        """Every member has the same bytes, so a late piece from an earlier source is as good as any."""
+        state = self._state
+        if (piece.index, piece.offset) != (self._wanted, self._received_bytes):
+            return
+        offered = Segment.named(piece.name or "")
+        if offered is None or offered.first_index != self._wanted or not piece.data:
+            self._ask_at = min(self._ask_at, state.now + state.settings.resend_s)
+            return
+        self._source = piece.sender
+        self._pieces.append(piece.data)
+        self._received_bytes += len(piece.data)
+        if self._received_bytes >= piece.size:
+            self._store([offered], partial(self._store_copy, offered, self._pieces))
+        self._ask()
+
+    def on_markers(self, answer: Markers) -> None:
+        if answer.markers[0].first_index == self._wanted:
+            last_missing = next((last for first, last in self._census.missing if first == self._wanted), 0)
+            if markers := [marker for marker in answer.markers if marker.last_index <= last_missing]:
+                self._store(markers, partial(self._store_markers, markers))
+                self._ask()
+
+    def _ask(self, another: bool = False) -> None:
+        state = self._state
+        wanted = ranges.difference(self._census.obtainable, ranges.union(self._storing))
+        if not wanted or len(self._storing) >= _STORING_MAX or state.store.short_of_room:
+            self.lacks_room &= bool(wanted or self._storing)
+            self._want(0)
+            self._ask_at = -math.inf
+            return
+        if wanted[0][0] != self._wanted:
+            self._want(wanted[0][0])
+        # Each peer that has it is tried in turn. The leader has enough to do, so it comes last.
+        sources = sorted(self._census.sources(self._wanted), key=lambda name: name == state.leader)
+        at = sources.index(self._source) + another if self._source in sources else 0
+        self._source = sources[at % len(sources)]
+        self._ask_at = state.now + state.settings.copy_timeout_s
+        state.send(self._source, WantPiece(state.name, state.term, self._wanted, self._received_bytes))
+
+    def _want(self, index: int) -> None:
+        self._wanted, self._pieces, self._received_bytes = index, [], 0
+
+    def _give(self, want: WantPiece, name: str | None, size: int, data: bytes) -> None:
+        state = self._state
+        state.send(want.sender, Piece(state.name, state.term, want.index, want.offset, name, size, data))
+
+    def _store(self, segments: list[Segment], write: Callable[[], None]) -> None:
+        self._storing.append((segments[0].first_index, segments[-1].last_index))
+        self._chores.append(partial(self._try_storing, segments, write))
+        self._want(0)
+
+    def _stored(self, segments: list[Segment], error: Malformed | DiskFull | None) -> None:
+        state, first = self._state, segments[0]
+        self._storing.remove((first.first_index, segments[-1].last_index))
+        self.lacks_room = isinstance(error, DiskFull)
+        if error is None:
+            for stored in segments:
+                state.store.shelf.add(stored)
+            if not self._wanted:
+                self._ask()
+            return
+        logger.warning("cannot use the copy of %s: %s", first.name, error)
+        self._want(0)
+        self._ask_at = state.now + (
+            state.settings.copy_timeout_s if self.lacks_room else state.settings.resend_s
+        )
+        if isinstance(error, Malformed):  # Whoever has the bad copy should stop offering it.
+            for name in self._census.sources(first.first_index):
+                state.send(name, Scrub(state.name, state.term, first.first_index))
+
+    def _listed(self, gone: list[Segment], found: list[Segment]) -> None:
+        for held in gone:
+            self.discard(held, "its file is gone")
+        for sound in found:
+            if self._state.store.shelf.holding(sound.first_index) is None:
+                logger.info("%s is sound again", sound.name)
+                self._state.store.shelf.add(sound)
+
+    # The rest run as chores.
+
+    def _read_piece(self, want: WantPiece, held: Segment) -> Outcome:
+        try:
+            size = self._disk.size(held.name)
+            data = self._disk.read(held.name, want.offset, self._state.settings.piece_bytes)
+        except OSError as error:
+            return partial(self.discard, held, str(error))
+        return partial(self._give, want, held.name, size, data)
+
+    def _try_storing(self, segments: list[Segment], write: Callable[[], None]) -> Outcome:
+        try:
+            write()
+        except (Malformed, DiskFull) as error:
+            self._remove_if_there(segments[0].name + PARTIAL)
+            return partial(self._stored, segments, error)
+        return partial(self._stored, segments, None)
+
+    def _store_copy(self, offered: Segment, pieces: list[bytes]) -> None:
+        data = b"".join(pieces)
+        segment.verify_is(offered, data)
+        replace_file(self._disk, offered.name, data)
+
+    def _store_markers(self, markers: list[Segment]) -> None:
+        """A marker is only a name, so one sync of the folder does for all."""
+        for marker in markers:
+            self._disk.write(marker.name + PARTIAL, 0, b"")
+            self._disk.rename(marker.name + PARTIAL, marker.name)
+        self._disk.sync_folder()
+        for marker in markers:
+            self._remove_if_there(marker._replace(archived=False, digest="").name)  # It was damaged.
+
+    def _remove_if_there(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._disk.remove(name)
+
+    def _list(self, expected: list[Segment], nowhere: Ranges) -> Outcome:
+        """What no member can supply is looked for here: a read error may have passed, or a file be back."""
+        names = set(self._disk.names())
+        gone = [held for held in expected if held.name not in names]
+        files = filter(None, map(Segment.named, sorted(names))) if nowhere else ()
+        wanted = [one for one in files if not one.archived and ranges.contains(nowhere, one.first_index)]
+        return partial(self._listed, gone, [one for one in wanted if self._damage_to(one) is None])
+
+    def _scrub(self, held: Segment) -> Outcome:
+        damage = self._damage_to(held)
+        return (lambda: None) if damage is None else partial(self.discard, held, damage)
+
+    def _damage_to(self, sealed: Segment) -> str | None:
+        try:
+            segment.verify_is(sealed, read_file(self._disk, sealed.name))
+        except (Malformed, OSError) as error:
+            return str(error)
+        return None

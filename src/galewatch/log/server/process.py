@@ -1,0 +1,428 @@
+"""The log process: it drives one `Member` with real sockets, files, threads and clocks."""
+
+import asyncio
+import contextlib
+import fcntl
+import gc
+import itertools
+import logging
+import os
+import random
+import signal
+import sys
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple, NoReturn
+
+import msgspec
+
+from galewatch.bell import Bell
+from galewatch.cluster.config import Machine, Port, Site
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.log import api, messages
+from galewatch.log.archive.archiver import Archiver
+from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
+from galewatch.log.ledger.attestations import Attested
+from galewatch.log.ledger.tokens import Tokens
+from galewatch.log.raft.member import Member, check_append
+from galewatch.log.raft.upkeep import Outcome
+from galewatch.log.requests import Answer, Declined, Unknown
+from galewatch.log.segment import Segment, Span
+from galewatch.log.server.bad_sectors import despite_bad_sectors
+from galewatch.log.server.batching import Door
+from galewatch.log.server.history import History
+from galewatch.log.server.start_check import StartCheck
+from galewatch.log.server.thread import DiskThread
+from galewatch.log.settings import Settings
+from galewatch.log.storage.disk import DiskFull, Folder
+from galewatch.log.storage.store import Job
+from galewatch.wire.rpc import Link, NotSent, Server
+
+logger = logging.getLogger(__name__)
+
+_FULL_DISK_RETRY_S = 0.25
+_HAND_OVER_PATIENCE_S = 1.5
+_INTRODUCTION_S = 1.0
+_PEER_READ_S = 1.5
+_HOLDINGS_S = 0.5
+_LANES = {
+    messages.Append: "entries",
+    messages.Install: "entries",
+    messages.Ballast: "entries",
+    messages.Piece: "copies",
+}
+"""Bulky messages have connections of their own, so that a heartbeat never queues behind one."""
+
+
+async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
+    """Runs until SIGTERM, which hands over leadership and then raises `SystemExit`."""
+    sys.setswitchinterval(0.001)  # A thread back from the disk should not wait long for the interpreter.
+    disk = Folder(site.data / "log")
+    with open(site.data / "log" / "lock", "w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInput(f"another process is using {site.data}") from None
+        process = await despite_bad_sectors(site, partial(_Process, site, disk, settings or Settings()))
+        gc.freeze()
+        await process.run()
+    raise SystemExit(0)
+
+
+class _Caller(NamedTuple):
+    reply: asyncio.Future[api.FromLeader]
+    came_at: float
+    wants_members: bool
+
+
+class _Process:
+    """A write passes through callbacks alone. Each task on its way would cost as much as Raft does."""
+
+    def __init__(self, site: Site, disk: Folder, settings: Settings) -> None:
+        cluster, witness = site.cluster, Folder(site.witness.parent)
+        self._member = Member(
+            site.machine.name,
+            cluster.lineage,
+            cluster.machines,
+            disk,
+            witness,
+            time,
+            random.SystemRandom(),
+            settings,
+        )
+        self._site = site
+        self._settings = settings
+        self._loop = asyncio.get_running_loop()
+        self._links: dict[tuple[str, str], Link] = {}
+        self._bulky: deque[tuple[str, messages.Message]] = deque()
+        self._introduced: dict[str, Machine] = {}
+        self._door = Door(settings)
+        self._numbers = itertools.count()
+        self._callers: dict[int, _Caller] = {}
+        self._stirred = False
+        self._commits = Bell()
+        self._commit_index, self._members = 0, self._member.members
+        self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
+        self._failure: asyncio.Future[NoReturn] = self._loop.create_future()
+        root, data = (os.stat(path).st_dev for path in ("/", site.data / "log"))
+        self._archiver = Archiver(
+            site, self._member, disk, settings, self._propose_archive, None if root == data else root
+        )
+        self._start_check = StartCheck(site, self._member, self._archiver)
+        self._history = History(self._member, disk, self._archiver, self._read_from_peer)
+
+    async def run(self) -> None:
+        server = Server(self._site)
+        server.dial_back.log_members = lambda: self._member.members.machines
+        server.on_notice(api.PEER, self._on_peer)
+        server.on_notice(api.ADDRESS, self._on_address)
+        server.on(api.LEADER, self._on_leader)
+        server.on(api.READ, self._on_read)
+        server.on(api.VIEW, self._on_view)
+        server.on(api.STATUS, self._on_status)
+        server.on(api.FEWEST_COPIES, self._on_fewest_copies)
+        server.on(api.HOLDINGS, self._on_holdings)
+        server.on(api.ATTESTED, self._on_attested)
+        server.on(api.TOKENS, self._on_tokens)
+        server.on(api.HAND_OVER, self._on_hand_over)
+        terminated = asyncio.Event()
+        self._loop.add_signal_handler(signal.SIGTERM, terminated.set)
+        async with asyncio.TaskGroup() as group:
+            duties = (
+                server.serve(Port.LOG),
+                self._watch_for_failure(),
+                self._beat(),
+                self._introduce(),
+                self._narrate(),
+                self._archiver.run(),
+                self._archiver.keep_looking_out(),
+                self._start_check.run(),
+            )
+            tasks = [group.create_task(duty) for duty in duties]
+            await terminated.wait()
+            await self._on_hand_over(None)
+            for task in tasks:
+                task.cancel()
+
+    async def _watch_for_failure(self) -> None:
+        await self._failure
+
+    def _guarded(self, callback: Callable[..., None], *arguments: object) -> None:
+        """The event loop would only log a callback's error. It must end the process, and all work."""
+        if not self._failure.done():
+            try:
+                callback(*arguments)
+            except Exception as error:
+                self._failure.set_exception(error)
+
+    def _stir(self) -> None:
+        if not self._stirred:
+            self._stirred = True
+            self._loop.call_soon(self._guarded, self._work)
+
+    def _work(self) -> None:
+        """Runs once for all the inputs of a turn of the event loop, which is what batches them."""
+        self._stirred, member = False, self._member
+        work = member.take_work()
+        if self._members is not member.members:
+            self._members = member.members
+            self._drop_outdated_links()
+        for number, answer in work.answers:
+            self._reply(number, answer)
+        for name, message in work.messages:
+            if type(message) in _LANES:
+                self._bulky.append((name, message))
+            else:
+                self._send(name, message)
+        if self._bulky:
+            self._send_bulky()
+        if work.job is not None:
+            self._start(work.job)
+        if work.chore is not None:
+            self._upkeep_thread.run(work.chore, partial(self._guarded, self._chore_ended))
+        if self._commit_index != member.store.commit_index:
+            self._commit_index = member.store.commit_index
+            self._commits.ring()
+
+    def _send_bulky(self) -> None:
+        """Copying one huge entry for every follower could take longer than they wait for a heartbeat."""
+        deadline = time.monotonic() + self._settings.beat_s
+        while self._bulky:
+            if time.monotonic() > deadline:
+                self._stir()
+                return
+            self._send(*self._bulky.popleft())
+
+    def _send(self, name: str, message: messages.Message) -> None:
+        if link := self._link(name, _LANES.get(type(message), "control")):
+            link.notify(api.PEER, message)
+
+    async def _beat(self) -> NoReturn:
+        while True:
+            rest_s = self._member.tick()
+            self._stir()
+            now = self._loop.time()
+            while self._longest_wait_s(now) > api.PATIENCE_S and not self._is_committing:
+                self._reply(
+                    next(iter(self._callers)), Unknown("no majority of the log's members answered in time")
+                )
+            await asyncio.sleep(rest_s)
+
+    @property
+    def _is_committing(self) -> bool:
+        return self._member.commit_overdue_s < api.PATIENCE_S
+
+    def _longest_wait_s(self, now: float) -> float:
+        return next((now - caller.came_at for caller in self._callers.values()), 0.0)
+
+    def _start(self, job: Job) -> None:
+        self._store_thread.run(job.run, partial(self._guarded, self._job_ended, job))
+
+    def _job_ended(self, job: Job, _: None, error: Exception | None) -> None:
+        if isinstance(error, DiskFull):
+            self._member.job_found_disk_full()
+            self._loop.call_later(_FULL_DISK_RETRY_S, self._start, job)
+        elif error is not None:
+            raise error
+        else:
+            self._member.job_done()
+            self._work()
+
+    def _chore_ended(self, outcome: Outcome, error: Exception | None) -> None:
+        if error is not None:
+            raise error
+        self._member.chore_done(outcome)
+        self._stir()
+
+    async def _introduce(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_INTRODUCTION_S)
+            for machine in self._member.members.machines:
+                if machine.name != self._site.machine.name and (link := self._link(machine.name, "control")):
+                    link.notify(api.ADDRESS, self._site.machine)
+
+    async def _narrate(self) -> NoReturn:
+        told = None
+        while True:
+            await asyncio.sleep(0.5)
+            status = self._member.status()
+            news = f"term {status.term}, led by {status.leader or 'nobody'}"
+            news += ", ready" if status.ready else ", not ready"
+            if status.waiting_for:
+                news += f", waiting for {status.waiting_for}"
+            if news != told:
+                logger.info("%s", news)
+                told = news
+
+    def _link(self, name: str, lane: str) -> Link | None:
+        if (name, lane) not in self._links:
+            machine = self._machine(name)
+            if machine is None:
+                return None
+            self._links[name, lane] = Link(self._site, machine, Port.LOG)
+        return self._links[name, lane]
+
+    def _drop_outdated_links(self) -> None:
+        for (name, lane), link in list(self._links.items()):
+            if link.machine != self._machine(name):
+                self._links.pop((name, lane)).close()
+
+    def _machine(self, name: str) -> Machine | None:
+        known = (*self._site.cluster.machines, *self._member.members.machines, *self._introduced.values())
+        return next((machine for machine in known if machine.name == name), None)
+
+    def _on_address(self, machine: Machine) -> None:
+        self._introduced[machine.name] = machine
+
+    def _on_peer(self, message: messages.Message) -> None:
+        self._member.receive(message)
+        self._stir()
+
+    def _on_leader(self, call: api.ForLeader) -> Awaitable[api.FromLeader]:
+        member, request = self._member, call.request
+        leader = member.state.leader
+        if (
+            call.pass_on
+            and leader is not None
+            and not member.leads
+            and (link := self._link(leader, "requests"))
+        ):
+            return _pass_on(link, request)
+        if isinstance(request, api.Replace):
+            return self._replace(request)
+        if isinstance(request, api.Book):
+            return self._book(request)
+        if isinstance(request, api.BeginGeneration):
+            return self._begin_generation(request)
+        if isinstance(request, api.Write):
+            check_append(request.kind, request.payload, request.batches)
+        number, reply = next(self._numbers), self._loop.create_future()
+        self._callers[number] = _Caller(reply, self._loop.time(), isinstance(request, api.ListMembers))
+        if not isinstance(request, api.Write):
+            self._door.read(partial(self._guarded, self._let_read, number), member.flows_until)
+        elif request.kind == Kind.EVENTS:
+            self._door.write(partial(self._guarded, self._let_write, number, request))
+        else:
+            self._door.write(partial(self._guarded, self._let_write, number, request), member.flows_until)
+        return reply
+
+    def _let_write(self, number: int, write: api.Write) -> None:
+        member = self._member
+        if member.leads and (declined := self._start_check.objection(write)):
+            self._reply(number, declined)
+            return
+        member.append(number, write.kind, write.payload, write.batches, write.basis, write.is_modest)
+        self._stir()
+
+    def _propose_archive(self, change: bytes) -> None:
+        self._let_write(next(self._numbers), api.Write(Kind.ARCHIVE, change, []))
+
+    def _let_read(self, number: int) -> None:
+        self._member.barrier(number)
+        self._stir()
+
+    def _reply(self, number: int, answer: Answer) -> None:
+        caller, member = self._callers.pop(number, None), self._member
+        if caller is None or caller.reply.done():
+            return
+        match answer:
+            case Appended():
+                caller.reply.set_result(api.FromLeader(appended=answer))
+            case Head() if caller.wants_members:
+                caller.reply.set_result(api.FromLeader(members=member.store.ledger.members or member.members))
+            case Head():
+                caller.reply.set_result(api.FromLeader(head=answer))
+            case Declined():
+                caller.reply.set_result(api.FromLeader(answer))
+            case Unknown(reason):
+                caller.reply.set_exception(Unavailable(reason))
+
+    async def _book(self, request: api.Book) -> api.FromLeader:
+        booked = self._member.book(request.work_s, request.is_spent, request.key)
+        return api.FromLeader(booked) if isinstance(booked, Declined) else api.FromLeader(wait_s=booked)
+
+    async def _replace(self, request: api.Replace) -> api.FromLeader:
+        self._stir()
+        done = self._member.replace(request.old, request.new)
+        return api.FromLeader(done) if isinstance(done, Declined) else api.FromLeader(replaced=done)
+
+    async def _begin_generation(self, request: api.BeginGeneration) -> api.FromLeader:
+        self._stir()
+        return api.FromLeader(self._member.begin_generation(request.ended, request.cause, request.above))
+
+    async def _on_read(self, read: api.Read) -> list[Entry] | None:
+        member, span = self._member, read.span
+        if span.start < 1 or (span.count is not None and span.count < 1):
+            raise InvalidInput("indexes and positions start at 1, and a count must be at least 1")
+        found = member.read(span)
+        if found == [] and member.state.keeping_up:
+            await self._commits.wait(lambda: member.read(span) != [], read.wait_s)
+            found = member.read(span)
+        if found is None:
+            raise Unavailable(
+                f"{self._site.machine.name} has yet to copy that part of the log from its peers"
+            )
+        if isinstance(found, Segment):
+            return await self._history.read(found, span, read.own_disk_only)
+        return found if found or member.state.keeping_up else None
+
+    async def _read_from_peer(self, name: str, span: Span) -> list[Entry] | None:
+        link = self._link(name, "reads")
+        return (
+            await link.call(api.READ, api.Read(span, 0, own_disk_only=True), _PEER_READ_S) if link else None
+        )
+
+    async def _on_view(self, _: None) -> api.View:
+        member = self._member
+        status = member.status()
+        leader = member.state.leader if member.state.hears_leader else None
+        is_late = self._is_committing and self._longest_wait_s(self._loop.time()) > api.PATIENCE_S / 4
+        return api.View(status.term, leader, member.members, status.waiting_for, is_late)
+
+    async def _on_status(self, _: None) -> LogStatus:
+        status, archiver = self._member.status(), self._archiver
+        troubles = status.troubles + archiver.troubles()
+        return msgspec.structs.replace(status, troubles=troubles, archives=archiver.archive.archives)
+
+    async def _on_fewest_copies(self, _: None) -> int:
+        """A peer that does not answer now holds no copy that anybody should count on."""
+        census, told = self._member.census, list[messages.Holdings]()
+
+        async def ask(name: str) -> None:
+            if link := self._link(name, "holdings"):
+                with contextlib.suppress(Unavailable):
+                    told.append(await link.call(api.HOLDINGS, None, _HOLDINGS_S))
+
+        await asyncio.gather(*map(ask, census.in_touch))
+        return census.fewest_copies(told)
+
+    async def _on_holdings(self, _: None) -> messages.Holdings:
+        return self._member.census.own_holdings
+
+    async def _on_attested(self, _: None) -> Attested:
+        return self._member.store.ledger.attested
+
+    async def _on_tokens(self, _: None) -> tuple[int, Tokens | None]:
+        ledger = self._member.store.ledger
+        return ledger.last.index, ledger.tokens
+
+    async def _on_hand_over(self, _: None) -> bool:
+        """Returns whether this member has stopped leading. It stays to vote for its heir."""
+        member = self._member
+        if not member.leads or not member.state.peers:
+            return not member.leads
+        deadline = self._loop.time() + _HAND_OVER_PATIENCE_S
+        while (member.leads or not member.state.hears_leader) and self._loop.time() < deadline:
+            member.hand_over()
+            self._stir()
+            await asyncio.sleep(self._settings.beat_s)
+        return not member.leads
+
+
+async def _pass_on(link: Link, request: api.Request) -> api.FromLeader:
+    try:
+        return await link.call(api.LEADER, api.ForLeader(request, pass_on=False), api.patience_s(request))
+    except NotSent as error:
+        return api.FromLeader(Declined(str(error)))

@@ -1,0 +1,85 @@
+"""Holds actions back after a start, until the log has been compared with the sightings that are in reach.
+
+Snapshots that are put back restart every member, so whichever leads has yet to finish this. The lookouts
+would find the same loss, but an action could get ahead of them. An archive or a worker that does not answer
+is left to its lookout, since three members must be able to act with neither.
+"""
+
+import asyncio
+import contextlib
+import time
+
+from galewatch.cluster import roster
+from galewatch.cluster.config import Port, Site
+from galewatch.errors import Unavailable
+from galewatch.log import api
+from galewatch.log.archive import sightings
+from galewatch.log.archive.archiver import Archiver
+from galewatch.log.archive.sightings import Sighting
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Head, Kind
+from galewatch.log.ledger.orders import record_type
+from galewatch.log.raft.member import Member
+from galewatch.log.requests import Declined
+from galewatch.wire.fanout import Fanout
+
+RETRY_S = 0.1
+PATIENCE_S = 5.0
+"""For workers, which may be starting too, and for a sighted entry, which may be only in a dead archive."""
+_WITH_CLAIMS = b"claim", b"steps"
+_UNCHECKED = Declined(
+    "the log is still being compared with what its workers and its archive saw", overloaded=True
+)
+
+
+class StartCheck:
+    def __init__(self, site: Site, member: Member, archiver: Archiver) -> None:
+        self._site, self._member, self._archiver = site, member, archiver
+        self._is_done = False
+
+    def objection(self, write: api.Write) -> Declined | None:
+        if self._is_done or write.kind != Kind.RECORD:
+            return None
+        return _UNCHECKED if record_type(write.payload) in _WITH_CLAIMS else None
+
+    async def run(self) -> None:
+        with contextlib.closing(LogClient(self._site)) as log:
+            head = await _head(log)
+            while self._member.store.commit_index < head.index:  # Only then does it know its archive.
+                await asyncio.sleep(RETRY_S)
+            of_workers, of_archive = await asyncio.gather(self._ask_workers(), self._archiver.sighting())
+            seen = {**of_workers, sightings.ARCHIVE: of_archive}
+            await asyncio.gather(*(self._compare(log, who, one) for who, one in seen.items() if one))
+        self._is_done = True
+
+    async def _ask_workers(self) -> dict[str, Sighting | None]:
+        workers = [one for one in roster.read(self._site).machines if not one.holds_log]
+        told, deadline = dict[str, Sighting | None](), time.monotonic() + PATIENCE_S
+        with contextlib.closing(Fanout(self._site, Port.SUPERVISOR)) as supervisors:
+            while workers and time.monotonic() < deadline:
+                told |= await supervisors.ask(workers, sightings.LAST, None)
+                if workers := [one for one in workers if one.name not in told]:
+                    await asyncio.sleep(RETRY_S)
+        return told
+
+    async def _compare(self, log: LogClient, who: str, seen: Sighting) -> None:
+        """Returns once the log has that entry, or has begun a generation for lack of it."""
+        unreadable_s = 0.0
+        while unreadable_s < PATIENCE_S:
+            head, began = await _head(log), time.monotonic()
+            try:
+                if not await sightings.is_lost(log, self._site.cluster.id, seen, head):
+                    return
+            except Unavailable:
+                unreadable_s += time.monotonic() - began + RETRY_S
+            else:
+                with contextlib.suppress(Unavailable):
+                    await sightings.report_loss(log, who, seen, head)
+            await asyncio.sleep(RETRY_S)
+
+
+async def _head(log: LogClient) -> Head:
+    while True:
+        with contextlib.suppress(Unavailable):
+            return await log.barrier()
+        await asyncio.sleep(RETRY_S)

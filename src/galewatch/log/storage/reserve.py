@@ -1,0 +1,56 @@
+"""Room that a member keeps back, so that it can still vote, restart and store a stop when its disk is full.
+
+The room is a file. When a write finds no space the file gives up a little, and the write is tried again at
+once. Giving up all of it would hand it to whichever program filled the disk.
+
+Only the store's jobs call these methods.
+"""
+
+import contextlib
+from collections.abc import Callable
+
+from galewatch.log.settings import Settings
+from galewatch.log.storage.disk import Disk, DiskFull
+
+RESERVE = "reserve"
+_FIRST_RELEASE_BYTES = 8 << 10
+_SHARE_OF_DISK_MAX = 1 / 8
+
+
+class Reserve:
+    def __init__(self, disk: Disk, settings: Settings) -> None:
+        self.free_bytes, total_bytes = disk.room()
+        """On the disk at the last look, not counting the reserve."""
+        self.short = False
+        """The reserve has been drawn on, or soon will be. The member should be sent only what cannot wait."""
+        self._disk = disk
+        share = int(total_bytes * _SHARE_OF_DISK_MAX)
+        self._wanted_bytes = min(settings.reserve_bytes, share)
+        self._margin_bytes = min(settings.margin_bytes, share)
+        self._bytes = disk.size(RESERVE) if RESERVE in disk.names() else 0
+
+    def top_up(self) -> None:
+        self.free_bytes, _ = self._disk.room()
+        if 0 < self._wanted_bytes - self._bytes <= self.free_bytes - self._margin_bytes:
+            with contextlib.suppress(DiskFull):  # A quota does not show in the free bytes.
+                self._disk.allocate(RESERVE, self._wanted_bytes)
+                self._disk.sync(RESERVE)
+                self._disk.sync_folder()
+                self._bytes = self._wanted_bytes
+        self.short = self._bytes < self._wanted_bytes or self.free_bytes < self._margin_bytes
+
+    def cover(self, write: Callable[[], None]) -> None:
+        """Raises `DiskFull` only once the reserve is spent."""
+        release = _FIRST_RELEASE_BYTES
+        while True:
+            try:
+                write()
+            except DiskFull:
+                self.short = True
+                if not self._bytes:
+                    raise
+                self._bytes = max(0, self._bytes - release)
+                self._disk.truncate(RESERVE, self._bytes)
+                release *= 2
+            else:
+                return

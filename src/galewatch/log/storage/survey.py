@@ -1,0 +1,193 @@
+"""What a starting member finds in its data folder, and whether that can be believed.
+
+    identity        written once; a copy of it is a different file, which the witness can tell
+    promises        term and vote
+    snapshot        the ledger, as of the end of a sealed segment
+    N.open          the entries from index N on, of a segment that is not sealed yet
+    *.segment       sealed segments, which are not opened here
+    reserve         room that is kept back for a full disk
+    *.unreadable    what could not be read; `bad_sectors` has just set it aside
+    *.damaged       what could not be used, kept until it has been replaced from peers
+
+Nothing is changed here. The repairs that are needed are returned, and become the store's first job.
+"""
+
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from galewatch.errors import InvalidInput, Malformed
+from galewatch.log import records, segment
+from galewatch.log.ledger.ledger import Ledger
+from galewatch.log.segment import Segment
+from galewatch.log.settings import Settings
+from galewatch.log.storage.disk import PARTIAL, UNREADABLE, Disk, is_same_file, read_file, replace_file
+from galewatch.log.storage.tail import Tail
+from galewatch.log.storage.witness import Testimony
+
+IDENTITY = "identity"
+PROMISES = "promises"
+SNAPSHOT = "snapshot"
+DAMAGED = ".damaged"
+_OPEN = re.compile(r"([0-9]{16})\.open")
+
+Step = Callable[[], None]
+
+
+class Promises(msgspec.Struct, frozen=True):
+    cluster: str
+    term: int = 0
+    vote: str | None = None
+    doubt: str | None = None
+    """Why this disk may lack something that the member once acknowledged. Kept until it has caught up."""
+
+
+_PROMISES = msgspec.msgpack.Decoder(Promises)
+
+
+def open_name(first_index: int) -> str:
+    return f"{first_index:016}.open"
+
+
+@dataclass
+class Findings:
+    promises: Promises
+    ledger: Ledger
+    tail: Tail
+    snapshot: bytes = b""
+    offsets: dict[int, list[int]] = field(default_factory=dict)
+    """For each open segment, where its records start, and then where the last one ends."""
+    sealed: list[Segment] = field(default_factory=list)
+    damaged: list[str] = field(default_factory=list)
+    repairs: list[Step] = field(default_factory=list)
+
+    def suspect(self, doubt: str) -> None:
+        if self.promises.doubt is None:
+            self.promises = msgspec.structs.replace(self.promises, doubt=doubt)
+
+
+def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Settings) -> Findings:
+    names = sorted(disk.names())
+    ledger = Ledger(settings.producers_max)
+    found = Findings(Promises(cluster), ledger, Tail(ledger.last, settings))
+    found.sealed = [sealed for name in names if (sealed := Segment.named(name))]
+    found.damaged = [name for name in names if name.endswith(DAMAGED)]
+    # The promises are written before any repair, through a partial file of their own.
+    leftovers = [name for name in names if name.endswith(PARTIAL) and name != PROMISES + PARTIAL]
+    found.repairs += [partial(disk.remove, name) for name in leftovers]
+    _read_promises(disk, names, found, cluster)
+    for name in names:
+        if name.endswith(UNREADABLE):
+            doubt = f"{name.removesuffix(UNREADABLE)} could not be read"
+            found.promises = msgspec.structs.replace(found.promises, doubt=doubt)
+            _set_aside(disk, name, found)
+            found.repairs.append(disk.sync_folder)
+    if SNAPSHOT in names:
+        _read_snapshot(disk, found, settings)
+    contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}
+    for first_index, data in contents.items():
+        _read_open_segment(disk, first_index, data, found)
+    _cross_examine(disk, names, found, testimony)
+    # After a failed sync, the kernel serves bytes that it will never write. Only writing them anew helps.
+    # The witness of a disk in doubt speaks of the time before, so it vouches for none of these bytes.
+    synced_index = testimony.end.last_index if testimony and found.promises.doubt is None else 0
+    for first_index, offsets in found.offsets.items():
+        data, last_index = contents[first_index], first_index + len(offsets) - 2
+        if offsets[-1] < len(data) or last_index > synced_index:
+            vouched = offsets[max(0, min(synced_index, last_index) - first_index + 1)]
+            found.repairs.append(
+                partial(_write_anew, disk, open_name(first_index), data[: offsets[-1]], vouched)
+            )
+    return found
+
+
+def _write_anew(disk: Disk, name: str, data: bytes, vouched_bytes: int) -> None:
+    """A new file is safest, since a crash then cannot touch the old one. A full disk has no room for it."""
+    if disk.room()[0] > 2 * len(data):
+        replace_file(disk, name, data)
+    else:
+        disk.write(name, vouched_bytes, data[vouched_bytes:])
+        disk.truncate(name, len(data))
+        disk.sync(name)
+        disk.sync_folder()
+
+
+def _read_promises(disk: Disk, names: list[str], found: Findings, cluster: str) -> None:
+    if PROMISES not in names:
+        found.suspect("its disk is empty")
+        return
+    try:
+        found.promises, _ = records.decode(_PROMISES, read_file(disk, PROMISES))
+    except Malformed as error:
+        found.suspect(f"its {PROMISES} file is damaged: {error}")
+    if found.promises.cluster != cluster:
+        raise InvalidInput(f"the data folder belongs to cluster {found.promises.cluster}, not to {cluster}")
+
+
+def _read_snapshot(disk: Disk, found: Findings, settings: Settings) -> None:
+    data = read_file(disk, SNAPSHOT)
+    try:
+        found.ledger = Ledger.restore(data, settings.producers_max)
+    except Malformed as error:
+        found.suspect(f"its {SNAPSHOT} file is damaged: {error}")
+        _set_aside(disk, SNAPSHOT, found)
+    else:
+        found.snapshot = data
+        found.tail = Tail(found.ledger.last, settings)
+
+
+def _read_open_segment(disk: Disk, first_index: int, data: bytes, found: Findings) -> None:
+    name, tail = open_name(first_index), found.tail
+    if first_index <= tail.base_index:
+        _finish_sealing(disk, name, data, found)
+        return
+    if first_index != tail.segment_starts[-1]:
+        found.suspect(f"the entries before {name} are missing")
+        _set_aside(disk, name, found)
+        return
+    offsets = found.offsets[first_index] = [0]
+    try:
+        while offsets[-1] < len(data) and tail.segment_starts[-1] == first_index:
+            entry, end = records.decode(segment.ENTRY, data, offsets[-1])
+            tail.append(entry)
+            offsets.append(end)
+    except records.Torn:
+        pass  # If this was ever acknowledged, the witness will say so.
+    except Malformed as error:
+        found.suspect(f"{name} is damaged: {error}")
+        found.damaged.append(name + DAMAGED)
+        found.repairs.append(partial(replace_file, disk, name + DAMAGED, data))
+
+
+def _finish_sealing(disk: Disk, name: str, data: bytes, found: Findings) -> None:
+    """The snapshot has passed this file. It was either about to be renamed, or about to be removed."""
+    try:
+        sealed = segment.verify(data)
+    except Malformed:
+        found.repairs.append(partial(disk.remove, name))
+    else:
+        found.sealed.append(sealed)
+        found.repairs.append(partial(disk.rename, name, sealed.name))
+
+
+def _set_aside(disk: Disk, name: str, found: Findings) -> None:
+    found.damaged.append(name + DAMAGED)
+    found.repairs.append(partial(disk.rename, name, name + DAMAGED))
+
+
+def _cross_examine(disk: Disk, names: list[str], found: Findings, testimony: Testimony | None) -> None:
+    promises, tail = found.promises, found.tail
+    if testimony is None:
+        found.suspect("its witness file is missing or unreadable")
+    elif IDENTITY not in names or not is_same_file(disk.identity(IDENTITY), testimony.identity):
+        found.suspect("its data folder is a copy of the one that it last wrote")
+    elif (promises.term, promises.vote is not None) < (testimony.term, testimony.voted):
+        found.suspect(f"its disk has gone back: it had promised more in term {testimony.term}")
+    elif testimony.end.last_index > tail.base_index and not tail.has(testimony.end):
+        found.suspect(f"its log ends at entry {tail.last.index}, but had reached {testimony.end.last_index}")
+    if promises.term < tail.last.term:
+        found.suspect("its promises are older than its entries")
+        found.promises = msgspec.structs.replace(found.promises, term=tail.last.term)

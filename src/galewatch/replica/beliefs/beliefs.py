@@ -1,0 +1,216 @@
+"""What one worker's replicas believe, from their own reading of their groups' events.
+
+Perception is one vectorised fold for all of the worker's groups, and a `Belief` is made from it when it is
+asked for. *Lasting* beliefs are about facts and deploys. Their evidence is not sent again, so a replica that
+loses one stays wrong until it is repaired.
+
+Invariant: memory grows with the inventory, never with the log.
+"""
+
+import weakref
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import takewhile
+
+import numpy as np
+
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.deploys.releases import Notice, changes
+from galewatch.evidence.facts.facts import Fact
+from galewatch.evidence.frames.samples import Resolver, Samples
+from galewatch.evidence.observations import Observations, Observed, Reading, State
+from galewatch.evidence.retraction import Retraction, retract
+from galewatch.gate.state.memory import Retracted
+from galewatch.native.layouts import FIRING
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Edit, Need, World
+from galewatch.replica.beliefs.foresight import SERIES_EXAMINED_MAX, Foresight
+from galewatch.replica.causes.surroundings import Surroundings
+from galewatch.replica.lineage import Belief, Recent, Weigher
+
+RECENT_SERIES_MAX = 16
+
+
+class Beliefs:
+    def __init__(self, world: World, zone: int) -> None:
+        self.world, self.weigher, self._zone = world, Weigher(zone), zone
+        # A cycle would keep replaced beliefs, and their world, until a full collection.
+        self.seen = Observations(world, weakref.proxy(self), gives_hints=True)
+        self.foresight = Foresight(self.seen)
+        self.surroundings = Surroundings(self.seen, zone)
+        self.stirred: set[Need] = set()
+        """Needs whose beliefs have changed, until the stances have been rechecked."""
+        self.revised: set[int] = set()
+        """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
+
+    # Questions
+
+    def about(self, need: Need) -> list[Belief]:
+        censuses = self.seen.censuses.of(need) if self.world.knows(need) else []
+        return self.lasting(need) + [self._premise(need, census) for census in censuses]
+
+    def lasting(self, need: Need) -> list[Belief]:
+        found = []
+        for series in self._lasting_series(need):
+            found += [
+                *(self._fact(series, one) for one in self.seen.facts.get(series, ())),
+                self._deploy(series),
+            ]
+        return [belief for belief in found if belief]
+
+    def recent(self, need: Need) -> tuple[tuple[Recent, ...], list[int]]:
+        """The last values of the need's most telling series, and the positions of the newest of them."""
+        found, positions, summaries = list[Recent](), list[int](), self.surroundings.summaries
+        for census in self.seen.censuses.of(need):
+            name = census.premise.condition
+            table, signal = self.seen.tables.by_condition[name], self.world.policy.conditions[name].signal
+            for series in self._most_telling(list(census.instances), name, RECENT_SERIES_MAX):
+                summary, symptom = summaries.rows[series], summaries.symptoms.get(signal)
+                usual = symptom.sign * float(summary["usual"]) if symptom and summary["learnt"] else None
+                rows = list(table.rows_of(self.seen.tables.slots.item(series)))
+                for row in sorted(rows, key=lambda row: row["state"] != FIRING)[:1]:
+                    kept = ~np.isnan(row["value"])  # Which leaves out what has been retracted.
+                    found.append(
+                        Recent(self._subject(series), signal, tuple(row["value"][kept].tolist()), usual)
+                    )
+                    positions += row["position"][kept].tolist()
+        return tuple(found[:RECENT_SERIES_MAX]), sorted(filter(None, positions), reverse=True)
+
+    def _subject(self, series: int) -> str:
+        of = self.world.policy.signals[self.world.signal_of(series) or ""].of
+        return self.world.subject_name(series, "host" if of == "instance" else of)
+
+    def basis(self, need: Need) -> int:
+        """The position at which a lasting belief about a need last changed."""
+        positions = [0]
+        for series in self._lasting_series(need):
+            if self.world.is_deploy[series]:
+                positions += [notice.position for notice in self._deploys(series)]
+            else:
+                positions.append(self.seen.changed_at(series))
+        return max(positions)
+
+    def _lasting_series(self, need: Need) -> list[int]:
+        world, found = self.world, []
+        for signal in world.signals_of(need.kind):
+            if world.policy.signals[signal].role != "sample":
+                found += world.series_about(signal, world.policy.actions[need.kind].target, need.target)
+        return found
+
+    def _fact(self, series: int, fact: Fact) -> Belief | None:
+        signal = self.world.signal_of(series) or ""
+        if (value := fact.value) is None:
+            if fact.forgotten is None:
+                return None
+            claim = f"{signal} was stated, but what it was is no longer kept"
+            return Belief("doubt", "", 0.0, claim, 0.0, fact.forgotten, signal, series)
+        cited = [one.position for one in takewhile(lambda one: one.value == value, reversed(fact.statements))]
+        return self.weigher.observed("fact", signal, value, f"{signal} is {value:g}", signal, series, cited)
+
+    def _deploys(self, series: int) -> list[Notice]:
+        return changes(self.seen.histories.by_series.get(series, ()))
+
+    def _deploy(self, series: int) -> Belief | None:
+        if not (deploys := self._deploys(series)):
+            return None
+        signal, claim = self.world.deploy_signal or "", f"{deploys[-1].version} was deployed"
+        return self.weigher.observed("deploy", signal, 0, claim, signal, series, [deploys[-1].position])
+
+    def _premise(self, need: Need, census: Census) -> Belief:
+        name, series = census.premise.condition, list(census.instances)
+        signal = self.world.policy.conditions[name].signal
+        readings = {
+            one: self.seen.reading(one, name) for one in self._most_telling(series, name, SERIES_EXAMINED_MAX)
+        }
+        notable = {one: its for one, its in readings.items() if its.state is not State.CLEAR or its.toward}
+        symptoms = [self._symptom(one, name, its) for one, its in notable.items()]
+        if not symptoms:
+            claim = f"{name} is clear on {need.target}"
+            since = max((its.since for its in readings.values()), default=0)
+            return self.weigher.observed("condition", name, 0, claim, signal, min(series, default=0), [since])
+        if census.total == 1:
+            return symptoms[0]
+        share = f"{census.agreeing} of {need.target}'s {census.total} instances"
+        claim = f"{name} is {census.premise.state} on {share}"
+        if len(readings) == len(series):
+            claim += f", turning on {sum(its.toward is not None for its in notable.values())}"
+        return self.weigher.derived("condition", name, claim, signal, symptoms)
+
+    def _most_telling(self, series: list[int], condition: str, count: int) -> list[int]:
+        """Of a wide target, a belief rests on a few series: first those that fire, or are about to."""
+        if len(series) <= count:
+            return series
+        near = self.seen.tables.by_condition[condition].near(self.seen.tables.slots_of(series), FIRING, 1)
+        return [series[at] for at in np.argsort(near == 0, kind="stable")[:count]]
+
+    def _symptom(self, series: int, name: str, reading: Reading) -> Belief:
+        signal = self.world.policy.conditions[name].signal
+        subject = self._subject(series)
+        claim, cited = f"{name} is {reading.state} on {subject}", sorted({reading.began, reading.since})
+        if reading.toward:
+            claim = f"{name} is turning from {reading.state} to {reading.toward} on {subject}"
+            cited = [reading.run_began]
+        return self.weigher.observed(
+            "condition", name, reading.state is State.FIRING, claim, signal, series, cited
+        )
+
+    # Changes
+
+    def moved(self, series: int, position: int) -> None:
+        self.stirred.update(self.world.needs_reading(series))
+        if self.world.policy.signals[self.world.signal_of(series) or ""].role != "sample":
+            self.revised.add(series)
+
+    def absorb(
+        self, runs: Iterable[Samples], edits: Sequence[Edit | Retracted]
+    ) -> Iterator[World | Touched | Retraction]:
+        """Folds events, and each edit or retraction at its place among them. After a policy it yields the
+        world that was replaced, after a patch what that touched, and after a retraction that."""
+        waiting = deque(edits)
+        for run in runs:
+            resolver = Resolver(run)
+            fold_before, end = self.seen.folding(run, resolver), run.positions.item(-1) + 1
+            while waiting and waiting[0].position < end:
+                fold_before(waiting[0].position)
+                yield from self._edit(waiting.popleft())
+            fold_before(end)
+            self.surroundings.take(resolver.samples)
+        for edit in waiting:
+            yield from self._edit(edit)
+        self.surroundings.retract(one for one in edits if isinstance(one, Retracted))
+
+    def catch_up(self, time: float, position: int) -> None:
+        """Stirs the needs that silence has changed, or that runs in progress may soon."""
+        self.seen.expire(time, position)
+        self.stirred.update(self.foresight.stirred())
+
+    def _edit(self, edit: Edit | Retracted) -> Iterator[World | Touched | Retraction]:
+        """The gate has accepted it, so it cannot be refused here."""
+        if isinstance(edit, Retracted):
+            retract(self.seen, edit.retraction, edit.position)
+            yield edit.retraction
+            return
+        if edit.policy:
+            self.world.free_dropped_signals(edit.policy, edit.time)
+            old, self.world = self.world, self.world.with_policy(edit.policy)
+            self.seen.follow_policy(self.world, edit.position)
+            self._start_afresh(self.surroundings)
+            yield old
+        if edit.patch:
+            touched = self.world.apply(edit.patch, edit.time)
+            self.seen.follow(touched, edit.position, edit.time)
+            self.surroundings.follow(touched)
+            if touched.grew:
+                self.foresight = Foresight(self.seen, self.foresight)
+            yield touched
+
+    def restore(self, saved: Observed, earlier: Surroundings | None = None) -> None:
+        """Summaries outlast a session, since the gate has none to give."""
+        self.seen.restore(saved)
+        self._start_afresh(earlier)
+
+    def _start_afresh(self, earlier: Surroundings | None) -> None:
+        self.surroundings = Surroundings(self.seen, self._zone, earlier)
+        self.foresight = Foresight(self.seen, self.foresight)
+        for series in self.seen.notable():
+            self.stirred.update(self.world.needs_reading(series))

@@ -1,0 +1,194 @@
+"""How soon an action may become admissible, which is how much of a head start reasoning can get.
+
+A reasoner call takes seconds, and a condition takes three samples. A vote counts if its call began after the
+first of them, so reasoning during the other two leaves the votes standing when the slot opens. But healthy
+series spike, and a call on each spike would cost more than all real incidents together. So a replica learns
+how often each condition's runs come to nothing, and starts only on a run that noise seldom makes.
+
+The fold hints at such runs in columns. They are counted by need in columns too, so Python sees only the needs
+that are near their quorum. Hints depend on how events were batched, which is why the gate has none.
+`journal/spikes.md` and `journal/honest-votes.md` have the numbers.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from galewatch.evidence.conditions.conditions import STATES, State
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import Premises
+from galewatch.native.layouts import FIRING
+from galewatch.native.library import Integers
+from galewatch.native.table import RUNS_COUNTED, Table
+from galewatch.policy.schema import Premise
+from galewatch.policy.world import Need
+
+LEAD_S = 4.0
+"""A head start of this long hides nearly every call."""
+FALSE_STARTS_MAX = 1e-3
+"""The share of samples on which noise alone may start a need's reasoning."""
+BLIPS_ALLOWED = 10
+"""So many broken runs are not taken for noise, however small the fleet."""
+UNTRIED_S, UNTRIED_SAMPLES = 4.0, 200
+"""A run takes a while to break. Until then a condition with so many samples is taken to be a little noisy."""
+LEARN_EVERY_S, REMEMBERED_S = 0.5, 30.0
+SERIES_EXAMINED_MAX = 32
+"""Of a wide target, a forecast looks at a sample. It decides only when calls start, and never what counts."""
+
+_NO_RUN = 2**31
+
+
+class Forecast(NamedTuple):
+    due_s: float
+    """From the last sample until the premises would hold."""
+    began: int
+    """Where the episode will have begun, if it goes on like this."""
+
+
+class Spikes:
+    """How often one condition's runs towards firing have lately broken, by the length that they reached."""
+
+    def __init__(self, table: Table) -> None:
+        self.table, self._counted = table, np.array(table.native.runs)
+        self._recent = np.zeros(RUNS_COUNTED)
+        """Samples, and then broken runs of at least one sample, two and so on."""
+        self._tried_s = 0.0
+        self.shortest = 1, 1
+        """The shortest run that is worth a call: on one instance, and on two or more at once."""
+
+    @property
+    def is_untried(self) -> bool:
+        return self._tried_s < UNTRIED_S and self.table.native.runs[0] > 0
+
+    def learn(self, elapsed_s: float) -> None:
+        before, self._counted = self._counted, np.array(self.table.native.runs)
+        self._recent = self._recent * np.exp(-elapsed_s / REMEMBERED_S) + (self._counted - before)
+        rates = np.maximum(self._recent[1:] - BLIPS_ALLOWED, 0) / max(self._recent[0], 1)
+        self._tried_s += min(elapsed_s, LEARN_EVERY_S) * (self._recent[0] > 0)
+        if self._tried_s < UNTRIED_S and self._recent[0] >= UNTRIED_SAMPLES:
+            rates[0] = max(rates[0], 2 * FALSE_STARTS_MAX)
+        together = 3 * rates**2  # A typical service has three instances, and so three pairs of them.
+        self.shortest = 1 + int(sum(rates > FALSE_STARTS_MAX)), 1 + int(sum(together > FALSE_STARTS_MAX))
+
+
+class Quorums:
+    """For one premise about instances: how many of each target's bear it out, or soon may."""
+
+    def __init__(self, seen: Observations, kind: str, premise: Premise) -> None:
+        world = seen.world
+        self.kind, self.table = kind, seen.tables.by_condition[premise.condition]
+        self._world, self._premise, self._action = world, premise, world.policy.actions[kind]
+        self._near, self._owners = np.zeros((2, len(self.table.first)), np.int32)
+        """By instance: how many rows were counted, and for which target."""
+        self._counts = np.zeros(world.catalog.subjects(self._action.target), np.int64)
+
+    def recount(self, slots: Integers) -> Iterator[Need]:
+        """Counts some instances again, each once. Yields the needs that have enough, or had until now."""
+        of, state = self._action.target, STATES.index(State(self._premise.state))
+        near, owners = (
+            self.table.near(slots, state, self.table.native.hint_run),
+            self._world.catalog.instances[of][slots],
+        )
+        targets = np.unique(owners[owners >= 0])
+        had = self._counts[targets]
+        np.subtract.at(self._counts, self._owners[slots], self._near[slots])
+        np.add.at(self._counts, owners, near)
+        self._near[slots], self._owners[slots] = near, owners
+        least = (self._premise.on_more_than * self._world.topology.instances[of].counts[targets]).astype(
+            np.int64
+        )
+        if state != FIRING:  # The fold does not hint at series that are born clear, so they go uncounted.
+            least[:] = -1
+        elif self._action.reverts_deploy_within_s:  # Only the instances on the current version count.
+            least = np.minimum(least, 1)
+        for name in self._world.named(of, targets[np.maximum(had, self._counts[targets]) > least]):
+            yield Need(self.kind, name)
+
+
+class Foresight:
+    """For one world's tables, as long as they are of one size."""
+
+    def __init__(self, seen: Observations, earlier: "Foresight | None" = None) -> None:
+        """It keeps what an `earlier` one has learned of tables that are still the same."""
+        self._seen, self._learned_at, policy = seen, seen.time, seen.world.policy
+        learned = {id(one.table): one for one in earlier._spikes.values()} if earlier else {}
+        self._spikes: dict[str, Spikes] = {
+            name: learned.get(id(table)) or Spikes(table) for name, table in seen.tables.by_condition.items()
+        }
+        self._quorums: dict[str, list[Quorums]] = {}
+        """By condition, for those of instances."""
+        for kind, action in policy.actions.items():
+            for premise in action.when:
+                if policy.signals[policy.conditions[premise.condition].signal].of == "instance":
+                    self._quorums.setdefault(premise.condition, []).append(Quorums(seen, kind, premise))
+        self._read = {premise.condition for action in policy.actions.values() for premise in action.when}
+        for name, table in seen.tables.by_condition.items():
+            table.set_hint_run(self._hint_run(name))
+
+    def _hint_run(self, condition: str) -> int:
+        return (
+            self._spikes[condition].shortest[condition in self._quorums]
+            if condition in self._read
+            else _NO_RUN
+        )
+
+    def stirred(self) -> set[Need]:
+        """The needs whose forecasts may have changed since it was last asked."""
+        seen, needs = self._seen, set[Need]()
+        elapsed_s = seen.time - self._learned_at
+        if elapsed_s >= LEARN_EVERY_S or any(spikes.is_untried for spikes in self._spikes.values()):
+            self._learned_at = seen.time
+            for name, spikes in self._spikes.items():
+                spikes.learn(elapsed_s)
+                if self._hint_run(name) != spikes.table.native.hint_run:
+                    spikes.table.set_hint_run(self._hint_run(name))
+        for signal, name, table in seen.tables:
+            if not table.native.hint_count:
+                continue
+            slots = table.take_hints()
+            if name in self._quorums:
+                needs.update(need for quorums in self._quorums[name] for need in quorums.recount(slots))
+            elif name in self._read:
+                for series in seen.world.series[signal][slots].tolist():
+                    needs.update(seen.world.needs_reading(series))
+        return needs
+
+    def forecast(self, found: Premises) -> Forecast | None:
+        """None if it is too early to reason."""
+        due_s, began = 0.0, 0
+        for census in found.censuses:
+            witnesses = found.witnesses(census)[: census.enough]
+            began = max([began, *(one.began for one in witnesses)])
+            if missing := census.enough - len(witnesses):
+                if not (coming := self._coming(found, census, missing)):
+                    return None
+                due_s, began = max(due_s, coming[-1].due_s), max(began, *(one.began for one in coming))
+        return Forecast(due_s, began)
+
+    def _coming(self, found: Premises, census: Census, missing: int) -> list[Forecast]:
+        """The soonest of the instances that are turning, if there are so many."""
+        seen, name, state = self._seen, census.premise.condition, State(census.premise.state)
+        table = seen.tables.by_condition[name]
+        shortest = self._spikes[name].shortest[census.enough > 1] if state is State.FIRING else 1
+        turning, step = list(census.instances), 1
+        if len(turning) > SERIES_EXAMINED_MAX:
+            every, wanted = np.array(turning), STATES.index(state)
+            slots = seen.tables.slots_of(every)
+            counts = table.near(slots, wanted, shortest) - table.near(slots, wanted, _NO_RUN)
+            if counts.sum() < missing:
+                return []
+            step = 1 + int(np.count_nonzero(counts)) // SERIES_EXAMINED_MAX
+            turning, missing = every[counts > 0][::step].tolist(), -(-missing // step)
+        coming = []
+        for series in turning:
+            if found.is_recovery(census) and found.is_unproven(series):
+                continue
+            for pod in seen.pods(series, name):
+                if pod.toward is state and pod.run >= shortest and census.is_on_version(series, pod):
+                    left = table.rule.samples - pod.run
+                    # A slow series still gives enough warning at its last sample but one.
+                    if left * pod.interval_s <= LEAD_S or left == 1:
+                        coming.append(Forecast(left * pod.interval_s, pod.run_began))
+        return sorted(coming)[:missing] if len(coming) >= missing else []

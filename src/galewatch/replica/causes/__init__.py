@@ -1,0 +1,1 @@
+"""Whether something other than a deploy explains a service's errors."""

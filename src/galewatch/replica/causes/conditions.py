@@ -1,0 +1,45 @@
+"""Whether the condition that a rollback rests on fires, for any series of the fleet.
+
+A series that only alerts speak of has no summary, so this is all that is known of it. A worker has it from
+its own fold for the series that its groups read, and from other workers for the rest.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.observations import Observations
+from galewatch.native.library import Floats, Integers
+from galewatch.replica.causes.summaries import Summaries
+
+
+class Conditions:
+    """For one signal, and for a moment only. Series are given by slot."""
+
+    def __init__(self, seen: Observations, summaries: Summaries, signal: str) -> None:
+        self._seen, self._summaries, self._series = seen, summaries, seen.world.series[signal]
+        self._name = summaries.symptoms[signal].condition
+        self._table = seen.tables.by_condition[self._name]
+
+    def fired_ts(self, slots: Integers) -> Floats:
+        """Infinity where it does not fire, and NaN where nothing is known.
+
+        Where it fires and there is no summary: since when. With one, which has that, it is minus infinity.
+        """
+        series, fires = self._series[slots], self._table.firing[slots] > 0
+        found = np.where(fires, -math.inf, np.where(self._table.first[slots] > 0, math.inf, math.nan))
+        for at in np.flatnonzero(fires & (self._summaries.rows["heard"][series] == -math.inf)).tolist():
+            found[at] = min(self._seen.reading(series.item(at), self._name).fired_ts, self._seen.time)
+        return np.where(self._is_told(series), self._summaries.told["fired_ts"][series], found)
+
+    def fire(self) -> NDArray[np.bool_]:
+        """For every slot."""
+        fires: NDArray[np.bool_] = self._table.firing[: len(self._series)] > 0
+        told = np.flatnonzero(self._is_told(self._series))
+        fires[told] = self._summaries.told["fired_ts"][self._series[told]] < math.inf
+        return fires
+
+    def _is_told(self, series: Integers) -> NDArray[np.bool_]:
+        told_at: Floats = self._summaries.told["at"][series]
+        return told_at > max(0.0, self._seen.time - self._seen.world.policy.unknown_after_s)

@@ -1,0 +1,218 @@
+"""One worker's view of the whole fleet at one moment, from a sample of it. All of its surveys share one.
+
+It answers two questions: whether nearly everything fails, and how common it is just now for a service to fail
+with no deploy. The second is the yardstick for every witness.
+"""
+
+import math
+from collections.abc import Container, Sequence
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.causes import Culprit
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import BLANK
+from galewatch.policy.schema import Target
+from galewatch.replica.causes.weighing import CLEARED, Suspect, Witness
+from galewatch.replica.causes.witnesses import FAILING, NO_ALERT, Hearing, Onset, Reading, Witnesses, together
+
+Flags = NDArray[np.bool_]
+
+SERVICES_MAX, ROOTS_MAX = 192, 48
+ONSET_GRAIN_S = 0.25
+"""Surveys of about one onset share a look. The grain grows with the onset's age."""
+
+SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.7, 0.95])
+CHANCES = np.array([0.6, 0.2, 0.08, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01])
+"""What share of the fleet may be failing with no deploy, and how likely each is before any evidence."""
+_IS_MOST = SHARES > 0.5
+SPREADING_SHARE, SPREADING_MIN, SPREADS_WITHIN_S = 0.08, 4, 8.0
+RISING_SHARE = 0.02
+FLEET_RARITY = 8.0
+"""An outage of everything is so much rarer than one of a given dependency or place."""
+INDEPENDENTS_SLACK = 100.0
+"""Few services may be independent of all that fail, so they need not prove an outage of everything alone."""
+
+
+class Panorama:
+    """Whatever costs more than its sample is worked out in columns, once, and only if something fails."""
+
+    def __init__(self, witnesses: Witnesses) -> None:
+        self.witnesses, self.topology = witnesses, witnesses.world.topology
+        self._looks: dict[tuple[Onset, int], Look] = {}
+        self._dependencies: dict[int, list[int]] = {}
+        depends_on = self.topology.depends_on
+        drawn = witnesses.draws.services(SERVICES_MAX * (10 if depends_on else 1))
+        # Only what depends on nothing can tell an outage of everything from one of a popular dependency.
+        roots = [service for service in drawn[SERVICES_MAX:] if service not in depends_on][:ROOTS_MAX]
+        services = [service for service in drawn[:SERVICES_MAX] + roots if not witnesses.is_deployed(service)]
+        each = max(1, SERVICES_MAX // max(len(services), 1))
+        pairs = [(service, slot) for service in services for slot in witnesses.slots_of(service)[:each]]
+        self.services, self.slots = np.array(pairs, np.int64).reshape(-1, 2).T
+        """The sample's series, each with its service."""
+        self.sampled = set(services)
+        self.weights = 1 / np.bincount(self.services)[self.services]
+
+    def dependencies(self, service: int) -> list[int]:
+        if (found := self._dependencies.get(service)) is None:
+            slots = map(self.topology.targets["service"].get, self.topology.depends_on.get(service, ()))
+            found = self._dependencies[service] = [s for s in slots if s is not None and s != service]
+        return found
+
+    def neighbours(self, host: int, service: int, count: int) -> list[int]:
+        """A sample of the other services' instances there, one of each."""
+        services, there = self.topology.catalog.instance_services, self.topology.instances["host"].of(host)
+        others = {services[slot]: slot for slot in there.tolist() if services[slot] != service}
+        return self.witnesses.draws.among(list(others.values()), count)
+
+    @cached_property
+    def _trouble(self) -> tuple[set[int], set[int]]:
+        """The services that fail on most of their instances. And the instances that fail with most of their
+        host, while their service does not fail everywhere."""
+        elevated, failing = self.witnesses.in_trouble()
+        if self.witnesses.of != "instance":
+            return set(failing.tolist()), set()
+        owners, totals = self.topology.catalog.instances, self.topology.instances
+        services, counts = np.unique(owners["service"][failing], return_counts=True)
+
+        def beside(of: Target) -> tuple[Integers, Integers]:
+            """For each elevated instance: how many of its service or host are, and how many that has."""
+            its = owners[of][elevated]
+            return np.bincount(its)[its], totals[of].counts[its]
+
+        (of_service, in_service), (of_host, on_host) = beside("service"), beside("host")
+        is_local = (of_service < in_service) & (2 * (of_host - 1) > on_host - 1)
+        most = services[2 * counts > totals["service"].counts[services]]
+        return set(most.tolist()), set(elevated[is_local].tolist())
+
+    def fails(self, service: int) -> bool:
+        return service in self._trouble[0]
+
+    def is_local(self, slot: int) -> bool:
+        return slot in self._trouble[1]
+
+    def has_failing_dependency(self, service: int) -> bool:
+        return service in self.topology.depends_on and not self._trouble[0].isdisjoint(
+            self.dependencies(service)
+        )
+
+    @cached_property
+    def are_independent(self) -> Flags:
+        """For the sample: whether no dependency of each fails. Its own state has no part in that."""
+        return ~np.fromiter(map(self.has_failing_dependency, self.services.tolist()), np.bool_)
+
+    @cached_property
+    def are_local(self) -> Flags:
+        return np.fromiter(map(self.is_local, self.slots.tolist()), np.bool_)
+
+    def read(self, hearing: Hearing, service: int) -> Reading:
+        """A service that has been fetched, less what failing hosts explain."""
+        slots = self.witnesses.slots_of(service)
+        if (reading := hearing.service(service)).ratio <= 1 or not any(map(self.is_local, slots)):
+            return reading
+        return together([Reading() if self.is_local(slot) else hearing.readings[slot] for slot in slots])
+
+    def look(self, onset: Onset, service: int, harmless_until: float) -> "Look":
+        """For a failing service, or `BLANK`. What it may have broken itself is no witness for it: whatever
+        depends on it, unless that failed well before it could have done harm."""
+        age_s = max(self.witnesses.time - onset.ts, 1.0)
+        grain_s = ONSET_GRAIN_S * 2 ** int(math.log2(age_s))
+        ts = math.ceil(onset.ts / grain_s) * grain_s
+        shared = Onset(ts, max(ts, math.floor(onset.lately / grain_s) * grain_s), is_wary=onset.is_wary)
+        if (look := self._looks.get((shared, BLANK))) is None:
+            look = self._looks[shared, BLANK] = Look(self, shared, (), ())
+        if service == BLANK or not look.failing:
+            return look
+        if look.failing.keys().isdisjoint(downstream := self.witnesses.draws.downstream(service)):
+            return look
+        if (shared, service) not in self._looks:
+            # A failure can show in dependants a little sooner than where it began.
+            earlier = {one for one, ts in look.failing.items() if ts <= harmless_until - SPREADS_WITHIN_S}
+            alone = {
+                one
+                for one in earlier & downstream
+                if all(its == service or not self.fails(its) for its in self.dependencies(one))
+            }
+            # If few failed first, they must not speak alone, with all that is well or came later left out.
+            is_most = 2 * len(earlier & downstream) > len(self.sampled & downstream)
+            apart, alone = (downstream - earlier, alone) if is_most else (downstream, set())
+            self._looks[shared, service] = Look(self, shared, apart, alone)
+        return self._looks[shared, service]
+
+
+class Look:
+    """What the sample says of the time since one onset."""
+
+    def __init__(
+        self, panorama: Panorama, onset: Onset, apart: Container[int], ahead: Container[int]
+    ) -> None:
+        """Services `apart` are left out. Those `ahead` failed before any dependency of theirs did."""
+        self._panorama, services, witnesses = panorama, panorama.services, panorama.witnesses
+        ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots, onset, as_of_now=True)
+        everyone = ~np.fromiter(map(apart.__contains__, services.tolist()), np.bool_, len(services))
+        self.due, fails = float(dues.max(initial=-math.inf)), (ratios >= FAILING) & everyone
+        self.failing = dict(zip(services[fails].tolist(), rose_at[fails].tolist(), strict=True))
+        """Since when each does."""
+        self._is_heard = heard >= onset.ts
+        # Alerts, and metrics that exist only while there are errors, are heard only from what fails. As far
+        # as the failures are of that sort, a series that says nothing is well.
+        never_well = fails & (witnesses.summaries.rows["learnt"][witnesses.series[panorama.slots]] == 0)
+        is_mute = (heard == -math.inf) | (witnesses.time - heard > witnesses.world.policy.unknown_after_s)
+        if never_well.any():
+            ratios[is_mute & (ratios == 1)] = 1 - (1 - NO_ALERT) * never_well.sum() / fails.sum()
+        self._is_heard |= is_mute
+        each = np.log(SHARES[:, None] * ratios + (1 - SHARES[:, None]))
+        self._logs = each * panorama.weights  # A service's instances have one voice between them.
+        independent = self._is_unexplained = everyone
+        if fails.any():
+            independent = everyone & panorama.are_independent
+            are_ahead = np.fromiter(map(ahead.__contains__, services.tolist()), np.bool_, len(services))
+            # If the rest are seen to be well, the outage would be found over as soon as it was blamed.
+            if are_ahead.any() and self._odds_of_most(independent) >= CLEARED:
+                independent |= are_ahead
+            self._is_unexplained = independent & ~panorama.are_local
+        self.background, self.odds_of_most = self._share(self._is_unexplained), self._odds_of_most(everyone)
+        total, failing, alone = (
+            len(set(services[its].tolist())) for its in (everyone, fails, fails & independent)
+        )
+        if not independent.all():  # If none of those fails, one service may have broken all the others.
+            slack = INDEPENDENTS_SLACK if alone else 1.0
+            self.odds_of_most = min(self.odds_of_most, slack * self._odds_of_most(independent))
+        unexplained = set(services[fails & self._is_unexplained].tolist())
+        self.is_spreading = self.background >= SPREADING_SHARE and len(unexplained) >= SPREADING_MIN
+        """Much fails for no known reason. It may be an outage half begun, and it hides any smaller one."""
+        fresh = sum(ts > witnesses.time - SPREADS_WITHIN_S for ts in self.failing.values())
+        self.is_rising = fresh >= max(SPREADING_MIN, RISING_SHARE * total)
+        """Several services that were not deployed have only just begun to fail, explained or not."""
+        claim = f"of {total} services across the fleet that were not just deployed, {failing} are failing"
+        itself = Witness("", self.odds_of_most / FLEET_RARITY)
+        self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)
+
+    def _posterior(self, counted: Flags) -> Floats:
+        logs = self._logs @ counted
+        weights: Floats = CHANCES * np.exp(logs - logs.max())
+        return weights / float(weights.sum())
+
+    def _share(self, counted: Flags) -> float:
+        return math.exp(self._posterior(counted) @ np.log(SHARES))
+
+    def _odds_of_most(self, counted: Flags) -> float:
+        """An outage began either with the onset or well before it. So the samples from before the onset
+        count all together, or not at all. To count only the bad ones would convict any large fleet."""
+
+        def given(posterior: Floats) -> float:
+            found = posterior[_IS_MOST].sum() / max(posterior[~_IS_MOST].sum(), 1e-12)
+            return float(found * CHANCES[~_IS_MOST].sum() / CHANCES[_IS_MOST].sum())
+
+        return max(given(self._posterior(counted)), given(self._posterior(counted & self._is_heard)))
+
+    def background_without(self, apart: Container[int], hosts: Sequence[int] = ()) -> float:
+        """A suspect's own witnesses must not be the yardstick for it, which matters in a small fleet."""
+        panorama = self._panorama
+        is_apart = np.fromiter(map(apart.__contains__, panorama.services.tolist()), np.bool_)
+        if hosts:
+            there, its = set(hosts), panorama.topology.catalog.instances["host"][panorama.slots]
+            is_apart |= np.fromiter(map(there.__contains__, its.tolist()), np.bool_)
+        return self._share(self._is_unexplained & ~is_apart) if is_apart.any() else self.background

@@ -1,0 +1,465 @@
+"""What else could explain a deploy's errors: a dependency, a place, or the whole fleet.
+
+A survey asks a bounded sample of witnesses, drawn by the worker's own seed. It yields beliefs for the
+reasoner to weigh, and says how long it is still worth waiting for witnesses that have yet to report. So it
+can delay or withdraw a vote, and never supplies one.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from galewatch.evidence.causes import Culprit
+from galewatch.evidence.observations import Observations
+from galewatch.native.library import Integers
+from galewatch.policy.catalog import BLANK
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need
+from galewatch.replica.causes.panorama import SPREADS_WITHIN_S, Panorama
+from galewatch.replica.causes.summaries import Summaries
+from galewatch.replica.causes.weighing import (
+    BLAMED,
+    CLEARED,
+    ELSEWHERE_MIN,
+    Suspect,
+    Witness,
+    may_be_spreading,
+    odds,
+    odds_of_hosts,
+    weigh,
+)
+from galewatch.replica.causes.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
+from galewatch.replica.lineage import Belief
+
+DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
+DEPTH_MAX, CLOSER_LOOKS_MAX = 8, 3
+HOSTS_MAX, NEIGHBOURS_FIRST, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 3, 10, 2, 10
+STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
+CONVICTED = 300.0
+"""Between `CLEARED` and these odds, it is worth waiting for witnesses that have yet to report."""
+WELL_CLEARED = 0.1
+DOUBTED_FOR_S = 1.0
+USUAL_PERIOD_S = 10.0
+"""A dependency is waited for this long at least, whatever its own period has seemed to be."""
+JITTERED_PERIODS = 0.9
+"""A series' period is the longest of its recent gaps, so the last was about this share of it."""
+ALERTS_APART_S = 1.0
+"""Of two alerts that begin closer together, neither is known to have come first."""
+_NO_SERIES = np.zeros(0, np.int64)
+
+
+class Survey(NamedTuple):
+    suspects: tuple[Suspect, ...]
+    awaits_s: float
+    """0 once guilt is knowable. Otherwise how long it may still be worth waiting."""
+    bearing: Hashable
+    """It changes only when new evidence could change a conclusion. None if nothing else is implicated."""
+    beliefs: list[Belief]
+    series: Integers
+    """All that it read."""
+
+
+class Revisit(NamedTuple):
+    is_over: bool
+    """The culprit is now seen to be healthy, or has left the inventory."""
+    series: Integers
+
+
+class Surveyor:
+    """For one world."""
+
+    def __init__(self, seen: Observations, summaries: Summaries, seed: int) -> None:
+        self._seen, self._summaries, self._seed = seen, summaries, seed
+        self._draws, self._drawn_at = Draws(seen.world, seed), seen.time
+        self._panoramas: dict[tuple[str, float], Panorama] = {}
+
+    def follow(self, touched: Touched) -> None:
+        """The slots in a draw must not come to mean other subjects."""
+        if touched.grew or touched.closed or touched.racks:
+            self._drawn_at = -math.inf
+        self._draws.forget_downstream()
+
+    def refresh(self) -> None:
+        """Call it when summaries have changed other than with time, as by a graft."""
+        self._panoramas.clear()
+
+    def _panorama(self, kind: str, time: float) -> Panorama | None:
+        seen, policy = self._seen, self._seen.world.policy
+        action = policy.actions[kind]
+        signals = (policy.conditions[one.condition].signal for one in action.when if one.state == "firing")
+        if action.reverts_deploy_within_s is None or (signal := next(signals, None)) is None:
+            return None
+        if time - self._drawn_at > REDRAWN_AFTER_S:
+            self._draws, self._drawn_at = Draws(seen.world, self._seed), time
+            self.refresh()
+        key = signal, action.reverts_deploy_within_s
+        if (old := self._panoramas.get(key)) is None or time - old.witnesses.time > STALE_AFTER_S:
+            self._panoramas[key] = Panorama(Witnesses(seen, self._summaries, self._draws, *key))
+        return self._panoramas[key]
+
+    def survey(self, need: Need, time: float) -> Survey | None:
+        """None unless the action reverts a deploy."""
+        if (panorama := self._panorama(need.kind, time)) is None:
+            return None
+        service = self._seen.world.targets["service"][need.target]
+        found = (inquiry := _Inquiry(panorama, service)).survey(time)
+        if found.bearing is None and inquiry.has_doubts():
+            # If it takes the past that this worker missed to tell, a yes waits.
+            feared = _Inquiry(panorama, service, is_wary=True).survey(time)
+            awaits_s = max(found.awaits_s, DOUBTED_FOR_S * (feared.bearing is not None))
+            return found._replace(awaits_s=awaits_s, series=np.union1d(found.series, feared.series))
+        return found
+
+    def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
+        """Looks at something that was blamed at `since`, for every kind of rollback."""
+        panoramas = dict.fromkeys(self._panorama(kind, time) for kind in self._seen.world.policy.actions)
+        is_place = culprit.kind in ("host", "rack")  # Only signals of instances can speak of one.
+        able = [one for one in panoramas if one and not (is_place and one.witnesses.of != "instance")]
+        inquiries = [_Inquiry(one, BLANK, Onset(since, time), is_wary=True) for one in able]
+        found = [inquiry.odds_now(culprit) for inquiry in inquiries]
+        # Silence is no recovery. But a signal that says nothing must not outweigh one that says all is well.
+        is_over = min(found, default=0) < CLEARED and max(found, default=0) < 1 / CLEARED
+        return Revisit(is_over, np.concatenate([_NO_SERIES, *(one.series() for one in inquiries)]))
+
+
+class _Inquiry:
+    """One survey about a failing service. With a `BLANK` one and an onset, a second look at a culprit."""
+
+    def __init__(
+        self, panorama: Panorama, service: int, onset: Onset | None = None, is_wary: bool = False
+    ) -> None:
+        self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
+        self._topology, self._draws = panorama.topology, panorama.witnesses.draws
+        self._glanced, self._closer_looks = [panorama.slots], 0
+        self._catalog, self._until = self._topology.catalog, -math.inf
+        self._harmless_until = -math.inf
+        """It did not cause what was failing by then: when all its failing series were last seen well, or
+        if they never were, at the deploy."""
+        self._failing, self._onset = ([], onset) if onset else self._own_failure()
+        # What is only feared of the rest of the fleet must not make a failing witness seem common.
+        self._yardstick = panorama.look(self._onset, service, self._harmless_until)
+        self._onset = self._onset._replace(is_wary=is_wary)
+        self._hearing = Hearing(self._witnesses, self._onset)
+        self._fleet = panorama.look(self._onset, service, self._harmless_until)
+
+    def _own_failure(self) -> tuple[list[int], Onset]:
+        """The slots of its series that are elevated, and since when."""
+        witnesses, slots = self._witnesses, np.array([self._service])
+        if witnesses.of == "instance":
+            slots = self._topology.instances["service"].of(self._service)
+        rows = witnesses.summaries.rows[witnesses.series[slots]]
+        self._cited = int(rows["first"].max(initial=0)), int(rows["last"].max(initial=0))
+        if not (is_elevated := rows["elevated"] & 0b11 != 0).any():
+            fired_ts = witnesses.fired_at(slots)
+            self._harmless_until = fired_ts - ALERTS_APART_S
+            return slots.tolist(), Onset(fired_ts, fired_ts, self._harmless_until)
+        slots, rows = slots[is_elevated], rows[is_elevated]
+        rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
+        self._harmless_until = rose.item(0) - JITTERED_PERIODS * period
+        if not rows["learnt"].any():
+            self._harmless_until = min(self._harmless_until, witnesses.latest_deploy(self._service)[0])
+        # A spike may have come just before. But the others were still well one period before they rose.
+        began = max(rose.item(0), rose[:3].item(-1) - period)
+        lately = max(began, np.sort(rows["heard"]).item(len(rows) // 2) - 2.5 * period)
+        return slots.tolist(), Onset(began, lately, began - JITTERED_PERIODS * period)
+
+    def survey(self, time: float) -> Survey:
+        suspects = [self._fleet.suspect]
+        if odds(suspects[0]) < CONVICTED or suspects[0].depth < ELSEWHERE_MIN:
+            hosts = self._failing_hosts()
+            asked = self._draws.among(hosts, HOSTS_MAX)
+            neighbours = {host: self._neighbours([host], NEIGHBOURS_MAX) for host in asked}
+            direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
+            dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
+            nearest = (slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST])
+            self._hearing.fetch([*direct, *dependants], nearest)
+            self._await(self._fleet.odds_of_most, [self._fleet.due])
+            suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
+        if cause := weigh(suspects):
+            suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
+        elif self._fleet.is_spreading:  # For as long as that lasts, so the slot escalates and pages.
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S, time + DOUBTED_FOR_S)
+        elif self._fleet.is_rising and any(map(_has_failing_witness, suspects)):
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+        return Survey(
+            tuple(suspects),
+            max(0.0, self._until - time),
+            cause.kind if cause and cause.kind == "host" else cause,
+            [self._belief(one) for one in suspects if one.is_implicated or one.cause.kind == "fleet"],
+            self.series(),
+        )
+
+    def series(self) -> Integers:
+        slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), *self._glanced])
+        return self._witnesses.series.take(slots)
+
+    def has_doubts(self) -> bool:
+        return self._witnesses.has_doubts(self.series(), self._onset)
+
+    def odds_now(self, culprit: Culprit) -> float:
+        """0 if it has left, or if only fresh deploys are left to ask, so that nothing more will be learnt."""
+        if culprit.kind == "fleet":
+            return self._fleet.odds_of_most
+        if culprit.kind == "dependency":
+            if (slot := self._topology.targets["service"].get(culprit.name)) is None:
+                return 0
+            self._hearing.fetch([slot])
+            self._hearing.overlook_stragglers(slot)
+            return math.inf if self._hearing.service(slot).ratio >= FAILING else self._dependency(slot, 1)[1]
+        host = self._topology.targets["host"].get(culprit.name)
+        if culprit.kind == "rack":
+            suspect, _ = self._rack(culprit.name, [])
+        elif host is not None:
+            suspect, _ = self._place_of_hosts(culprit, [host], NEIGHBOURS_MAX, [host])
+        else:
+            return 0
+        return 0 if all(one.is_deployed for one in suspect.witnesses) else odds(suspect)
+
+    def _belief(self, suspect: Suspect) -> Belief:
+        found, signal = odds(suspect), self._witnesses.signal
+        confidence = round(max(found, 1) / (1 + found), 3)
+        return Belief("suspect", suspect.cause.kind, found, suspect.claim, confidence, self._cited, signal)
+
+    def _await(self, found: float, dues: Iterable[float]) -> None:
+        if CLEARED < found < CONVICTED:
+            self._until = max([self._until, *dues])
+
+    def _await_spread(self, heard: Iterable[tuple[Witness, Reading]], background: float) -> None:
+        """An outage strikes one witness after another, so at first those that are well do not clear it."""
+        fresh = [
+            one for one, its in heard if one.ratio <= 1 or its.rose_at > self._onset.ts - SPREADS_WITHIN_S
+        ]
+        if may_be_spreading(fresh, background):
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+
+    def _witness(self, service: int, ratio: float, weight: float = 1.0) -> Witness:
+        return Witness(self._catalog.services[service], ratio, self._witnesses.is_deployed(service), weight)
+
+    # Dependencies
+
+    def _dependencies(self) -> Iterator[Suspect]:
+        """The service's own, and those of each that fails."""
+        asked, level, hearing = {self._service}, [self._service], self._hearing
+        for depth in range(1, DEPTH_MAX + 1):
+            if not (ahead := {one for its in level for one in self._panorama.dependencies(its)} - asked):
+                return
+            if len(ahead) > DEPENDENCIES_MAX:
+                ahead = set(
+                    sorted(ahead, key=lambda one: (not self._panorama.fails(one), one))[:DEPENDENCIES_MAX]
+                )
+            hearing.fetch(ahead)
+            ranked = sorted(ahead, key=lambda one: (-hearing.service(one).ratio, one))
+            level = []
+            for dependency in ranked[: max(0, DEPENDENCIES_MAX + 1 - len(asked))]:
+                asked.add(dependency)
+                suspect, found = self._dependency(dependency, depth)
+                yield suspect
+                passes_it_on = [dependency] * (hearing.service(dependency).ratio >= FAILING)
+                if found >= CONVICTED:  # All that is left to ask is whether it has a cause in turn.
+                    level = passes_it_on
+                    break
+                level += passes_it_on
+
+    def _dependency(
+        self,
+        dependency: int,
+        depth: int,
+    ) -> tuple[Suspect, float]:
+        """Also its odds. Only a few of its dependants are asked, unless a glance shows that some fail."""
+        self._glanced.append(
+            glanced := self._draws.glance_at_dependants(dependency, DEPENDANTS_MAX, self._witnesses.of)
+        )
+        asked = DEPENDANTS_FIRST
+        if self._closer_looks < CLOSER_LOOKS_MAX and self._witnesses.any_undeployed_rising(glanced):
+            asked, self._closer_looks = DEPENDANTS_MAX, self._closer_looks + 1
+        hearing, name, apart = self._hearing, self._catalog.services[dependency], (self._service, dependency)
+        others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
+        hearing.fetch(others)
+        reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
+        is_victim = self._is_broken_in_a_cycle(dependency, reading)
+
+        def voice(service: int, its: Reading) -> Witness:
+            if its.ratio > 1 and (
+                is_victim
+                or (service != dependency and self._may_have_broken(service, its))
+                or (reading.ratio < 1 and self._fails_by_a_deploy(service, dependency))
+            ):
+                return self._witness(service, 1.0)
+            # Once a dependency has recovered, only a dependant that has failed since still accuses it.
+            is_outdated = service != dependency and reading.ratio < 1 and its.bad_at < reading.calm_at
+            is_void = its.ratio > 1 and (is_outdated or self._has_other_cause(service, dependency))
+            return self._witness(service, 1.0 if is_void else its.ratio)
+
+        itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
+        background, every = self._yardstick.background, self._topology.dependants.get(name, set())
+        if itself.ratio > 1 or any(one.ratio > 1 and not one.is_deployed for one in dependants):
+            background = self._yardstick.background_without(
+                {dependency, *every.intersection(self._panorama.sampled)}
+            )
+        state = _state(reading, self._onset) + " after a deploy of its own" * itself.is_deployed
+        claim = f"its dependency {name} {state}" + _tally(", and of", "other dependants", dependants)
+        suspect = Suspect(Culprit("dependency", name), claim, background, dependants, itself, depth)
+        found = odds(suspect)
+        if reading.heard < self._onset.ts and found < CONVICTED:
+            self._until = max(self._until, reading.due, reading.heard + 1.25 * USUAL_PERIOD_S)
+        undeployed = [its for one, its in zip(dependants, readings, strict=True) if not one.is_deployed]
+        self._await(found, [reading.due, *(its.due for its in undeployed)])
+        if found < BLAMED:
+            self._await_spread(zip(dependants, readings, strict=True), background)
+            if undeployed and all(its.heard < self._onset.ts for its in undeployed):
+                # Its dependants may show an outage first, so its own word is not enough.
+                due = min(max(its.due for its in undeployed), self._onset.ts + SPREADS_WITHIN_S)
+                self._until = max(self._until, due)
+        return suspect, found
+
+    def _may_have_broken(self, witness: int, reading: Reading) -> bool:
+        """Whether the deploy itself explains a failure: it is of a dependant, and did not come first."""
+        if self._service == BLANK or witness not in self._draws.downstream(self._service):
+            return False
+        return not -math.inf < reading.rose_at <= self._harmless_until
+
+    def _is_broken_in_a_cycle(self, dependency: int, reading: Reading) -> bool:
+        """Whether the deploy explains a dependency's failure: it did not come first, and there is a way
+        round the cycle on which no service is seen to be well."""
+        if self._service == BLANK or -math.inf < reading.rose_at <= self._onset.well_at:
+            return False
+        downstream = self._draws.downstream(self._service)
+
+        def may_pass_it_on(services: set[int]) -> set[int]:
+            self._hearing.fetch(between := services & downstream - {self._service})
+            unwell = {one for one in between if self._hearing.service(one).ratio >= 1}
+            return unwell | services & {self._service}
+
+        return dependency in downstream and self._service in self._upstream(dependency, may_pass_it_on)
+
+    def _fails_by_a_deploy(self, service: int, suspect: int) -> bool:
+        """Whether a chain of failing dependencies leads to one that was just deployed, the suspect apart."""
+        failing = self._upstream(service, lambda its: set(filter(self._panorama.fails, its - {suspect})))
+        return any(map(self._witnesses.is_deployed, failing))
+
+    def _upstream(self, service: int, among: Callable[[set[int]], set[int]]) -> Iterator[int]:
+        """Its dependencies to any depth, nearest first, through those that `among` keeps."""
+        asked, level = {service}, {service}
+        while level:
+            ahead = {one for its in level for one in self._panorama.dependencies(its)} - asked
+            asked |= ahead
+            yield from (level := among(ahead))
+
+    def _has_other_cause(self, service: int, suspect: int) -> bool:
+        """Whether a service unrelated to the suspect explains a witness's failure."""
+        panorama = self._panorama
+        its, suspects = panorama.dependencies(service), panorama.dependencies(suspect)
+        passed_on = suspects if panorama.fails(suspect) else []
+        return service != suspect and any(
+            one != suspect and one not in passed_on and suspect not in panorama.dependencies(one)
+            for one in filter(panorama.fails, its)
+        )
+
+    # Places
+
+    def _failing_hosts(self) -> list[int]:
+        hosts = self._catalog.instance_hosts
+        return sorted({hosts[slot] for slot in self._failing}) if self._witnesses.of == "instance" else []
+
+    def _neighbours(self, hosts: list[int], each: int) -> list[int]:
+        return [slot for host in hosts for slot in self._panorama.neighbours(host, self._service, each)]
+
+    def _places(self, hosts: list[int], neighbours: dict[int, list[int]]) -> Iterator[Suspect]:
+        """The hosts that it fails on. Racks are asked only if the hosts are accused, or cannot speak."""
+        for asked in (
+            NEIGHBOURS_FIRST,
+            NEIGHBOURS_MAX,
+        ):  # A failing place fails them all, so a few can clear it.
+            slots = [slot for its in neighbours.values() for slot in its[:asked]]
+            self._hearing.fetch((), slots)
+            voices = Counter(self._catalog.instance_services[slot] for slot in slots)
+            found = [
+                self._place(Culprit("host", self._catalog.hosts[host]), its[:asked], voices, hosts)
+                for host, its in neighbours.items()
+            ]
+            if (place := odds_of_hosts(odds(suspect) for suspect, _ in found)) < WELL_CLEARED:
+                break
+        self._await(place, (due for _, due in found))
+        if place < BLAMED:
+            witnesses = (one for suspect, _ in found for one in suspect.witnesses)
+            heard = zip(witnesses, map(self._hearing.readings.__getitem__, slots), strict=True)
+            self._await_spread(heard, min((suspect.background for suspect, _ in found), default=1.0))
+        yield from (suspect for suspect, _ in found)
+        is_mute = all(one.is_deployed for suspect, _ in found for one in suspect.witnesses)
+        if place > 2 or (is_mute and place > CLEARED):
+            for rack, count in Counter(self._topology.racks[host] for host in hosts).most_common(RACKS_MAX):
+                suspect, due = self._rack(rack, hosts)
+                self._await(odds(suspect), [due])
+                yield suspect._replace(share=count / len(hosts))
+
+    def _rack(self, rack: str, apart: list[int]) -> tuple[Suspect, float]:
+        in_rack = self._draws.hosts_in(rack)
+        asked = self._draws.among(list(set(in_rack).difference(apart)), RACK_HOSTS_MAX)
+        return self._place_of_hosts(Culprit("rack", rack), asked, 2, in_rack)
+
+    def _place_of_hosts(
+        self, cause: Culprit, asked: list[int], each: int, hosts: list[int]
+    ) -> tuple[Suspect, float]:
+        slots = self._neighbours(asked, each)
+        self._hearing.fetch((), slots)
+        return self._place(
+            cause, slots, Counter(self._catalog.instance_services[one] for one in slots), hosts
+        )
+
+    def _fails_by_a_dependency(self, service: int) -> bool:
+        return self._panorama.has_failing_dependency(service) and self._panorama.fails(service)
+
+    def _fails_only_there(self, service: int, slot: int) -> bool:
+        """Whether an instance fails with its host, while its service has since been seen well elsewhere.
+        A bad deploy of something that it depends on would not spare the other instances."""
+        if not self._panorama.is_local(slot):
+            return False
+        self._hearing.fetch([service])
+        readings = self._hearing.readings
+        others = (readings[one] for one in self._witnesses.slots_of(service))
+        return any(one.ratio < 1 and one.heard > readings[slot].rose_at for one in others)
+
+    def _place(
+        self, cause: Culprit, slots: list[int], voices: Counter[int], hosts: list[int]
+    ) -> tuple[Suspect, float]:
+        """Also until when its witnesses are worth waiting for."""
+        witnesses, due, background = [], -math.inf, self._yardstick.background
+        for slot in slots:
+            service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
+            is_void = reading.ratio > 1 and (
+                self._fails_by_a_dependency(service)
+                or (self._may_have_broken(service, reading) and not self._fails_only_there(service, slot))
+            )
+            ratio = 1.0 if is_void else reading.ratio
+            witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
+            due = due if witness.is_deployed else max(due, reading.due)
+        if any(one.ratio > 1 and not one.is_deployed for one in witnesses):
+            background = self._yardstick.background_without(voices, hosts)
+        claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
+        claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"
+        return Suspect(cause, claim, background, tuple(witnesses)), due
+
+
+def _has_failing_witness(suspect: Suspect) -> bool:
+    return any(one.ratio >= FAILING and not one.is_deployed for one in suspect.witnesses)
+
+
+def _state(reading: Reading, onset: Onset) -> str:
+    if reading.ratio >= FAILING:
+        return "is failing"
+    if reading.heard < onset.ts:
+        return "has not been heard since"
+    return "looks well" if reading.ratio < 1 else "may be failing"
+
+
+def _tally(opening: str, what: str, witnesses: Iterable[Witness]) -> str:
+    if not (witnesses := list(witnesses)):
+        return ""
+    failing = [one for one in witnesses if one.ratio >= FAILING]
+    undeployed = [one.name for one in failing if not one.is_deployed]
+    named = f" ({len(undeployed)} with no deploy, such as {undeployed[0]})" if undeployed else ""
+    well = sum(one.ratio < 1 for one in witnesses)
+    return f"{opening} {len(witnesses)} {what} {len(failing)} fail{named} and {well} look well"

@@ -1,0 +1,287 @@
+"""What one worker's summaries say of other services and instances, since some service began to fail."""
+
+import heapq
+import math
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.deploys.releases import changes
+from galewatch.evidence.observations import Observations
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import BLANK
+from galewatch.policy.schema import Subject
+from galewatch.policy.world import World
+from galewatch.replica.causes.conditions import Conditions
+from galewatch.replica.causes.summaries import RECENT, Rows, Summaries
+
+SURELY = 1e4
+"""No series says more than this."""
+FAILING = 30.0
+"""The ratio from which something is spoken of as failing."""
+ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
+"""A failing series has most of its samples elevated, or less often half: each share, with its chance."""
+INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
+"""A service is judged by so many instances. If it fails as a whole, each fails with that chance."""
+LONE_FAILURES = 0.003
+"""How often an instance fails by itself, which bounds what one can say of its service."""
+LEAD_S_MAX, UNLEARNT_LEAD_S_MAX = 300.0, 20.0
+"""What was elevated for longer while the service was well is not why it fails. The second is for a series
+that was never seen otherwise."""
+OVERDUE_PERIODS = 1.25
+NO_ALERT = 0.1
+"""The ratio of a series that speaks only when it fails, and is quiet."""
+DOWNSTREAM_KEPT = 1_000_000
+
+
+class Onset(NamedTuple):
+    """Of the failure that is to be explained."""
+
+    ts: float
+    lately: float
+    """Its newest run of bad samples began no earlier. What was failing then may still be why."""
+    well_at: float = -math.inf
+    """It was last seen well then, so it did not cause what was failing already."""
+    is_wary: bool = False
+    """Whether a level that a summary cannot know to have been usual before it is read as a failure."""
+
+
+class Reading(NamedTuple):
+    ratio: float = 1.0
+    due: float = -math.inf
+    """When its next sample should have come, if that could still change much."""
+    heard: float = -math.inf
+    bad_at: float = -math.inf
+    """The same, if that sample was elevated."""
+    calm_at: float = -math.inf
+    """When it last ceased to fail."""
+    rose_at: float = -math.inf
+    """When it began to fail, if it does."""
+
+
+@lru_cache(maxsize=8)
+def ratios(noise: float) -> NDArray[np.float64]:
+    """By how many samples came since the onset, and by the bits of the recent ones.
+
+    A failure that began with the onset is as likely as one that began at any other of those samples.
+    """
+    bits = np.arange(1 << RECENT)[:, None] >> np.arange(RECENT) & 1
+    by_length = np.zeros(bits.shape)
+    for share, chance in ELEVATED_SHARES:
+        share = max(share, noise)
+        by_length += chance * np.where(bits, share / noise, (1 - share) / (1 - noise)).cumprod(axis=1)
+    table: NDArray[np.float64] = np.minimum((by_length.T + by_length.mean(axis=1)) / 2, SURELY)
+    return table
+
+
+class Draws:
+    """One worker's own sample of the inventory. It stays the same for as long as the inventory does."""
+
+    def __init__(self, world: World, seed: int) -> None:
+        self._topology, self._seed = world.topology, seed
+        self._order = np.random.default_rng(seed).permutation(world.catalog.subjects("service"))
+        self._dependants: dict[int, list[int]] = {}
+        self._glances: dict[tuple[int, Subject], Integers] = {}
+        self._racks: dict[str, list[int]] = {}
+        self._downstream: dict[int, set[int]] = {}
+        self._downstream_kept = 0
+
+    def among(self, items: list[int], count: int) -> list[int]:
+        """In an order of its own, so that any beginning of a draw is one too."""
+        multiplier = 0x9E3779B1 * (2 * self._seed + 1)
+        return heapq.nsmallest(count, items, key=lambda item: (item + 1) * multiplier & 0xFFFF_FFFF)
+
+    def services(self, count: int) -> list[int]:
+        is_live = self._topology.columns["group"][self._order] != BLANK
+        drawn: list[int] = self._order[is_live][:count].tolist()
+        return drawn
+
+    def dependants(self, service: int, count: int) -> list[int]:
+        """Of a popular service, they are drawn once."""
+        every = self._topology.dependants.get(self._topology.catalog.services[service], set())
+        if len(every) <= count:
+            return sorted(every)
+        drawn = self._dependants.get(service, [])[:count]
+        if len(drawn) < count or not every.issuperset(drawn):
+            drawn = self._dependants[service] = self.among(list(every), count)
+        return drawn
+
+    def downstream(self, service: int) -> set[int]:
+        """All that depends on it, however indirectly."""
+        if (found := self._downstream.get(service)) is None:
+            if self._downstream_kept > DOWNSTREAM_KEPT:
+                self.forget_downstream()
+            dependants, names = self._topology.dependants, self._topology.catalog.services
+            found, level = set(), {service}
+            while level := set[int]().union(*[dependants.get(names[one], ()) for one in level]) - found:
+                found |= level
+            self._downstream[service] = found
+            self._downstream_kept += len(found)
+        return found
+
+    def forget_downstream(self) -> None:
+        self._downstream, self._downstream_kept = {}, 0
+
+    def glance_at_dependants(self, service: int, count: int, of: Subject) -> Integers:
+        """One slot for each. It only says where to look closer, so it may be somewhat out of date."""
+        if (slots := self._glances.get((service, of))) is None:
+            drawn = self.dependants(service, count)
+            if of == "instance":
+                drawn = [slot for one in drawn for slot in self.instances(one)[:1]]
+            slots = self._glances[service, of] = np.array(drawn, np.int64)
+        return slots
+
+    def hosts_in(self, rack: str) -> list[int]:
+        if not self._racks:
+            for host, its in enumerate(self._topology.racks):
+                self._racks.setdefault(its, []).append(host)
+        return self._racks.get(rack, [])
+
+    def instances(self, service: int) -> list[int]:
+        every = self._topology.instances["service"].of(service)
+        step = max(1, len(every) // INSTANCES_MAX)
+        drawn: list[int] = every[self._seed % step :: step][:INSTANCES_MAX].tolist()
+        return drawn
+
+
+class Witnesses:
+    """For one signal, and for a moment only."""
+
+    def __init__(self, seen: Observations, summaries: Summaries, draws: Draws, signal: str, within_s: float):
+        self.world, self.time, self.draws, self.summaries = seen.world, seen.time, draws, summaries
+        self._seen, self._within_s, self.signal = seen, within_s, signal
+        self.series, self.of = self.world.series[signal], self.world.policy.signals[signal].of
+        self._conditions = Conditions(seen, summaries, signal)
+        self._ratios = ratios(min(round(summaries.noise(signal), 2), 0.45))
+        self._are_deployed: dict[int, bool] = {}
+        self._slots: dict[int, list[int]] = {}
+
+    def latest_deploy(self, service: int) -> tuple[float, float]:
+        """When it began, and when it last made progress."""
+        signal, histories = self.world.deploy_signal, self._seen.histories.by_series
+        history = histories.get(self.world.series[signal].item(service)) if signal else None
+        deploys = changes(history) if history else []
+        return (deploys[-1].ts, deploys[-1].progress) if deploys else (-math.inf, -math.inf)
+
+    def is_deployed(self, service: int) -> bool:
+        if (found := self._are_deployed.get(service)) is None:
+            latest = max(self.latest_deploy(service))
+            found = self._are_deployed[service] = self.time - latest <= self._within_s
+        return found
+
+    def slots_of(self, service: int) -> list[int]:
+        """Of the series by which it is judged."""
+        if (slots := self._slots.get(service)) is None:
+            slots = self._slots[service] = (
+                self.draws.instances(service) if self.of == "instance" else [service]
+            )
+        return slots
+
+    def any_undeployed_rising(self, slots: Integers) -> bool:
+        """Whether the two newest samples of one of these are elevated."""
+        rising = slots[self.summaries.rows["elevated"][self.series[slots]] & 0b11 == 0b11].tolist()
+        services = self.world.catalog.instance_services
+        return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
+
+    def in_trouble(self) -> tuple[Integers, Integers]:
+        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
+        rows, fires = self.summaries.rows, self._conditions.fire()
+        slots = np.flatnonzero((rows["elevated"][self.series] & 1 == 1) | fires)
+        its = rows.take(self.series[slots])
+        is_current = (self.time - its["heard"] <= self.world.policy.unknown_after_s) | (
+            its["heard"] == -math.inf
+        )
+        is_current &= self.world.present[self.series[slots]]
+        return slots[is_current], slots[is_current & (fires[slots] | (its["elevated"] & 0b11 == 0b11))]
+
+    def fired_at(self, slots: Integers) -> float:
+        """For a service that only alerts speak of: when the first of these began to fire, or else now."""
+        fired_ts = self._conditions.fired_ts(slots)
+        return float(fired_ts[np.isfinite(fired_ts)].min(initial=self.time))
+
+    def has_doubts(self, series: Integers, onset: Onset) -> bool:
+        """Whether a wary reading of these would differ."""
+        return bool(self._are_doubted(self.summaries.rows.take(series), onset).any())
+
+    def _are_doubted(self, rows: Rows, onset: Onset) -> NDArray[np.bool_]:
+        floor = self.summaries.symptoms[self.signal].floor
+        are_doubted: NDArray[np.bool_] = (rows["blind_to"] >= onset.ts) & (rows["usual"] > floor)
+        are_doubted &= rows["high"] & 0b111 != 0
+        return are_doubted
+
+    def read(self, slots: Integers, onset: Onset, as_of_now: bool = False) -> tuple[Floats, ...]:
+        """The fields of a `Reading`, as columns. `as_of_now`, the newest samples count however old."""
+        rows = self.summaries.rows.take(self.series.take(slots))
+        if onset.is_wary:
+            is_doubted = self._are_doubted(rows, onset)
+            rows["elevated"][is_doubted], rows["rose_at"][is_doubted] = rows["high"][is_doubted], onset.ts
+        heard, calm_at, period = rows["heard"], rows["calm_at"], rows["period"].astype(np.float64)
+        has_recovered = (rows["elevated"] & 0b111 == 0) & (calm_at > rows["rose_at"])
+        bits, is_heard = np.where(has_recovered, 0, rows["elevated"]), heard >= onset.ts
+        since = np.minimum(np.maximum(heard - onset.ts, 0) / (period + 1e-6), RECENT - 1).astype(np.int64)
+        ratio = self._ratios[since, bits]
+        if not as_of_now:  # That it was well before the onset says nothing. Then nor may one spike.
+            ratio = np.where(is_heard | (bits & 0b11 == 0b11), ratio, 1)
+        is_silent = self.time - heard > self.world.policy.unknown_after_s
+        # A series that only alerts speak of has no summary, and its condition is all that is known.
+        fired_ts, is_alerts = self._conditions.fired_ts(slots), heard == -math.inf
+        fires = (fired_ts < math.inf) & (~is_silent | is_alerts)
+        is_alerting = is_alerts & np.isfinite(fired_ts)
+        rose_at = np.where(is_alerting, fired_ts, rows["rose_at"])
+        lead_max = np.where(fires | (rows["learnt"] > 0), LEAD_S_MAX, UNLEARNT_LEAD_S_MAX)
+        is_standing = ((bits & 0b11 != 0) | is_alerting) & (onset.ts - rose_at > lead_max + 4 * period)
+        ratio[is_silent] = 1
+        ratio[is_alerts & (fired_ts == math.inf)] = NO_ALERT
+        ratio[fires | (calm_at > onset.lately)] = SURELY
+        ratio[is_standing] = 1
+        is_open = ~is_heard | ((ratio > 1) & (ratio < SURELY) & (heard < onset.ts + 1.5 * period))
+        due = np.where(is_open & ~is_standing, heard + OVERDUE_PERIODS * period, -math.inf)
+        bad_at = np.where(is_alerting, self.time, np.where(bits & 1, heard, -math.inf))
+        return ratio, due, heard, bad_at, calm_at, np.where(ratio > 1, rose_at, -math.inf)
+
+
+class Hearing:
+    """What the witnesses say of one onset. Each series is read once, and many at a time."""
+
+    def __init__(self, witnesses: Witnesses, onset: Onset) -> None:
+        self._witnesses, self.onset = witnesses, onset
+        self.readings: dict[int, Reading] = {}
+        """By slot."""
+        self._services: dict[int, Reading] = {}
+
+    def fetch(self, services: Iterable[int], instances: Iterable[int] = ()) -> None:
+        wanted = {*instances, *(slot for service in services for slot in self._witnesses.slots_of(service))}
+        if slots := list(wanted.difference(self.readings)):
+            columns = self._witnesses.read(np.array(slots, np.int64), self.onset)
+            self.readings.update(zip(slots, map(Reading, *(its.tolist() for its in columns)), strict=True))
+
+    def service(self, service: int) -> Reading:
+        """It must have been fetched."""
+        if (found := self._services.get(service)) is None:
+            slots = self._witnesses.slots_of(service)
+            found = self._services[service] = together([self.readings[slot] for slot in slots])
+        return found
+
+    def overlook_stragglers(self, service: int) -> None:
+        """Takes a service for well once half of its instances have recovered.
+
+        One spike among an instance's first healthy samples makes it look ill for three periods more.
+        """
+        readings = [self.readings[slot] for slot in self._witnesses.slots_of(service)]
+        recovered = [one for one in readings if one.ratio < 1 and one.calm_at > self.onset.ts]
+        if recovered and 2 * len(recovered) >= len(readings):
+            self._services[service] = together(recovered)
+
+
+def together(instances: list[Reading]) -> Reading:
+    """What some of a service's instances say of the service."""
+    if len(instances) < 2:
+        return instances[0] if instances else Reading()
+    ratios, *times = zip(*instances, strict=True)
+    ratio, struck, lone = 1.0, INSTANCES_STRUCK, LONE_FAILURES
+    for one in ratios:
+        ratio *= (struck * one + 1 - struck) / (lone * one + 1 - lone)
+    return Reading(min(ratio, SURELY), *map(max, times))

@@ -1,0 +1,1 @@
+"""Measuring how far two workers' beliefs differ, and mending one from the other."""

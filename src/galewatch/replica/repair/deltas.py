@@ -1,0 +1,183 @@
+"""Epistemic deltas: one series' lasting beliefs, sent to a peer, checked against the log, and grafted.
+
+Invariants:
+- A delta says what the evidence is, never what to do about it. Each vote is still one replica's own call.
+- Nothing is grafted unless the log bears out every event that it cites, and none has been retracted.
+- Later evidence wins, however many peers lack it. Ignorance proves nothing, so forgetting cannot spread.
+- A graft only moves a series to a higher `rank`, so repeats and their order make no difference.
+"""
+
+import enum
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from galewatch.evidence.deploys.ledger import BLANK, Ledger
+from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.facts.early import spellings
+from galewatch.evidence.facts.facts import Facts, Statement
+from galewatch.evidence.frames.frame import Detail, Frame
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.retraction import Retraction
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.catalog import Key
+from galewatch.policy.world import World
+from galewatch.replica.beliefs.beliefs import Beliefs
+
+
+class Delta(msgspec.Struct, frozen=True):
+    series: int
+    changed_at: int
+    facts: Facts = ()
+    notices: tuple[Notice, ...] = ()
+    ledger: Ledger = BLANK
+
+    @classmethod
+    def of(cls, beliefs: Beliefs, series: int) -> "Delta":
+        seen = beliefs.seen
+        facts, notices = seen.facts.get(series, ()), seen.histories.by_series.get(series, ())
+        return cls(series, seen.changed_at(series), facts, notices, seen.histories.ledgers.get(series, BLANK))
+
+    @property
+    def statements(self) -> list[Statement]:
+        return [statement for fact in self.facts for statement in fact.statements]
+
+    @property
+    def sent(self) -> list[Notice]:
+        """The notices that the log has an event for. The others are the inventory's."""
+        return [notice for notice in self.notices if notice.sent_ts is not None]
+
+    @property
+    def cited(self) -> set[int]:
+        return {one.position for one in self.statements} | {notice.position for notice in self.sent}
+
+    @property
+    def rank(self) -> tuple[float, ...]:
+        if self.notices:
+            newest = max(notice.position for notice in self.notices)
+            return newest, len(self.notices), sum(len(notice.failing) for notice in self.notices)
+        newest_stated = max(((one.ts, one.position) for one in self.statements), default=None)
+        return (*newest_stated, len(self.facts)) if newest_stated else ()
+
+
+class Logged(NamedTuple):
+    key: Key | None
+    dates: tuple[float, ...]
+    """The `ts` that a belief may give it: its arrival's, its own, or none if it was converted."""
+    value: float
+    version: str | None
+
+
+_NO_EVENT = Logged(None, (), math.nan, None)
+
+
+@dataclass
+class Excerpt:
+    """The events at some positions, as the log has them up to `prefix`, and what has been retracted."""
+
+    world: World
+    prefix: int
+    retractions: Sequence[Retraction]
+    events: dict[int, Logged] = field(default_factory=dict)
+
+    def lacks(self, positions: Iterable[int]) -> list[int]:
+        return sorted(at for at in positions if 0 < at <= self.prefix and at not in self.events)
+
+    def add(self, entry: Entry, positions: Iterable[int]) -> None:
+        """Notes those of the positions that the entry holds."""
+        held = [position for position in positions if entry.first <= position <= entry.last]
+        if entry.kind is not Kind.EVENTS or not held:
+            self.events.update(dict.fromkeys(held, _NO_EVENT))
+            return
+        samples, details = Samples.read([entry]), Frame(entry).details
+        for at in held:
+            row = at - entry.first
+            series, ts, value = (column.item(row) for column in samples.columns[1:])
+            detail = details.get(row) or Detail(row)
+            samples.annotate([row], detail.key[:1] if detail.key else ())
+            key = detail.key or self.world.catalog.keys_of(np.array([series]))[0]
+            self.events[at] = Logged(key, (entry.time, ts, -math.inf), value, samples.version_at(row))
+
+    def event(self, series: int, position: int) -> Logged:
+        """One that matches nothing, unless the position holds an event of this series that still stands.
+
+        Names are compared, since the event may have come before its subject joined the inventory.
+        """
+        event, (key,) = self.events.get(position, _NO_EVENT), self.world.catalog.keys_of(np.array([series]))
+        if not (key and event.key) or any(
+            retraction.takes(series, position) for retraction in self.retractions
+        ):
+            return _NO_EVENT
+        first = 1 if self.world.is_deploy[series] else 0  # Notices outlast a new name for their signal.
+        same = any(
+            all(part in (None, name) for part, name in zip(its[first:], event.key[first:], strict=True))
+            for its in spellings(key, self.world)
+        )
+        return event if same else _NO_EVENT
+
+
+def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
+    """The inventory's versions, and what was failing before a deploy, are taken on the peer's word. The gate
+    checks both itself."""
+    statements = delta.statements
+    for one in statements:
+        event = excerpt.event(delta.series, one.position)
+        if one.ts not in event.dates or one.value != event.value:
+            return False
+    for notice in delta.sent:
+        event = excerpt.event(delta.series, notice.position)
+        if notice.ts not in event.dates or notice.version != event.version:
+            return False
+    is_deploy = bool(excerpt.world.is_deploy[delta.series])
+    orders = [[one.ts for one in fact.statements] for fact in delta.facts] + [
+        [one.ts for one in delta.notices]
+    ]
+    return not (statements if is_deploy else delta.notices) and all(
+        times == sorted(times) for times in orders
+    )
+
+
+class Outcome(enum.Enum):
+    UNCHECKED = enum.auto()
+    """The log could not be read in time, or the series has changed meanwhile."""
+    KEPT = enum.auto()
+    REJECTED = enum.auto()
+    GRAFTED = enum.auto()
+    DROPPED = enum.auto()
+    """The log refutes ours, and the peer has nothing better."""
+
+
+def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> Outcome:
+    """Settles one disagreement, for beliefs that have reached `position`. Our side is checked as well."""
+    ours = Delta.of(beliefs, theirs.series)
+    if excerpt.world is not beliefs.world or not beliefs.world.present[theirs.series]:
+        return Outcome.UNCHECKED
+    if excerpt.lacks(ours.cited | theirs.cited) or max(theirs.changed_at, ours.changed_at) > position:
+        return Outcome.UNCHECKED
+    if max(ours.cited, default=0) > excerpt.prefix:
+        return Outcome.UNCHECKED
+    sound = not any(fact.in_doubt for fact in theirs.facts) and is_borne_out(theirs, excerpt)
+    ours_sound = is_borne_out(ours, excerpt)
+    if sound and theirs.rank > (ours.rank if ours_sound else ()):
+        _install(beliefs, theirs)
+        return Outcome.GRAFTED
+    if not ours_sound:
+        _install(beliefs, Delta(ours.series, 0))
+        return Outcome.DROPPED
+    return Outcome.KEPT if sound else Outcome.REJECTED
+
+
+def _install(beliefs: Beliefs, delta: Delta) -> None:
+    series, seen = delta.series, beliefs.seen
+    seen.facts.pop(series, None)
+    seen.histories.forget(series)
+    if delta.notices:
+        seen.histories.by_series[series] = delta.notices
+        seen.histories.put(series, delta.ledger)
+    elif delta.statements:
+        seen.set_facts(series, delta.facts, delta.changed_at)
+    seen.note(series, delta.changed_at)

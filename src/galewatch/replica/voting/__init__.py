@@ -1,0 +1,1 @@
+"""When replicas call the reasoner, and which votes they report. It does no IO."""

@@ -1,0 +1,70 @@
+"""What a call asks the reasoner, and the proposal that its conclusion makes."""
+
+from msgspec.structs import replace
+
+from galewatch.evidence.premises import Standing
+from galewatch.gate.records import Proposal
+from galewatch.gate.state.roster import replica_name
+from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.beliefs.outcomes import Outcomes
+from galewatch.replica.causes.suspects import Survey
+from galewatch.replica.lineage import Recent
+from galewatch.replica.reasoner import Conclusion, Question
+from galewatch.replica.voting.stance import Stance
+
+
+class Questions:
+    def __init__(self, zone: int) -> None:
+        self._zone, self._count, self.outcomes = zone, 0, Outcomes()
+
+    def pose(
+        self,
+        beliefs: Beliefs,
+        stance: Stance,
+        survey: Survey,
+        prefix: int,
+        time: float,
+        standing: Standing | None,
+    ) -> Question:
+        """Given the target's `standing`, it adds recent values and what earlier actions achieved."""
+        (need, second), world = stance.seat, beliefs.world
+        known, readings = beliefs.about(need) + survey.beliefs, tuple[Recent, ...]()
+        if standing is not None:
+            readings, stance.sampled_at = beliefs.recent(need)
+            known += self.outcomes.beliefs(need, standing, time)
+        self._count += 1
+        return Question(
+            replica_name(second or world.owner(need), self._zone),
+            stance.seat,
+            world.policy.actions[need.kind],
+            stance.plan.params,
+            known,
+            prefix,
+            time,
+            self._count,
+            suspects=survey.suspects,
+            readings=readings,
+        )
+
+
+def proposal_of(beliefs: Beliefs, stance: Stance, question: Question, conclusion: Conclusion) -> Proposal:
+    return Proposal(
+        need=question.need,
+        call=f"{question.reasoned_at}.{question.number}",
+        act=conclusion.act,
+        params=conclusion.params,
+        reasoned_at=question.reasoned_at,
+        began=question.began,
+        after=stance.after,
+        round=0,
+        summary=conclusion.summary,
+        trace=conclusion.trace,
+        lineage=beliefs.weigher.reasons(question.beliefs),
+        cause=conclusion.cause,
+    )
+
+
+def reuse(beliefs: Beliefs, stance: Stance, survey: Survey, finding: Proposal) -> Proposal:
+    """Another need's no, with this one's own lineage."""
+    lineage = beliefs.weigher.reasons(beliefs.about(stance.seat.need) + survey.beliefs)
+    return replace(finding, shared=True, params=stance.plan.params, trace=[], lineage=lineage)

@@ -1,0 +1,44 @@
+"""One replica's position on one need.
+
+    waiting ──its turn──▶ asking ──a conclusion──▶ held ──guilt is knowable──▶ told
+
+It may be withdrawn at any point. A replica that is asked again keeps its last proposal meanwhile.
+"""
+
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+
+from galewatch.evidence.premises import Plan
+from galewatch.gate.records import Proposal
+from galewatch.replica.causes.suspects import Survey
+from galewatch.replica.reasoner import Question, Seat
+
+
+@dataclass
+class Stance:
+    """It lasts for as long as the action and its episode stay the same."""
+
+    seat: Seat
+    plan: Plan
+    after: int
+    owner: str
+    """The need's group. The gate drops the votes of a group that has lost its seat."""
+    asking: Question | None = None
+    proposal: Proposal | None = None
+    is_held: bool = False
+    """Its proposal has yet to be put in a report."""
+    is_told: bool = False
+    """The gate may have a vote of it, which would have to be withdrawn."""
+    holds: bool = False
+    """Whether the premises held at the last recheck."""
+    survey: Survey | None = None
+    survey_at: float = 0.0
+    """When the next is due."""
+    bearing: Hashable = None
+    """That of the survey behind its call and its proposal."""
+    sampled_at: list[int] = field(default_factory=list)
+
+    @property
+    def abstains(self) -> bool:
+        """The reasoner said yes to a rollback, although the replica's own survey names another cause."""
+        return bool(self.proposal and self.proposal.act and self.bearing is not None)

@@ -1,0 +1,471 @@
+"""When a worker's replicas reason, and what they tell the gate. No IO: updates in, calls and reports out.
+
+Invariants:
+- A replica has at most one call in flight for a need, and every proposal is one finished call. A no that
+  blames an outage may reuse the call of another need (`findings.py`).
+- A report's prefix is never ahead of the recheck: before it names a position, every proposal whose grounds
+  changed up to that position has been withdrawn, in that report or an earlier one.
+
+A replica reasons about a rollback at once, but holds its vote whenever guilt is not knowable, and withdraws
+it if its survey of other causes comes to say something else. A yes that its own survey contradicts is never
+cast.
+
+Replicas reason ahead of the slot when they can (`foresight.py`), and only as many as it takes (`turns.py`).
+"""
+
+import math
+from collections.abc import Callable, Container
+
+from msgspec.structs import replace
+
+from galewatch.evidence import premises
+from galewatch.evidence.deploys import backlog
+from galewatch.evidence.deploys.releases import Standard
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.premises import Plan, Standing
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate import api
+from galewatch.gate.records import Proposal, Report
+from galewatch.gate.support import VOTE_LASTS_S
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need, World, split_key, target_key
+from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, Pace
+from galewatch.replica.causes.suspects import Survey
+from galewatch.replica.reasoner import Conclusion, Question, Seat
+from galewatch.replica.voting import turns
+from galewatch.replica.voting.alarms import Alarms
+from galewatch.replica.voting.findings import Findings, Vigil, implicated
+from galewatch.replica.voting.head_starts import HeadStarts
+from galewatch.replica.voting.load import LoadMeter
+from galewatch.replica.voting.options import Options
+from galewatch.replica.voting.outbox import Outbox
+from galewatch.replica.voting.questions import Questions, proposal_of, reuse
+from galewatch.replica.voting.stance import Stance
+
+REPORT_BUSY_S = 0.1
+"""Between reports while one of this worker's slots is open."""
+REPORT_IDLE_S = 0.5
+RENEW_AFTER_S = VOTE_LASTS_S - 15
+"""Leaves time for the next call before a vote lapses."""
+LOOK_AGAIN_S = 0.5
+"""For a need that waits only for more samples of the same, of which the fold says nothing."""
+BLAME_WITHIN_S = 8.0
+
+_UNTOUCHED, _DEFAULTS = Standing(), Options()
+
+
+class Stances:
+    def __init__(self, zone: int, options: Options = _DEFAULTS) -> None:
+        self.options, self.is_detailed = options, False
+        """The second is for a reasoner that reads values, texts and what earlier actions achieved."""
+        self._zone, self.groups, self.beliefs = zone, set[str](), Beliefs(World.empty(), zone)
+        self.on_edit: Callable[[World, Touched | None], None] = lambda world, touched: None
+        """Called with the world after each patch, and with no `Touched` whenever it has been replaced."""
+        self._load, self._findings, self._vigil = LoadMeter(), Findings(), Vigil()
+        self._pace, self._alarms, self._outbox, self._questions = Pace(), Alarms(), Outbox(), Questions(zone)
+        self._awaiting: set[Need] = set()
+        """Needs whose surveys wait for other workers' summaries."""
+        self._is_unanswered = False
+        self._head_starts = HeadStarts()
+        self._stances: dict[Seat, Stance] = {}
+        self._seconds: dict[Need, str] = {}
+        """The group of each stance that is not the need's owner's."""
+        self._standings: dict[str, Standing] = {}
+        self._shadow_standings: dict[str, dict[str, Standing]] = {}
+        self._unheeded: dict[str, tuple[Standard, ...]] = {}
+        self._asked: dict[Need, tuple[api.Question, float]] = {}
+        """What the gate last said of a need, and when."""
+        self._open: set[Need] = set()
+        self.prefix, self._time = 0, 0.0
+        self.index = 0
+        """Of the entry that ends the prefix."""
+        self.urgent = False
+        """Whether the gate is waiting for something that the next report will say."""
+        self.calls: dict[Seat, Question | None] = {}
+        """For the driver to take: calls to start, each replacing any in flight, or None to cancel only."""
+
+    @property
+    def report_every_s(self) -> float:
+        return REPORT_BUSY_S if self._open else REPORT_IDLE_S
+
+    @property
+    def wakes_at(self) -> float:
+        """The log time at which a replica's turn next comes, even if nothing else happens."""
+        if self._pace.has_queued:
+            return self._time
+        return min(math.inf if self._alarms.is_quiet else self._vigil.wakes_at, self._alarms.next_at)
+
+    @property
+    def _world(self) -> World:
+        return self.beliefs.world
+
+    def start_from(self, opening: api.Opening) -> None:
+        """Takes a new session's beliefs. Stances that these still bear out are kept."""
+        old, earlier, self.groups = self._world, self.beliefs.surroundings, set(opening.groups)
+        self.beliefs = Beliefs(World.unpack(opening.world), self._zone)
+        self.beliefs.restore(opening.observed, earlier)
+        self._follow_policy(old)
+        self._standings, self._asked, self._open, self._vigil = {}, {}, set(), Vigil()
+        self._shadow_standings, self._outbox.proposals = {}, {}
+        for stance in self._stances.values():  # The gate has none of this session's votes.
+            stance.is_held, stance.survey_at = stance.proposal is not None, 0.0
+        self.absorb(opening.update)
+        self.urgent = True
+
+    def reconsider(self, kinds: Container[str] | None = None) -> None:
+        """Takes back what was concluded about these kinds of action, or about all."""
+        for seat in [seat for seat in self._stances if kinds is None or seat.need.kind in kinds]:
+            self._withdraw(seat)
+            self.beliefs.stirred.add(seat.need)
+            self.urgent = True
+        self._findings = Findings() if kinds is None or kinds else self._findings
+
+    def _follow_policy(self, old: World) -> None:
+        world = self._world
+        self.reconsider(world.changed_kinds(old))
+        self.beliefs.stirred.update(self._asked, (seat.need for seat in self._stances))
+        for key in [*self._standings, *self._shadow_standings]:
+            self.beliefs.stirred.update(world.needs_on(*split_key(key)))
+        self.on_edit(world, None)
+
+    def _follow_patch(self, touched: Touched) -> None:
+        """A need that nobody has had a thought about waits until its evidence moves, or the gate asks."""
+        world = self._world
+        for of, target in touched.targets:
+            if target not in world.targets[of]:
+                self._standings.pop(target_key(of, target), None)
+                self._shadow_standings.pop(target_key(of, target), None)
+                self._vigil.follow(target_key(of, target), None)
+            elif (key := target_key(of, target)) in self._standings or key in self._shadow_standings:
+                self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
+        for need in world.needs_on_all(touched.targets):
+            if need in self._asked or need in self._seconds or Seat(need) in self._stances:
+                self.beliefs.stirred.add(need)
+                if not world.knows(need):
+                    self._drop(need)
+        self.on_edit(world, touched)
+
+    def _follow_retraction(self, retraction: Retraction) -> None:
+        world, self._findings = self._world, Findings()
+        for need in sorted(
+            {need for one in retraction.series if world.present[one] for need in world.needs_reading(one)}
+        ):
+            for seat in self._held(need):
+                self._withdraw(seat)
+            self.beliefs.stirred.add(need)
+            self.urgent |= need in self._open
+
+    def absorb(self, update: api.Update, events: list[Samples] | None = None) -> None:
+        """`events` are the update's, if they came apart from it."""
+        stirred, self.beliefs.surroundings.is_summarising = self.beliefs.stirred, self.options.summaries
+        runs = list(map(Samples.unpack, update.samples)) if events is None else events
+        for change in self.beliefs.absorb(runs, update.edits):
+            if isinstance(change, World):
+                self._follow_policy(change)
+            elif isinstance(change, Touched):
+                self._follow_patch(change)
+            else:
+                self._follow_retraction(change)
+        for samples in runs:
+            self._load.count(samples)
+        if update.groups is not None:
+            self.groups = set(update.groups)
+        is_partial = self.options.grafting and len(self.groups) < len(self._world.groups)
+        self.beliefs.surroundings.read_only(self.groups if is_partial else None)
+        self.index = update.index
+        self.prefix, self._time = update.position, update.time
+        self.beliefs.catch_up(update.time, update.position)
+        if update.unheeded is not None and update.unheeded != self._unheeded:
+            self._unheeded = update.unheeded
+            stirred.update(self._asked, (seat.need for seat in self._stances))
+        for key, standing in update.standings.items():
+            self._shadow_standings.pop(key, None)
+            if shadows := update.shadow_standings.get(key):
+                self._shadow_standings[key] = shadows
+            self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
+            if self.is_detailed:
+                self._questions.outcomes.follow(
+                    split_key(key)[1], self._standings.get(key, _UNTOUCHED), standing
+                )
+            self._standings[key] = standing
+            if standing == _UNTOUCHED:
+                del self._standings[key]
+            stirred.update(self._world.needs_on(*split_key(key)))
+        for question in update.questions:
+            self._asked[question.need] = question, self._time
+            if question == api.Question(question.need):
+                del self._asked[question.need]
+            (self._open.add if question.open else self._open.discard)(question.need)
+            stirred.add(question.need)
+        if self._alarms.advance(self._time, bool(runs or update.edits), stirred):
+            self._findings.sweep(self._time, self._is_asking)
+            self._questions.outcomes.judge(self.beliefs.seen)
+        self._look_for_recoveries()
+        stirred.update(self._pace.advance(self._time))
+        self.recheck()
+
+    def recheck(self) -> None:
+        """Looks again at every need that has been stirred."""
+        stirred = sorted(self.beliefs.stirred)
+        self.beliefs.stirred.clear()
+        for need in stirred:
+            self._alarms.cancel(need)
+            if not self._world.knows(need):
+                self._drop(need)
+                continue
+            if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
+                continue
+            backlog.hurry_if_failing(need, self.beliefs.seen)
+            seats = self._seats(need)
+            for seat in self._held(need):
+                if seat not in seats:
+                    self._withdraw(seat)
+            if seats:
+                self._recheck(need, seats)
+
+    def _can_wait(self, need: Need) -> bool:
+        """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
+        is_asked = need in self._asked and not self._asked[need][0].parked
+        if is_asked or need in self._seconds or Seat(need) in self._stances:
+            return False
+        return backlog.follows_a_deploy(need, self.beliefs.seen)
+
+    def _seats(self, need: Need) -> list[Seat]:
+        owner, *seconds = self._world.deciders(need)
+        seats = [Seat(need)] if owner in self.groups else []
+        return seats + [Seat(need, group) for group in seconds if group in self.groups]
+
+    def _held(self, need: Need) -> list[Seat]:
+        """The seats on which it may have a stance, whatever it is entitled to now."""
+        return [Seat(need), Seat(need, self._seconds[need])] if need in self._seconds else [Seat(need)]
+
+    def _drop(self, need: Need) -> None:
+        """Its target or its kind has gone."""
+        for seat in self._held(need):
+            self._withdraw(seat)
+        self._asked.pop(need, None)
+        self._open.discard(need)
+
+    def _standing(self, need: Need) -> Standing:
+        key = self._world.key_of(need)
+        standing = self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
+        return replace(standing, unheeded=its) if (its := self._unheeded.get(need.kind)) else standing
+
+    def _recheck(self, need: Need, seats: list[Seat]) -> None:
+        standing = self._standing(need)
+        found = self._prospect(need, standing)
+        if found is None:
+            for seat in seats:
+                self._withdraw(seat)
+            return
+        plan, began, outlook = found
+        for seat in seats:
+            if (stance := self._stances.get(seat)) and self._is_outdated(
+                stance, plan, standing, began, outlook
+            ):
+                self._withdraw(seat)
+            elif stance and (stance.is_held or not outlook.asked.parked):
+                # The report that shows the premises to hold may decide, so the vote must be current by then.
+                is_urgent, stance.holds = outlook.holds and not stance.holds, outlook.holds
+                self._review(stance, is_urgent)
+            stance = self._stances.get(seat) or Stance(
+                seat, plan, standing.settled_at, self._world.owner(need)
+            )
+            stance.holds = outlook.holds
+            self.urgent |= outlook.holds and stance.is_told and not outlook.asked.parked
+            if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
+                self._ask(stance)
+
+    def _prospect(self, need: Need, standing: Standing) -> tuple[Plan, int, turns.Outlook] | None:
+        """The action, where its episode began, and how pressing it is. None if it is not worth a call."""
+        seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
+        if standing.unfinished is not None:
+            return None
+        plan = premises.plan(need.kind, action, standing, premises.notices_for(need, seen), time)
+        if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
+            return None
+        found = premises.Premises(need, seen, time)
+        if symptoms := found.symptoms():
+            if not plan.is_shown_by(symptoms):
+                self._alarms.look_again(need, LOOK_AGAIN_S)
+                return None
+            due_s, began = 0.0, symptoms.began
+        elif found.awaits_proof():
+            self._alarms.look_again(need, LOOK_AGAIN_S)
+            return None
+        elif not self._alarms.is_quiet and (expected := self.beliefs.foresight.forecast(found)):
+            due_s, began = expected
+        else:
+            return None
+        asked, asked_at = self._asked.get(need) or (api.Question(need), time)
+        outlook = turns.Outlook(due_s, standing.free_at - time, symptoms is not None, asked, time - asked_at)
+        return plan, max(began, plan.deploy), outlook
+
+    def _is_outdated(
+        self, stance: Stance, plan: Plan, standing: Standing, began: int, outlook: turns.Outlook
+    ) -> bool:
+        """The forecast moves with each series that turns, so a call runs on until it is surely void."""
+        if not plan.is_same_as(stance.plan) or standing.settled_at != stance.after:
+            return True
+        if not stance.seat.second and stance.owner != self._world.owner(stance.seat.need):
+            return True
+        if stance.proposal:
+            return stance.proposal.reasoned_at < began and not stance.proposal.shared
+        return stance.asking is not None and outlook.holds and stance.asking.reasoned_at < began
+
+    def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
+        need, second = stance.seat
+        schedule = turns.SCHEDULES[self.options.calls]
+        wait_s, asked = turns.starts_in(schedule, need, self._zone, bool(second), outlook), outlook.asked
+        if stance.proposal is None:
+            return wait_s
+        if asked.mood == "dismissed" or asked.parked:
+            return None
+        if stance.proposal.round < asked.round and asked.mood != "settled":
+            return 0.0
+        return max(
+            stance.proposal.began + RENEW_AFTER_S - self._time, outlook.held_s - turns.HOLD_DOWN_LEAD_S
+        )
+
+    def _withdraw(self, seat: Seat) -> None:
+        if (old := self._stances.pop(seat, None)) is None:
+            return
+        if seat.second:
+            del self._seconds[seat.need]
+        if old.is_told:
+            self._outbox.withdraw(seat)
+        if old.asking:
+            self.calls[seat] = None
+
+    # Other causes
+
+    def _survey(self, stance: Stance, is_urgent: bool = False) -> Survey | None:
+        """Its survey, made again if that is due. None while it waits for its turn, or for summaries."""
+        need = stance.seat.need
+        if not (self.options.neighbours and self._world.policy.actions[need.kind].reverts_deploy_within_s):
+            return NOTHING_SUSPECTED
+        if stance.survey is None or is_urgent or self._time >= stance.survey_at:
+            # A vote that the gate has may decide at once, so that survey cannot be put off.
+            is_told = is_urgent and stance.is_told
+            if not (is_told or self._pace.admits(need, need in self._open, stance.is_held)):
+                stance.survey_at = 0.0
+                return None
+            if (survey := self.beliefs.surroundings.survey(need)) is None:
+                stance.survey_at = 0.0
+                self._awaiting.add(need)
+                return None
+            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._open)
+            stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
+        self._alarms.look_again(need, stance.survey_at - self._time)
+        if stance.survey.awaits_s and self._alarms.is_quiet:
+            self._alarms.is_time(need, max(stance.survey.awaits_s, stance.survey_at - self._time))
+        return stance.survey
+
+    def _review(self, stance: Stance, is_urgent: bool) -> None:
+        """Withdraws what new evidence bears on, and lets a vote go once guilt is knowable."""
+        if (survey := self._survey(stance, is_urgent)) is None:
+            if stance.seat.need in self._awaiting and (is_urgent or self._is_unanswered):
+                self._hold_back(stance)
+            return
+        if survey.bearing != stance.bearing and (stance.asking or stance.proposal):
+            # While witnesses are awaited a suspicion may pass, so a vote that nobody has heard of waits too.
+            if stance.is_told or not survey.awaits_s or survey.bearing is None:
+                self.urgent |= stance.is_told
+                self._withdraw(stance.seat)
+                self.beliefs.stirred.add(stance.seat.need)
+        elif (survey.awaits_s and stance.is_told) or stance.abstains:
+            self._hold_back(stance)
+        elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
+            stance.is_held, stance.is_told, self._outbox.proposals[stance.seat] = False, True, stance.proposal
+            self.urgent |= stance.seat.need in self._open
+
+    def _hold_back(self, stance: Stance) -> None:
+        """A yes does not stand while a witness is awaited. It is told again, with no new call."""
+        if stance.is_told and stance.proposal and stance.proposal.act:
+            self._outbox.withdraw(stance.seat)
+            stance.is_held, stance.is_told, self.urgent = True, False, True
+
+    def _may_wait(self, stance: Stance) -> bool:
+        """A yes waits for every witness. A no that names a cause is cast before the slot is escalated."""
+        need, proposal = stance.seat.need, stance.proposal
+        if proposal is None or proposal.cause is None or need not in self._open:
+            return True
+        return not self._alarms.is_time(need, self._asked[need][1] + BLAME_WITHIN_S - self._time)
+
+    def fetched(self, is_unanswered: bool = False) -> None:
+        """Other workers have been asked for summaries. For some, perhaps, none answered."""
+        self._is_unanswered = is_unanswered
+        self.beliefs.stirred.update(self._awaiting)
+        self._awaiting.clear()
+        self.recheck()
+
+    def _is_asking(self, seat: Seat) -> bool:
+        return seat in self._stances and self._stances[seat].asking is not None
+
+    def _look_for_recoveries(self) -> None:
+        for recovery in self._vigil.look(self._time, self.beliefs.surroundings.is_over):
+            self._outbox.recoveries[recovery.culprit], self.urgent = recovery, True
+            self._findings.forget(recovery.culprit)
+
+    # Calls
+
+    def _ask(self, stance: Stance) -> None:
+        need, second = seat = stance.seat
+        self._stances[seat] = stance
+        if second:
+            self._seconds[need] = second
+        if (survey := self._survey(stance)) is None:
+            return
+        stance.bearing = survey.bearing
+        if culprit := implicated(survey.suspects):
+            if finding := self._findings.shared(culprit, self._time):
+                self._propose(stance, reuse(self.beliefs, stance, survey, finding))
+                return
+            if self._findings.must_wait(culprit, seat, self._is_asking):
+                self._alarms.is_time(need, LOOK_AGAIN_S)
+                return
+        standing = self._standing(need) if self.is_detailed else None
+        stance.asking = self.calls[seat] = self._questions.pose(
+            self.beliefs, stance, survey, self.prefix, self._time, standing
+        )
+
+    def sampled_at(self, question: Question) -> list[int]:
+        """The positions of the samples in a detailed question, newest first."""
+        return self._stances[question.seat].sampled_at if question.seat in self._stances else []
+
+    def conclude(self, question: Question, conclusion: Conclusion | None) -> None:
+        """A call has ended. It counts only if it has a conclusion, and every recheck has left it standing."""
+        stance, need = self._stances.get(question.seat), question.need
+        if stance is None or stance.asking is not question:
+            return
+        stance.asking = None
+        self.beliefs.stirred.add(need)
+        if conclusion is None:
+            return
+        proposal = proposal_of(self.beliefs, stance, question, conclusion)
+        if culprit := implicated(question.suspects):
+            self._findings.answered(culprit, proposal)
+        self._propose(stance, proposal)
+
+    def _propose(self, stance: Stance, answer: Proposal) -> None:
+        need, second = stance.seat
+        stance.is_held, stance.proposal = (
+            True,
+            replace(
+                answer,
+                need=need,
+                second=second,
+                after=stance.after,
+                dated_from=max(stance.plan.dated_from, 0.0),
+                round=self._asked[need][0].round if need in self._asked else 0,
+            ),
+        )
+        self._review(stance, is_urgent=answer.act and stance.holds)  # It may be the vote that decides.
+
+    def report(self, worker: str, session: str, seq: int) -> Report:
+        """The driver sends each report until it commits, and only then asks for the next."""
+        loads = self._load.take(self._world, self.groups, self._time)
+        report = self._outbox.report(worker, session, seq, self.prefix, loads)
+        self.urgent = bool(self._outbox.proposals)
+        return report

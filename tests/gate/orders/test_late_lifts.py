@@ -1,0 +1,89 @@
+"""An order that lifts a switch names what its sender saw, and lifts nothing that came after that."""
+
+import pytest
+
+from galewatch.gate import records
+from galewatch.gate.gate import Gate
+from galewatch.gate.state import controls
+
+SWITCHES = {
+    "stop": records.Stop,
+    "hold": lambda on, **signed: records.Hold("host", "h5", on, **signed),
+    "mode": lambda on, **signed: records.SetMode("drain_host", "shadow" if on else "live", **signed),
+}
+each_switch = pytest.mark.parametrize("order", SWITCHES.values(), ids=SWITCHES)
+
+
+def bare(rig):
+    """What a gateway fills in for a request with no prefix."""
+    return {"prefix": rig.head, "saw": "nothing"}
+
+
+@each_switch
+@pytest.mark.parametrize("wait_s", [0, 86_400])
+def test_only_a_switchs_first_order_can_be_lifted_with_no_prefix(rig, order, wait_s):
+    rig.record(order(True, author="ann"))
+    assert rig.record(order(False, **bare(rig))).error is None
+    rig.wait(wait_s)
+    rig.record(order(True, author="ann"))
+    set_at, rig.gate = rig.head, Gate(rig.gate.checkpoint())
+    refused = rig.record(order(False, key="k", **bare(rig)))
+    assert (refused.error, refused.prefix) == ("stale", set_at)
+    assert rig.record(order(False, key="k", prefix=refused.prefix, saw="prefix")).error is None
+    assert rig.record(order(False, key="k", **bare(rig))) == refused
+
+
+@each_switch
+@pytest.mark.parametrize(("reason", "error"), [("first", None), ("second", "stale")])
+def test_a_different_order_on_top_of_another_needs_a_prefix_too(rig, order, reason, error):
+    for one in "first", reason:
+        rig.record(order(True, author="ann", reason=one))
+    assert rig.record(order(False, **bare(rig))).error == error
+
+
+def test_a_mode_that_lifts_nothing_needs_no_prefix(rig):
+    for mode in "shadow", "live", "approve":
+        assert rig.record(records.SetMode("drain_host", mode, **bare(rig))).error is None
+
+
+def test_once_too_many_switches_have_been_reused_every_lift_needs_a_prefix(rig, monkeypatch):
+    monkeypatch.setattr(controls, "REUSED_MAX", 2)
+    errors = []
+    for host in "h1", "h2", "h3":
+        rig.record(records.Hold("host", host, True))
+        errors.append(rig.record(records.Hold("host", host, False, **bare(rig))).error)
+    assert errors == [None, None, "stale"]
+
+
+@each_switch
+def test_a_prefix_from_before_a_recovery_lifts_nothing(rig, order):
+    rig.record(order(True, author="ann"))
+    saw = rig.head
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    refused = rig.record(order(False, prefix=saw, saw="prefix"))
+    assert refused.error == "stale"
+    rig.wait(60)
+    assert rig.record(order(False, prefix=refused.prefix, saw="prefix")).error is None
+
+
+@each_switch
+@pytest.mark.parametrize(
+    ("saw", "age_s", "error"), [("prefix", 3, "stale"), ("prefix", 1, None), ("generation", 3, None)]
+)
+def test_a_position_that_a_recovered_log_reached_again_counts_only_if_new_or_of_that_generation(
+    rig, order, saw, age_s, error
+):
+    rig.record(order(True, author="ann"))
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    rig.wait(1)
+    prefix = rig.head
+    rig.wait(0)
+    rig.wait(age_s)
+    assert rig.record(order(False, prefix=prefix, saw=saw)).error == error
+
+
+def test_a_persons_action_on_a_prefix_from_before_a_recovery_is_stale(rig):
+    saw = rig.head
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    rig.record(records.Stop(False, prefix=rig.head))
+    assert rig.record(records.Request("drain_host", "h5", saw, key="k", author="ann")).error == "stale"

@@ -1,0 +1,142 @@
+"""A replica votes on a rollback only when it has heard its witnesses. Its peers are in this process."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.cluster.config import Machine
+from galewatch.errors import Unavailable
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate.dealer.opening import opening
+from galewatch.replica.reasoner import Conclusion
+from galewatch.replica.repair import exchange
+from galewatch.replica.server.peers import Peers
+from galewatch.replica.voting.stances import Stances
+from tests.replica.causes.test_causes import USERS, Shop, over_the_wire
+from tests.replica.outages import alerts
+
+
+class Peer:
+    """The link to a worker. With None, it is dead."""
+
+    def __init__(self, stances):
+        self.stances = stances
+
+    async def call(self, _method, wanted, _timeout_s):
+        if self.stances is None:
+            raise Unavailable("refused")
+        return over_the_wire(exchange.offer(self.stances.beliefs, self.stances.prefix, wanted))
+
+
+@pytest.fixture
+def shop():
+    """Its own replicas never end a call, so nothing is decided."""
+    shop = Shop()
+    shop._reasoner.think = lambda question: (1000, None)
+    return shop
+
+
+def peers_of(by_zone):
+    """For a worker of zone 0."""
+    site = SimpleNamespace(machine=Machine("me", "", 0, 0, False))
+    peers = Peers(site, None, None)
+    peers._links = {Machine(f"p{zone}", "", 0, zone, False): Peer(one) for zone, one in by_zone.items()}
+    return peers
+
+
+def worker(shop, *groups, peers=None):
+    """One that starts now, and follows the shop with the events of these groups."""
+    stances, gate = Stances(0), shop._gate
+    mask = gate.world.series_read_by(groups) | gate.world.is_deploy
+    start = opening(gate, shop._replicas["n1"][0])
+    start = replace(start, groups=list(groups), observed=gate.seen.save(mask))
+    if peers:
+        peers.begin_session(stances, start.groups)
+    stances.start_from(replace(start, update=replace(start.update, groups=None)))
+    absorb = shop.stances().absorb
+
+    def also(update):
+        absorb(update)
+        runs = [run.select(mask[run.series]) for run in map(Samples.unpack, update.samples)]
+        if stances.options.summaries:
+            stances.absorb(replace(update, groups=None), [run for run in runs if len(run.series)])
+
+    shop.stances().absorb = also
+    return stances
+
+
+def fetch(stances, by_zone):
+    for _ in range(3):
+        if stances.beliefs.surroundings.wants_summaries:
+            asyncio.run(peers_of(by_zone).fetch_wanted(stances))
+
+
+def implicated(stances):
+    """For each call that it has begun."""
+    return [[str(one.cause) for one in its.suspects if one.is_implicated] for its in stances.calls.values()]
+
+
+@pytest.mark.parametrize("mate", ["dead", "frozen", "of other groups"])
+def test_it_abstains_until_another_zone_answers_for_what_its_own_cannot(shop, mate):
+    ours = worker(shop, "shop")
+    mates = {"dead": None, "frozen": worker(shop, "rest"), "of other groups": worker(shop, "shop")}
+    mates["frozen"].options = replace(ours.options, summaries=False)
+    shop.deploy("user0")
+    shop.run(4, failing=["db", *USERS])
+    fetch(ours, {0: mates[mate]})
+    assert implicated(ours) == []
+    fetch(ours, {0: mates[mate], 1: None, 3: shop.stances(4)})
+    assert implicated(ours) == [["the dependency db"]]
+
+
+def test_it_hears_of_alerts_in_its_zone_mates_groups():
+    shop = Shop(samples=1)
+    shop._reasoner.think = lambda question: (1000, None)
+    ours, mate = worker(shop, "shop"), worker(shop, "rest")
+    shop.names.remove("db")
+    shop.run(1)
+    for one in ours, mate:
+        one.beliefs.surroundings.summaries.forget(shop.series("db"))
+    shop.deploy("user0")
+    mate.beliefs.seen.fold(alerts(shop.series("db"), shop.position, shop.time))
+    shop.run(4, failing=["user0"])
+    fetch(ours, {0: mate})
+    assert implicated(ours) == [["the dependency db"]]
+
+
+def test_a_yes_is_taken_back_while_its_witnesses_cannot_be_heard_and_needs_no_new_call(shop):
+    ours, mate = worker(shop, "shop"), worker(shop, "rest")
+    shop.deploy("user0")
+
+    def report_after(seconds, by_zone):
+        for _ in range(seconds):
+            shop.run(1, failing=["user0"])
+            fetch(ours, by_zone)
+        report = ours.report("me", "s", 1)
+        return len(report.proposals), len(report.withdrawals)
+
+    report_after(4, {0: mate})
+    (question,) = ours.calls.values()
+    ours.conclude(question, Conclusion(True, question.params, "", []))
+    assert report_after(1, {0: mate}) == (1, 0)
+    assert report_after(3, {0: None}) == (0, 1)
+    assert report_after(1, {0: mate}) == (1, 0)
+    assert list(ours.calls.values()) == [question]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "votes"), [(0, 0, False), (0, 1, False), (0, 2, True), (1, 0, True), (1, 3, True)]
+)
+def test_a_new_worker_abstains_until_it_has_what_others_have_learnt(shop, old, new, votes):
+    shop.deploy("user0")
+    shop.run(4, failing=["user0"])
+    others = [worker(shop, "shop", "rest", peers=peers_of({})) for _ in range(new)]
+    peers = peers_of(dict(zip((2, 3, 4, 1), [*others, *[shop.stances(2)] * old], strict=False)))
+    ours = worker(shop, "shop", "rest", peers=peers)
+    shop.run(1, failing=["user0"])
+    assert not ours.calls
+    asyncio.run(peers.catch_up(ours))
+    assert bool(ours.calls) == votes
+    assert (ours.beliefs.surroundings.summaries.rows["learnt"][shop.series("db")] > 15).all() == bool(old)
