@@ -1,0 +1,20 @@
+"""Where a round ends. Gates decide, mark and seal only there, so the log alone says when that is.
+
+Events and routine records leave a round open, and the leader ends it with a tick. Any other record is an
+order. It ends its own round, because a log on full disks takes a stop and no tick.
+"""
+
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.orders import record_type
+
+_ROUTINE = frozenset({b"report", b"join", b"claim", b"result", b"steps", b"change", b"paged"})
+
+
+def is_routine(kind: Kind, payload: bytes) -> bool:
+    """Whether an entry of this kind and payload can wait for a tick."""
+    return kind == Kind.EVENTS or (kind == Kind.RECORD and record_type(payload) in _ROUTINE)
+
+
+def ends_round(entry: Entry) -> bool:
+    """An entry with no position, such as a mark or a repeated batch, neither ends a round nor opens one."""
+    return entry.count > 0 and not is_routine(entry.kind, entry.payload)
