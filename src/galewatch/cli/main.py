@@ -18,7 +18,7 @@ COMMANDS = {
         "init": ("init:init", "Write a new cluster's configuration and secrets."),
         "up": ("machines:up", "Run every machine of a cluster on this one."),
         "node": ("machines:node", "Run one machine's processes."),
-        "demo": ("demo:demo", "Watch five machines handle a fleet, and lose their leader."),
+        "demo": ("lab.demo:demo", "Watch five machines handle a fleet, and lose their leader."),
         "backup": ("recover:backup", "Copy a log member's data as it is at one moment."),
         "recover": ("recover:recover", "Make a working cluster from the disks that are left."),
         "machine": ("grow:app", "Add, remove and replace machines, and bundle or renew their keys."),
@@ -50,12 +50,12 @@ COMMANDS = {
         "token": ("orders:tokens", "Create, list and revoke bearer tokens."),
     },
     "Test": {
-        "bench": ("bench:bench", "Drive a cluster with a simulated fleet, and time it."),
-        "bench-inventory": ("bench:bench_inventory", "Print the simulated fleet's inventory."),
-        "bench-report": ("bench:bench_report", "Check a benchmark's record and print its figures."),
-        "chaos": ("chaos:chaos", "Run five machines under load while they fail."),
-        "check": ("check:check", "Judge a recorded run against every promise."),
-        "simulate": ("simulate:simulate", "Run the code on a simulated network, disk and clock."),
+        "bench": ("lab.bench:bench", "Drive a cluster with a simulated fleet, and time it."),
+        "bench-inventory": ("lab.bench:bench_inventory", "Print the simulated fleet's inventory."),
+        "bench-report": ("lab.bench:bench_report", "Check a benchmark's record and print its figures."),
+        "chaos": ("lab.chaos:chaos", "Run five machines under load while they fail."),
+        "check": ("lab.check:check", "Judge a recorded run against every promise."),
+        "simulate": ("lab.simulate:simulate", "Run the code on a simulated network, disk and clock."),
     },
 }
 """By panel of the help: each command's function or group in this package, and its line in the list."""
