@@ -273,3 +273,21 @@ def test_it_is_restored_while_the_gates_are_halted_too(rig):
     readings(rig, 50, 3)
     rig.record(records.Stop(False))
     assert is_vetoed(rig)
+
+
+def test_a_deploy_that_resets_its_condition_does_not_end_it_until_a_healthy_run():
+    rig = Rig(
+        policy_with(actions=["restart: {target: service, when: [{condition: service_errors, is: firing}]}"])
+    )
+    instances = len(rig.gate.world.topology["s4"].hosts)
+    rig.errors("s4", instances=instances)
+    rig.vote("restart", "s4")
+    rig.record(records.Approve(rig.last_act().id, False, author="ann"))
+    for version, value, stands in ("v2", 0.5, True), ("v3", 0, False):
+        rig.wait(1)
+        rig.send("deploy", None, service="s4", text=version)
+        assert is_vetoed(rig)
+        rig.wait(1)
+        rig.errors("s4", value, instances)
+        rig.wait(2)
+        assert is_vetoed(rig) == stands

@@ -24,9 +24,13 @@ from galewatch.gate.timers import NEVER
 
 
 def is_recovery(found: Premises, since: float | None = None) -> bool:
-    """A target with no instances shows no symptom, and no health either."""
+    """A target with no instances shows no symptom, and no health either. Nor does a deploy's reset."""
     if _is_plainly_present(found):
         return False
+    conditions = found.seen.world.policy.conditions
+    may_be_reset = any(conditions[premise.condition].reset_by_deploy for premise in found.action.when)
+    if since is None and may_be_reset and not found.notices:  # A deploy does end a rollback's episode.
+        since = LONG_AGO  # Any whole run will do, since a reset leaves none.
     has_gone = found.has_recovered() if since is None else found.has_gone(since)
     return has_gone and all(census.total for census in found.censuses)
 
