@@ -234,7 +234,7 @@ class Deploys:
                     continue
             holes = versions.holes_after(versions.before(replaced))
             if holes:
-                yield None, {False}
+                yield None, {False, True}  # The old version may have been failing where the hole began.
                 if any(self._surely_ran(service.id, hole) for hole in holes):
                     continue
             verdicts = {False}

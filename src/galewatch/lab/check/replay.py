@@ -361,7 +361,7 @@ class Replay:
                 not taken.by_operator
                 and world.ledger.of[taken.subject].counted[-1:] == [taken]
                 and world.epoch.subject_of(taken.action.kind, service)
-                and (latest := world.evidence.versions(service).latest).version == taken.action.params["to"]
+                and (latest := world.evidence.versions(service).newest).version == taken.action.params["to"]
                 and (episode := self.needs.episode(taken.action.kind, taken.subject))
                 and (
                     episode.onset < taken.position
