@@ -29,6 +29,7 @@ from galewatch.lab.fleet.random_policy import (
     random_inventory,
     random_patch,
     random_policy,
+    with_redundant_services,
     with_rival_causes,
 )
 from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
@@ -276,7 +277,15 @@ def overrule(cluster, random, vetoes):
 
 
 def rehearse(
-    seed, seconds=400, instances=False, labels=False, rivals=False, holes=False, blinks=False, bare=False
+    seed,
+    seconds=400,
+    instances=False,
+    labels=False,
+    rivals=False,
+    holes=False,
+    blinks=False,
+    bare=False,
+    redundant=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -285,6 +294,7 @@ def rehearse(
     With `rivals`, several kinds take a host out. People undo them, and retract the recoveries that follow.
     With `holes`, some deploy notices name no version. With `blinks`, hosts leave the inventory and return.
     With `bare`, people lift their orders without a prefix at first.
+    With `redundant`, some services need keep no host.
     """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
@@ -301,6 +311,7 @@ def rehearse(
         more = labelled(random, policy, inventory, (START, START + seconds))
         arrivals = sorted(arrivals + more, key=lambda arrival: arrival.time)
     inventory = with_instances(random, inventory) if instances else inventory
+    inventory = with_redundant_services(random, inventory) if redundant else inventory
     cluster = Recorded(policy, inventory, random)
     cluster.lifts_bare = bare
     rollouts, vetoes, absence = Rollouts(cluster, drawn_for, random), [], None

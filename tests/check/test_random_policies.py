@@ -1,6 +1,7 @@
 """The real gate and replicas, on random policies, as the checker judges them."""
 
 from collections import Counter
+from unittest import mock
 
 import pytest
 
@@ -43,3 +44,19 @@ def test_the_same_holds_with_labelled_series_and_retractions():
 )
 def test_seeds_on_which_the_gate_and_the_checker_once_disagreed(seed, instances):
     assert judge(rehearse(seed, instances=instances).record()).violations == []
+
+
+@pytest.mark.parametrize(
+    ("option", "seed", "rule", "check"),
+    [
+        ("rivals", 1, "gate.arbiter.rules.Rules._other_cause", "OTHER_CAUSE"),
+        ("rivals", 5, "gate.arbiter.vetoes.Vetoes.restore", "ADMISSIBLE"),
+        ("bare", 1, "gate.state.controls.Controls._restraint", "HELD"),
+        ("blinks", 5, "evidence.observations.Observations._keep_for_return", "LOOK_ALIKE"),
+        ("holes", 1, "evidence.deploys.deploys.Deploys.hole", "ADMISSIBLE"),
+    ],
+)
+def test_a_gate_that_lacks_one_rule_is_caught(option, seed, rule, check):
+    assert judge(rehearse(seed, **{option: True}).record()).violations == []
+    with mock.patch(f"galewatch.{rule}", return_value=None):
+        assert check in judge(rehearse(seed, **{option: True}).record()).broken
