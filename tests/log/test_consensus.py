@@ -101,7 +101,7 @@ def test_events_reach_two_followers_at_once_and_the_others_as_soon_as_they_are_n
     stage = Stage.running()
     stage.write()
     index = stage.answers[stage.submit(batches=[Batch(1)])].index
-    holders = [name for name in stage.cast[1:] if stage.members[name].store.durable_index == index]
+    holders = [name for name in stage.cast[1:] if stage.members[name].store.durable_index >= index]
     assert len(holders) == 2
     stage.frozen = set(holders)
     request = stage.submit(batches=[Batch(1)])

@@ -5,7 +5,9 @@ import functools
 import math
 import time
 
-from galewatch.log.entries import Appended, Batch, Head
+import pytest
+
+from galewatch.log.entries import Appended, Batch, Head, Kind
 from galewatch.log.messages import Accepted, Heartbeat
 from galewatch.log.server.batching import Door
 from galewatch.log.settings import Settings
@@ -22,7 +24,7 @@ def flowing():
     stage.run(1)
     for _ in range(3):
         index = stage.write(b"events", [Batch(1)]).index
-    quick = [name for name in stage.cast[1:] if stage.members[name].store.durable_index == index]
+    quick = [name for name in stage.cast[1:] if stage.members[name].store.durable_index >= index]
     assert len(quick) == 2
     return stage, quick, [name for name in stage.cast[1:] if name not in quick]
 
@@ -64,7 +66,7 @@ def test_entries_whose_sync_is_put_off_are_not_acknowledged():
     heard = overhear(stage)
     index = stage.write(b"events", [Batch(1)]).index
     stage.barrier()
-    assert all(stage.members[name].store.commit_index == index for name in others)
+    assert all(stage.members[name].store.commit_index >= index for name in others)
     said = [message for _, message in heard if isinstance(message, Accepted) and message.sender in others]
     stage.lose_power(*others)
     stage.start(*others)
@@ -136,3 +138,15 @@ async def test_the_door_paces_writes_once_the_saved_rounds_are_spent_but_not_rea
         door.write(lambda number=number: entered.append(number))
     door.read(lambda: entered.append("read"), -math.inf)
     assert entered == [0, 1, 2, "read"]
+
+
+@pytest.mark.parametrize("trouble", ["handing over", "overloaded", "short of room"])
+def test_a_round_is_ended_whatever_befalls_the_leader_after_it_opens(trouble):
+    stage = Stage.running(uncommitted_bytes_max=4096)
+    leader = stage.members[stage.leader]
+    leader.append(-1, Kind.EVENTS, bytes(8192 if trouble == "overloaded" else 1), [Batch(1)])
+    if trouble == "handing over":
+        leader.hand_over()
+    leader.store.reserve.short = trouble == "short of room"
+    stage.settle()
+    assert leader.store.tail.at(stage.answers[-1].index + 1).kind == Kind.TICK

@@ -42,7 +42,6 @@ class Settings:
     disk_stall_s: float = 2.0
     ready_s: float = 1.5
     """A member is ready while it has kept up with a commit this recently."""
-    busy_tick_s: float = 0.1
     idle_tick_s: float = 0.25
 
     inquiry_s: float = 0.3

@@ -3,6 +3,7 @@
 Invariants:
 - An entry commits when a majority of voters have it on disk and it is of this term. The leader's own disk is
   one among them: it writes while it replicates, and need not be in that majority.
+- Entries that open a round leave in the same sync and messages as the tick that ends it.
 - A read is answered only after this term has committed an entry, and a majority has answered something that
   was made after the read arrived: a heartbeat, or an entry. No lease is involved.
 - Membership changes by one voter at a time, each change after the last has committed and after this term has
@@ -26,6 +27,7 @@ from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Sto
 from galewatch.log.ledger import generation
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
+from galewatch.log.ledger.rounds import ends_round
 from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver, Won
 from galewatch.log.raft.admission import OVERLOADED, Admission, Write
 from galewatch.log.raft.ration import Ration
@@ -78,8 +80,7 @@ class Leader:
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
         """When the last record or tick was appended."""
-        self._busy = False
-        """Events have come since then."""
+        self._round_is_open = False
         store = state.store
         for kind, payload in generation.opening_entries(
             state.members, state.configured, store.tail.last, restored, state.clock.time()
@@ -225,8 +226,7 @@ class Leader:
         if stuck or store.short_of_room or self._needs_reserves():
             self.hand_over()
         self._give_way_if_sluggish()
-        due = state.now - self._marked_at >= (settings.busy_tick_s if self._busy else settings.idle_tick_s)
-        if due and not self._obstacle(Kind.TICK):
+        if state.now - self._marked_at >= settings.idle_tick_s and not self._obstacle(Kind.TICK):
             self._append(Kind.TICK, b"")
         if self._has_backlog_for_the_full() and not self._obstacle(Kind.TICK):
             self._append(Kind.MARK, SEGMENT_END)
@@ -240,6 +240,8 @@ class Leader:
         if store.commit_index < store.tail.last.index:
             self._commit()
         self._take_admitted()
+        if self._round_is_open:  # No obstacle holds this up: gates answer no read inside a round.
+            self._append(Kind.TICK, b"")
         awaited = self._reads[-1].head.index if self._reads else 0
         self._replicate(flowing, awaited)
         self._send_heartbeats(flowing)
@@ -333,12 +335,15 @@ class Leader:
         if state.store.commit_index == state.store.tail.last.index:
             self._waiting_since = state.now
         if kind == Kind.EVENTS:
-            self.flows_until, self._busy = state.now + state.settings.lull_s, True
+            self.flows_until = state.now + state.settings.lull_s
         else:
             if kind.takes_positions:
-                self._marked_at, self._busy = state.now, False
+                self._marked_at = state.now
             self._hurry |= state.now >= self.flows_until
-        return self._sequencer.append(kind, payload, batches)
+        entry, verdicts = self._sequencer.append(kind, payload, batches)
+        if entry.count:
+            self._round_is_open = not ends_round(entry)
+        return entry, verdicts
 
     def _send_heartbeats(self, flowing: bool) -> None:
         """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
