@@ -4,6 +4,7 @@ import json
 from collections import Counter, defaultdict
 from functools import cache
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -155,6 +156,17 @@ def test_a_storm_strikes_every_group_within_its_burst():
     assert sum(40 <= incident.due_s <= 50 for incident in script.incidents) == 1_200
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_hard_storm_adds_lasting_incidents_in_a_few_groups(seed):
+    script = Script(Workload(seed, incidents_per_s=0, bursts=(Burst(40, hard=True),)))
+    assert len({incident.subject for incident in script.incidents}) == 2_220
+    assert all(40 <= incident.due_s <= 50 for incident in script.incidents)
+    assert min(script.lasts_s.values()) > 15
+    fleet = script.fleet
+    deploys = Counter(fleet.group_of[service - fleet.services.start] for service in script.lasts_s)
+    assert max(deploys.values()) >= 8
+
+
 @pytest.mark.parametrize(
     ("make", "cause"),
     [
@@ -167,3 +179,14 @@ def test_a_storm_strikes_every_group_within_its_burst():
 def test_impossible_workloads_are_refused(make, cause):
     with pytest.raises(InvalidInput, match=cause):
         make()
+
+
+def test_with_bad_text_exactly_the_bad_samples_carry_messages_and_these_vary():
+    script = Script(msgspec.structs.replace(WORKLOAD, bad_text=True))
+    messages = set()
+    for event in map(json.loads, render(script, 0.5, 35).splitlines()):
+        if event["signal"] in LIMITS:
+            has_message = event.get("text", "retrying") != "retrying"
+            assert has_message == (event["value"] > LIMITS[event["signal"]][0])
+            messages.add(event.get("text"))
+    assert len(messages) > 1_000

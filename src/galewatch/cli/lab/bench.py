@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 from collections.abc import Coroutine, Iterator
@@ -22,6 +23,7 @@ from galewatch.cli.lab.check import WORKERS
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
+from galewatch.lab.bench.local import other_builds_environment
 from galewatch.lab.bench.run import TargetMode, Timing, run_local, run_remote
 from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
 from galewatch.lab.bench.sender import Share
@@ -56,7 +58,7 @@ Outages = Annotated[
 ]
 Program = Annotated[
     Path | None,
-    Option(exists=True, dir_okay=False, help="Another build's galewatch, whose cluster is run instead."),
+    Option(exists=True, dir_okay=False, help="Another build's galewatch, whose cluster and checker are run."),
 ]
 Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
 CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
@@ -172,17 +174,22 @@ def bench(
         if share.count > 1:
             _say("Gather every shard's record/seen files on the first, and run `galewatch bench-report`.")
         else:
-            bench_report(folder / "record", json)
+            bench_report(folder / "record", json, program)
 
 
 def bench_report(
-    record: Annotated[Path, Argument(help="A benchmark's record folder.")], json: Json = None
+    record: Annotated[Path, Argument(help="A benchmark's record folder.")],
+    json: Json = None,
+    program: Annotated[
+        Path | None,
+        Option(exists=True, dir_okay=False, help="Another build's galewatch, whose checker judges instead."),
+    ] = None,
 ) -> None:
     """Check a benchmark's record and print its figures. Exits with 1 if the run failed."""
-    verdict, result = check_run(record)
+    verdict, result = check_run(record, program)
     console = Console(highlight=False)
     console.print(render(verdict), "", report.table(result), "")
-    print(report.summary_line(result))
+    print(*report.processes(result), report.summary_line(result), sep="\n")
     if json is not None:
         json.write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
     if not result.passed:
@@ -203,11 +210,23 @@ def bench_inventory(
     typer.echo(msgspec.json.encode(fleet.inventory()))
 
 
-def check_run(record: Path) -> tuple[Verdict, figures.Figures]:
+def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figures.Figures]:
     timing, loaded = Timing.load(record), Record.load(record)
     _say("Checking every answer.")
-    verdict = judge(loaded, WORKERS)
+    verdict = (program and _verdict_of(program, record)) or judge(loaded, WORKERS)
     return verdict, figures.compute(timing, loaded, verdict)
+
+
+def _verdict_of(program: Path, record: Path) -> Verdict | None:
+    """A build is held to the rules of its own release, which only its own checker knows."""
+    command = [str(program), "check", str(record), "--json"]
+    checked = subprocess.run(command, capture_output=True, env=other_builds_environment(), check=False)
+    try:
+        return msgspec.json.decode(checked.stdout, type=Verdict)
+    except msgspec.DecodeError as error:
+        cause = checked.stderr.decode(errors="replace").strip()[-300:] or error
+        _say(f"{program} could not judge the record ({cause}), so this build's rules are used.")
+        return None
 
 
 @contextmanager

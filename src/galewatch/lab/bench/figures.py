@@ -15,6 +15,7 @@ from galewatch.lab.bench.causes import Score, score
 from galewatch.lab.bench.producer import TICK_S, Flooder
 from galewatch.lab.bench.run import Timing
 from galewatch.lab.bench.scenarios import Plan
+from galewatch.lab.bench.usage import Peak, Usage
 from galewatch.lab.check.api import Status
 from galewatch.lab.check.record import Answer, Batch, DecisionsRead, PagerCall, Patched, Record, StatusRead
 from galewatch.lab.check.verdict import Need, Verdict
@@ -92,6 +93,8 @@ class Cost(msgspec.Struct, frozen=True):
     busiest_thread_share: float
     busiest_thread: str
     gauge_s: float | None
+    load_average: float | None
+    peaks: dict[str, Peak]
 
 
 class Figures(msgspec.Struct, frozen=True):
@@ -128,18 +131,6 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
     every_view = [view for machine in views.values() for view in machine]
     calls = sum(_growth([view.reasoner_calls for view in machine]) for machine in views.values())
     reigns = {(view.term, view.leader) for view in every_view if view.ready and view.leader}
-    cost = None
-    if (usage := timing.usage) is not None:
-        cost = Cost(
-            ingested.events / sum(usage.cpu_s.values()),
-            usage.cpu_s,
-            usage.peak_rss_bytes,
-            _share(usage.disk_bytes, verdict.events),
-            sum(usage.cpu_s.values()) / (end - start),
-            usage.busiest_share,
-            usage.busiest_role,
-            usage.gauge_s,
-        )
     return Figures(
         format=1,
         plan=timing.plan,
@@ -150,11 +141,28 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
         reasoner_calls_per_required=_share(calls, decided.required),
         leader_changes=max(0, len(reigns) - 1),
         ready_share=_share(sum(view.ready for view in every_view), len(every_view)),
-        cost=cost,
+        cost=_cost(timing.usage, ingested.events, verdict.events, end - start) if timing.usage else None,
         change_ack=spread(
             _acked(sent.answers) - sent.scheduled for sent in record.all(Patched) if sent.scheduled <= end
         ),
         causes=_causes(timing, script, record, verdict) if script.workload.dependencies else None,
+    )
+
+
+def _cost(usage: Usage, events: int, events_stored: int, duration_s: float) -> Cost:
+    cpu_s = sum(usage.cpu_s.values())
+    share, role = max(((peak.thread_share, role) for role, peak in usage.peaks.items()), default=(0, ""))
+    return Cost(
+        events_per_cpu_s=events / cpu_s,
+        cpu_s_by_process=usage.cpu_s,
+        peak_rss_bytes=usage.peak_rss_bytes,
+        disk_bytes_per_event=_share(usage.disk_bytes, events_stored),
+        cores=cpu_s / duration_s,
+        busiest_thread_share=share,
+        busiest_thread=role,
+        gauge_s=usage.gauge_s,
+        load_average=usage.load_average,
+        peaks=usage.peaks,
     )
 
 

@@ -27,14 +27,18 @@ _GALEWATCH = (sys.executable, "-m", "galewatch")
 _USUAL_REASONER = ReasonerSettings(error=0.05)
 
 
+def other_builds_environment() -> dict[str, str]:
+    """Another build must not import this one."""
+    return os.environ | {"PYTHONPATH": ""}
+
+
 class LocalCluster:
     """Leaving the context kills every machine. Each machine's output goes to `NAME.log` beside `folder`."""
 
     def __init__(self, folder: Path, program: Path | None = None) -> None:
         """`program` is another build's `galewatch`, to run in place of this one."""
         self._galewatch = (str(program),) if program else _GALEWATCH
-        self._environment = os.environ | {"PYTHONPATH": ""} if program else None
-        """Another build must not import this one."""
+        self._environment = other_builds_environment() if program else None
         self.folder = folder
         self.client = folder / "client.json"
         self.names = [f"n{number + 1}" for number in range(ZONES)]

@@ -53,10 +53,8 @@ def table(figures: Figures) -> Table:
             ("Outages", f"{len(causes.pages)}: {unnamed} named by no page, {noisy} by over three"),
         ]
     if cost is not None:
-        by_process = sorted(cost.cpu_s_by_process.items(), key=lambda item: -item[1])
         rows += [
             ("Events a CPU-second", f"{cost.events_per_cpu_s:,.0f}"),
-            ("  CPU-seconds", ", ".join(f"{name} {seconds:.0f}" for name, seconds in by_process)),
             ("  cores", f"{cost.cores:.2f}"),
             (
                 "Busiest thread",
@@ -71,6 +69,20 @@ def table(figures: Figures) -> Table:
     for row in rows:
         grid.add_row(*row)
     return grid
+
+
+def processes(figures: Figures) -> list[str]:
+    """A line for each kind of process, under a heading. Short, so that the end of a log holds them all."""
+    if (cost := figures.cost) is None:
+        return []
+    lines = ["process    count  cores  at peak  busiest thread  largest MB"]
+    for role, cpu_s in sorted(cost.cpu_s_by_process.items(), key=lambda item: -item[1]):
+        peak, cores = cost.peaks[role], cpu_s / figures.plan.workload.duration_s
+        lines.append(
+            f"{role:<10}{peak.processes:>6}{cores:>7.2f}{peak.cores:>9.2f}"
+            f"{peak.thread_share:>16.2f}{peak.rss_bytes / 1e6:>12.0f}"
+        )
+    return lines
 
 
 def summary_line(figures: Figures) -> str:
@@ -103,7 +115,14 @@ def summary_line(figures: Figures) -> str:
         "busiest_thread": _number(cost.busiest_thread_share if cost else None, ".2f"),
         "gauge_ms": _number(cost.gauge_s * 1000 if cost and cost.gauge_s else None, ".0f"),
     }
-    pairs["excused"] = sum(decided.excused.values())
+    lateness = ingested.generator_lateness
+    pairs |= {
+        "excused": sum(decided.excused.values()),
+        "required_at_peak": decided.time_at_peak.count if decided.time_at_peak else 0,
+        "cpu_s_per_m": _number(1e6 / cost.events_per_cpu_s if cost and ingested.events else None, ".1f"),
+        "load_late_p99_ms": _number(lateness.p99 * 1000 if lateness else None, ".1f"),
+        "load_average": _number(cost.load_average if cost else None, ".0f"),
+    }
     if (causes := figures.causes) is not None:
         knowable = decided.time_from_knowable
         pairs["knowable_p99_s"] = _number(knowable.p99 if knowable else None, ".3f")

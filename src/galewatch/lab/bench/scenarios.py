@@ -27,18 +27,24 @@ FOR_GOOD_S = 86_400.0
 class Scenario(enum.StrEnum):
     ORDINARY = "ordinary"
     STORM = "storm"
+    HARD_STORM = "hard-storm"
     LEADER_KILLED = "leader-killed"
+    HARD_LEADER_KILLED = "hard-leader-killed"
     LEADER_FROZEN = "leader-frozen"
     TWO_DOWN = "two-down"
     THROUGHPUT = "throughput"
 
     @property
     def has_storm(self) -> bool:
-        return self in (Scenario.STORM, Scenario.LEADER_KILLED, Scenario.LEADER_FROZEN)
+        return self not in (Scenario.ORDINARY, Scenario.TWO_DOWN, Scenario.THROUGHPUT)
+
+    @property
+    def is_hard(self) -> bool:
+        return self in (Scenario.HARD_STORM, Scenario.HARD_LEADER_KILLED)
 
     @property
     def has_faults(self) -> bool:
-        return self in (Scenario.LEADER_KILLED, Scenario.LEADER_FROZEN, Scenario.TWO_DOWN)
+        return self not in (Scenario.ORDINARY, Scenario.STORM, Scenario.HARD_STORM, Scenario.THROUGHPUT)
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -88,7 +94,9 @@ def make_plan(
         )
     duration_s = duration_s or (20.0 if flooding else 120.0)
     storms = int(scenario.has_storm) if storms is None else storms
-    bursts = tuple(Burst((number + 1 / 3) * duration_s / storms) for number in range(storms))
+    bursts = tuple(
+        Burst((number + 1 / 3) * duration_s / storms, hard=scenario.is_hard) for number in range(storms)
+    )
     workload = Workload(
         seed,
         scale,
@@ -98,6 +106,7 @@ def make_plan(
         changes_per_s=changes_per_s,
         changes_per_patch=changes_per_patch,
         spikes=spikes,
+        bad_text=scenario.is_hard,
         rollouts=rollouts,
         named=named,
         dependencies=outages is not None or fleet_outage,

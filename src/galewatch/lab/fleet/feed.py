@@ -29,11 +29,25 @@ _PALETTES = [
 ] + [[""]]
 """Palette `len(Level) * signal + level` has that signal's values. The last is for marks."""
 _VALUE_TEXTS = [value for palette in _PALETTES for value in palette]
+_MESSAGES = [
+    "upstream timed out after {} ms",
+    "connection reset by peer, request {}",
+    "HTTP 503 from backend pool {}",
+    "I/O error on device sdb, sector {}",
+    "deadline exceeded in call {}",
+]
 _ENDINGS = np.array(
-    [f"{value}{end}" for end in ("}\n", ',"text":"retrying"}\n') for value in _VALUE_TEXTS], "S"
+    [f"{value}}}\n" for value in _VALUE_TEXTS]
+    + [f'{value},"text":"retrying"}}\n' for value in _VALUE_TEXTS]
+    + [
+        f'{value},"text":"{_MESSAGES[number % len(_MESSAGES)].format(number)}"}}\n'
+        for number, value in enumerate(_VALUE_TEXTS)
+    ],
+    "S",
 )
-"""The ends of lines: every value alone, and then every value with a text."""
-_NUMBERS = np.array([float(value or "nan") for value in _VALUE_TEXTS] * 2)
+"""The ends of lines: every value alone, then with a remark, and then with an error's message of its own."""
+_REMARK, _MESSAGE = 1, 2
+_NUMBERS = np.array([float(value or "nan") for value in _VALUE_TEXTS] * 3)
 _DISTINCT = 8
 """So many samples of a series in a row differ in value, so that one under a repeated timestamp is no copy."""
 _PALETTE_SIZE = np.array([len(palette) for palette in _PALETTES])
@@ -94,6 +108,7 @@ class Feed:
         signal = np.concatenate([series.signal[mine], np.array(signals, np.int64)])
         self._palette, self._is_sample = len(Level) * signal, signal < len(Signal)
         self._noise, self._text_share = Noise(script.workload.spikes), TEXT_SHARE * text
+        self._has_messages = script.workload.bad_text and text
         self._keys = self._random.integers(0, 2**64, len(signal), np.uint64)
         is_busy = (signal >= Signal.ERROR_RATE) & (self._period <= BUSY_PERIOD_S)
         self._clock_ms = np.where(is_busy, COARSE_CLOCK_MS, 1)
@@ -174,10 +189,10 @@ class Feed:
         palette = self._palette[rows] + levels
         size, (shade, text) = _PALETTE_SIZE[palette], self._random.random((len(rows), 2)).T
         value = (shade * (size // _DISTINCT)).astype(np.int64) * _DISTINCT + samples % _DISTINCT
-        has_text = is_sample & (text < self._text_share)
-        return np.asarray(
-            _PALETTE_START[palette] + np.minimum(value, size - 1) + has_text * len(_VALUE_TEXTS)
-        )
+        form = (is_sample & (text < self._text_share)) * _REMARK
+        if self._has_messages:
+            form[levels == Level.BAD] = _MESSAGE
+        return np.asarray(_PALETTE_START[palette] + np.minimum(value, size - 1) + form * len(_VALUE_TEXTS))
 
     def _stamps_ms(self, rows: Ints, unix_times: Floats) -> Ints:
         exact = (unix_times * 1000).astype(np.int64)

@@ -10,6 +10,7 @@ import random
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import accumulate
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -25,6 +26,15 @@ REST_S = 45.0
 """Between two stories of a subject: enough for the first one's reversal and hold-down."""
 BLIPS_PER_INCIDENT = 1.5
 DRAWS_MAX = 30
+BRIEF_SHARE = 0.1
+STRIKING_SHARE = 0.6
+"""Of a burst. Incidents start that early, so that even a quiet series fires within it."""
+MIX, EXTRA_MIX = (0.4, 0.23, 0.37), (0.25, 0.1, 0.65)
+"""The shares of incidents that strike a host, a tenant and a service: in a storm, and of its extra ones."""
+EXTRA_PER_GROUP = 0.85
+"""Budgets, conflicts and moves excuse one in six. That leaves over 1.5 required actions for a group."""
+WAVES, WAVE_S = 3, 1.0
+"""A hard storm's extra incidents start in so many waves, each so long."""
 FIRST_SAMPLE_AFTER_S = 0.2
 """After the patch that adds its subject."""
 
@@ -66,6 +76,7 @@ class Script:
         self.rollouts: dict[int, Rollout] = {}
         self._random = random.Random(workload.seed)
         self._free_at: dict[int, float] = {}
+        self._brief_share = BRIEF_SHARE
         self._deploys: dict[int, list[float]] = defaultdict(list)
         self._traffic = np.concatenate([[0], self.series.subject_rate.cumsum()])
         self.lasts_s: dict[int, float] = {}
@@ -144,28 +155,44 @@ class Script:
         return min(int(np.searchsorted(self._traffic, point, "right")), subjects.stop) - 1
 
     def _storm(self, burst: Burst) -> list[tuple[float, Story, Callable[[], int]]]:
-        """An incident for each group, early enough that even a quiet series fires within the burst."""
-        fleet = self.fleet
+        """An incident for each group, and a hard storm's extra ones."""
+        fleet, random = self.fleet, self._random
         members: dict[int, list[int]] = defaultdict(list)
         for service, group in zip(fleet.services, fleet.group_of.tolist(), strict=True):
             members[group].append(service)
 
-        def draw(services: list[int]) -> int:
+        def draw(services: list[int], mix: Sequence[float] = MIX) -> int:
             service = self._random.choice(services)
             host = fleet.instance_host[self._random.choice(fleet.instances(service))]
             tenant = fleet.tenant_of[service - fleet.services.start]
-            return int(self._random.choices([host, tenant, service], [0.4, 0.23, 0.37])[0])
+            return int(self._random.choices([host, tenant, service], mix)[0])
 
         def strike(subject: int, start_s: float) -> None:
+            self._brief_share = 0 if burst.hard else BRIEF_SHARE
             if fleet.rolls_out(subject):
                 self._bad_rollout(subject, start_s)
             else:
                 (self._bad_deploy if subject in fleet.services else self._fault)(subject, start_s)
+            self._brief_share = BRIEF_SHARE
 
-        return [
-            (burst.start_s + self._random.uniform(0, 0.6 * burst.length_s), strike, partial(draw, services))
-            for services in members.values()
+        groups, striking_s = list(members.values()), STRIKING_SHARE * burst.length_s
+        agenda: list[tuple[float, Story, Callable[[], int]]] = [
+            (burst.start_s + random.uniform(0, striking_s), strike, partial(draw, services))
+            for services in groups
         ]
+        if burst.hard:
+            # A group's share goes by the square of its size, so a few groups get dozens.
+            crowding = list(accumulate(len(services) ** 2 for services in groups))
+            waves = [burst.start_s + random.uniform(0, striking_s - WAVE_S) for _ in range(WAVES)]
+
+            def draw_crowded() -> int:
+                return draw(random.choices(groups, cum_weights=crowding)[0], EXTRA_MIX)
+
+            agenda += [
+                (random.choice(waves) + random.uniform(0, WAVE_S), strike, draw_crowded)
+                for _ in range(round(EXTRA_PER_GROUP * len(groups)))
+            ]
+        return agenda
 
     # The stories.
 
@@ -348,8 +375,9 @@ class Script:
             self.incidents.append(Incident(story, service, start_s, due_s, answer))
 
     def _lasts(self) -> float:
-        """How long a symptom goes on once it has fired. One in ten is too brief to require an action."""
-        return self._random.uniform(2, 12) if self._random.random() < 0.1 else self._random.uniform(18, 50)
+        """How long a symptom goes on once it has fired. A brief one requires no action."""
+        is_brief = self._random.random() < self._brief_share
+        return self._random.uniform(2, 12) if is_brief else self._random.uniform(18, 50)
 
     def fires_at(self, failing: Sequence[int], start_s: float, needed: int | None = None) -> float:
         """When `needed` of these series, or else a majority, have sent a run of samples."""

@@ -25,6 +25,8 @@ class Burst(msgspec.Struct, frozen=True):
     start_s: float
     length_s: float = 10.0
     factor: float = 10.0
+    hard: bool = False
+    """Half as many required actions again. Their incidents come in waves, and crowd into a few groups."""
 
     @property
     def end_s(self) -> float:
@@ -48,6 +50,8 @@ class Workload(msgspec.Struct, frozen=True):
     changes_per_patch: int = 1
     spikes: float = SPIKES
     """The share of healthy samples that are past their firing threshold. `noise.py` has the rest."""
+    bad_text: bool = False
+    """Every sample that is past its threshold carries an error's message."""
     rollouts: float = 0.0
     """The share of services that list instances, and deploy by replacing them. `Churn` has their patches."""
     named: bool = True
