@@ -12,7 +12,7 @@ So `tests.check.rehearsed` has an option for each, and a test takes each rule ou
 | A notice with no version leaves a hole | `holes` | 3 of 10 |
 | A leaver keeps its look-alikes | `blinks` | 1 of 5 |
 | A retracted recovery restores a veto | `rivals`, retracting real recoveries | 0 of 14: healthy samples soon end the veto again |
-| The same | `rivals`, sending a false recovery and retracting it | 1 of 3 (seed 5; seed 3 fails by bug 621 with or without the rule) |
+| The same | `rivals`, sending a false recovery and retracting it | 1 of 3 (seed 5). Seed 3 failed with the rule too, by bug 621, which these histories found |
 
 **Counts.** The same records of the new gate, seeds 300 to 311, under each checker. What 0.7.0's checker requires beyond the new one is what the new rules hold back.
 

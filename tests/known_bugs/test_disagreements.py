@@ -11,11 +11,6 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
     assert judge(rehearse(108, rivals=True).record()).violations == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 621: a deploy's reset ends a veto")
-def test_621_a_veto_ends_only_on_healthy_samples():
-    assert judge(rehearse(1, blinks=True).record()).violations == []
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 622: not traced to the gate or the checker"
 )

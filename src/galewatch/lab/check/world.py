@@ -143,7 +143,7 @@ class World:
 
     def retract(self, order: Retract) -> set[Subject]:
         """Returns the subjects that it bears on. A veto comes back if the recovery that ended it is taken
-        away. That is left open if a healthy run remains, or the symptom can go without one."""
+        away. That is left open if a healthy run remains, since the product keeps only a few samples."""
         subjects = self.evidence.retract(order, self._position())
         for subject in subjects:
             standing = self.ledger.of[subject]
@@ -153,10 +153,8 @@ class World:
                     del standing.recovered[name]
                     standing.vetoed.add(name)
                     kind = self.policy.actions[name]
-                    is_open = (
-                        len(kind.when) > 1
-                        or self.policy.clears_unseen(kind.when[0])
-                        or self.evidence.was_well_since(kind, subject, recovery.vetoed_at)
+                    is_open = len(kind.when) > 1 or self.evidence.was_well_since(
+                        kind, subject, recovery.vetoed_at
                     )
                     (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(name)
         return subjects
