@@ -70,6 +70,10 @@ class Recorded(Rehearsal):
         super()._record(logged)
         self._show(self.position, **msgspec.to_builtins(logged))
 
+    def _tick(self):
+        super()._tick()
+        self._show(self.position, type="tick")
+
     def _outcome(self):
         return self.random.choice(["done"] * 12 + ["failed", "refused"])
 

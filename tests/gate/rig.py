@@ -29,6 +29,17 @@ def policy_with(**sections):
     return text.encode()
 
 
+def refolded(entries, restarts_after):
+    """The checkpoint of a gate that folds the entries in runs, and restarts wherever a run leaves no record
+    waiting. `restarts_after()` gives the length of each run."""
+    gate = Gate()
+    while entries:
+        count = restarts_after()
+        gate.apply(entries[:count])
+        gate, entries = gate if gate.has_waiting else Gate(gate.checkpoint()), entries[count:]
+    return gate.checkpoint()
+
+
 class Followed:
     """An action, always as it was last put out."""
 
@@ -87,8 +98,11 @@ class Rig:
         return self.entries[-1]
 
     def append(self, kind, payload=b"", count=1):
+        """A routine record is followed by the tick that ends its round."""
         before, captured = self.gate.checkpoint(), self.gate.capture()
         self.take(self.gate.apply([self.entry(kind, payload, count)]))
+        if self.gate.has_waiting:
+            self.take(self.gate.apply([self.entry(Kind.TICK)]))
         assert b"".join(captured) == before, "the fold changed what a capture holds"
 
     def take(self, output):
@@ -96,8 +110,9 @@ class Rig:
         self.acts.update(output.acts)
 
     def record(self, record):
+        position = self.head + 1
         self.append(Kind.RECORD, records.pack_record(record))
-        return self.gate.memory.answers.get(self.head)
+        return self.gate.memory.answers.get(position)
 
     def wait(self, seconds):
         self.time, self.steady = self.time + seconds, self.steady + seconds

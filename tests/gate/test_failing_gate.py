@@ -1,5 +1,7 @@
 """No state keeps the gates down: a person can always read, put a policy back, and resume."""
 
+import contextlib
+
 import msgspec
 import pytest
 
@@ -10,6 +12,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.shard.watches import Watch
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.attestations import Failure, MarkWithRows
+from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.parse import default_policy_text
 from tests.gate.rig import WORKERS, Rig, policy_with
 
@@ -40,17 +43,25 @@ def test_an_undo_that_an_edit_makes_stricter_waits_for_its_new_premise(rig, is_p
 
 
 class Members(Rig):
-    """As five gates do together: an entry that raises is set aside, and they start over from before it."""
+    """As five gates do together. They step a round that raises record by record, and set aside the entry that
+    raises then. Each time they start over from before it."""
 
     set_aside = 0
 
     def append(self, kind, payload=b"", count=1):
         before, entry = self.gate.checkpoint(), self.entry(kind, payload, count)
+        if kind is Kind.RECORD and not ends_round(entry):
+            with contextlib.suppress(OverflowError):
+                self.take(self.gate.apply([entry]))
+                return self.take(self.gate.apply([self.entry(Kind.TICK)]))
+            del self.entries[entry.index :]
+            self.gate = Gate(before)
+            self.gate.stepwise = [(entry.index - 1, entry.index)]
         try:
-            self.take(self.gate.apply([entry]))
+            return self.take(self.gate.apply([entry]))
         except OverflowError:
             self.gate, self.set_aside = Gate(before), self.set_aside + 1
-            self.take(self.gate.set_aside(entry))
+            return self.take(self.gate.set_aside(entry))
 
     def rejoin(self):
         for name in WORKERS:

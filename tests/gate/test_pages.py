@@ -96,7 +96,7 @@ def test_a_second_failure_is_a_second_page_and_each_is_kept_until_delivered(rig)
 def test_setting_aside_a_report_ends_its_session_and_anything_else_stops_all(rig):
     rig.fail("h5")
     rig.vote("drain_host", "h5", "y")
-    rig.take(rig.gate.set_aside(rig.entry(Kind.RECORD, rig.entries[-1].payload)))
+    rig.take(rig.gate.set_aside(rig.entry(Kind.RECORD, rig.entries[-2].payload)))
     assert rig.vote("drain_host", "h5", " y") == []
     assert rig.vote("drain_host", "h5", "  y") == ["act"]
     rig.fail("h15")

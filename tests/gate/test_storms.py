@@ -8,7 +8,6 @@ from galewatch.evidence.deploys.verdicts import Judge
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples
-from galewatch.gate.gate import Gate
 from galewatch.gate.server.fold import Pass, heavy_entries
 from galewatch.gate.shard import line
 from galewatch.log.entries import Kind
@@ -17,6 +16,7 @@ from galewatch.replica.voting import head_starts
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.stances import Stances
 from tests.cluster import small_inventory
+from tests.gate.rig import refolded
 from tests.replica.test_following import Followed, known, over_the_wire
 
 SERVICES, BURST, PER_S = 120, 10, 4
@@ -71,11 +71,7 @@ def test_an_unrelated_need_does_not_wait_for_a_bad_deploy_of_the_whole_fleet():
         opened |= fleet.open
     assert {need.target for need in opened} == set(fleet.services)
 
-    twin = Gate()
-    for entry in fleet.entries:
-        twin.apply([entry])
-        twin = Gate(twin.checkpoint()) if entry.index % 3 == 0 else twin
-    assert twin.checkpoint() == fleet.gate.checkpoint()
+    assert refolded(fleet.entries, lambda: 3) == fleet.gate.checkpoint()
 
 
 def test_a_need_that_the_arbiter_knows_of_never_waits():

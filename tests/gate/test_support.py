@@ -89,7 +89,7 @@ def test_a_lagging_vote_fails_exactly_when_it_missed_something_that_matters(rig,
 def test_repeated_and_superseded_reports_count_for_nothing(rig):
     rig.fail("h5")
     rig.vote(*DRAIN, "n")
-    report = records.unpack_record(rig.entries[-1].payload)
+    report = records.unpack_record(rig.entries[-2].payload)
     rig.vote(*DRAIN, "y")
     rig.record(report)
     assert rig.vote(*DRAIN, " y") == ["act"]

@@ -29,7 +29,9 @@ def fold_quickly(rig, orders):
     """Without the rig's checks at each entry. Returns the last answer."""
     for order in orders:
         rig.gate.apply([rig.entry(Kind.RECORD, records.pack_record(order))])
-    return rig.gate.memory.answers[rig.head]
+    position = rig.head
+    rig.gate.apply([rig.entry(Kind.TICK)])
+    return rig.gate.memory.answers[position]
 
 
 ON_A_NEW_HOST = {"services": [{"id": "late", "group": "g0", "tenant": "t0", "hosts": ["x"], "version": "v1"}]}

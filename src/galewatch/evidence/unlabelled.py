@@ -10,7 +10,7 @@ import numpy as np
 
 from galewatch.evidence.frames.variants import PLAIN, Origin, origin_of
 from galewatch.evidence.observations import Observations
-from galewatch.native.layouts import ALWAYS, HEIR, OWES, POOLED, YOUNG
+from galewatch.native.layouts import HEIR, OWES, POOLED
 from galewatch.policy.world import Need, World
 
 HANDOVER_S = 900.0
@@ -55,15 +55,11 @@ def await_scopes(seen: Observations, time: float) -> None:
     confirmed entry. It stored no kinships, which tells them from those of an upgraded gateway.
 
     Nothing has been decided on these debts yet. So each is guarded if paying it could ever allow an undo.
-
-    Earlier releases did not look for second exporters either, so each row does that at its next sample.
     """
     until, actions = time + HANDOVER_S, seen.world.policy.actions.values()
     guarded = {one.condition for its in actions if its.undoes for one in its.when if one.state == "clear"}
     for _, condition, table in seen.tables:
         rows = table.rows[: table.native.used]
-        if table.rule.debts_move != ALWAYS:
-            rows["flags"][rows["heard"] > 0] |= YOUNG
         is_old = (origin_of(rows["variant"]) == Origin.SCRAPE) & (rows["kinship"] == 0)
         is_new_debt = is_old & (rows["flags"] & (OWES | POOLED | HEIR) == OWES)
         rows["flags"][is_new_debt] |= POOLED

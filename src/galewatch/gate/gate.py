@@ -1,17 +1,18 @@
 """The gate: committed entries in, decisions out. It does no IO and reads no clock.
 
-Invariant: its state after an entry depends only on the log up to that entry, down to the bytes of its
-checkpoint. So members agree without talking, and a failover loses nothing.
+Invariant: its state after a round depends only on the log up to there, down to the bytes of its checkpoint.
+So members agree without talking, and a failover loses nothing.
 
-Each control record is one *step*. The partition says which levels the events and votes since the last step
-have changed, and the arbiter hears that, then the record, and then decides whatever has fallen due.
+Events, patches and votes reach the shard at their own positions. The entry that ends a round is one *step*.
+There the shard says which levels have changed. The arbiter hears those, then the round's claims, results and
+reports, then the order if there is one, and last it decides whatever has fallen due.
 
 A gate that keeps failing is *halted*: it folds evidence and obeys orders, and runs none of the deciding code.
 So no state can keep it from taking the policy that mends it. Lifting the stop works everything out afresh.
 """
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 import msgspec
@@ -38,6 +39,7 @@ from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory, Retracted, remember
 from galewatch.gate.state.pages import Cause
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Mark
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Policy
@@ -68,6 +70,12 @@ class Gate:
         )
         self.decides_after = 0
         """Up to this index another release had the log, and this one only catches up with it."""
+        self.stepwise: Sequence[rounds.Span] = ()
+        """Where gates have failed in mid-round."""
+        self.round_index = self.clock.index
+        """The last index at which no round was open."""
+        self._waiting: list[records.Record] = []
+        """The open round's records, which the arbiter has yet to hear."""
         arbiter_state = saved.arbiter if saved else ArbiterState()
         self._lasting = checkpoints.watch(self.memory, arbiter_state)
         self._answers = Answers(self.memory)
@@ -87,7 +95,17 @@ class Gate:
     def digest(self) -> str:
         return self.memory.digest
 
+    @property
+    def has_waiting(self) -> bool:
+        return bool(self._waiting)
+
+    def ends_round(self, entry: Entry) -> bool:
+        """An earlier release ruled on each record at once, so its last ones are not joined either."""
+        return rounds.ends_round(entry, [(0, self.decides_after), *self.stepwise])
+
     def _state(self) -> Checkpoint:
+        if self._waiting:
+            raise AssertionError(f"no checkpoint holds the round that is open at entry {self.clock.index}")
         return Checkpoint(
             checkpoints.FORMAT, self.world.pack(), self.memory, self.shard.save(), self.arbiter.state
         )
@@ -108,15 +126,17 @@ class Gate:
             samples = samples.labelled_through(unlabelled_through)
         fold_before = self.seen.folding(samples)
         for entry in entries:
-            if is_step := entry.count and entry.kind is not Kind.EVENTS:
+            if is_control := entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)
                 before = self.clock.now
             self._advance(entry)
-            if is_step:
+            if is_control:
                 self._page_if_away(before)
-                self._step(entry)
+                self._follow(entry)
             elif entry.kind is Kind.MARK and self.memory.controls.unseen_stop:
                 self._read_mark(entry)
+            if not entry.count and self.round_index == entry.index - 1:
+                self.round_index = entry.index
             if entry.index == unlabelled_through:
                 fold_before(self.clock.position + 1)
                 await_scopes(self.seen, self.clock.time)
@@ -134,6 +154,7 @@ class Gate:
         Only a frame's facts and deploy notices count, since they may never be stated again.
         """
         self._advance(entry)
+        self.round_index = entry.index
         if self.shard.salvage(entry):
             self.memory.roster.end_sessions()  # Workers are fed nothing of it, so they fetch the evidence.
         controls, now = self.memory.controls, self.clock.steady
@@ -208,38 +229,58 @@ class Gate:
             raise AssertionError(f"entry {entry.index} at {entry.first} does not follow {self.clock.index}")
         self.clock.advance(entry)
 
-    # One step
+    # Rounds
 
-    def _step(self, entry: Entry) -> None:
+    def _follow(self, entry: Entry) -> None:
         record = records.unpack_record(entry.payload) if entry.holds_record else None
         if entry.kind is Kind.TICK and entry.payload:
             self.memory.totals.era = entry.payload.hex()
-        is_catching_up = entry.index <= self.decides_after
-        if is_catching_up and isinstance(record, records.Join | records.Report):
+        if entry.index <= self.decides_after and isinstance(record, records.Join | records.Report):
             record = None  # Those votes were cast under other rules.
+        if self.ends_round(entry):
+            self._step(record)
+            self.round_index = entry.index
+        elif record:
+            self._take(record)
+
+    def _take(self, record: records.Record) -> None:
+        """Gives the shard its part of a record now, and keeps the record for the arbiter."""
+        if self.memory.controls.is_halted and isinstance(record, records.Report):
+            self.memory.roster.hear(record, self.clock)
+        else:
+            self._tell_shard(record)
+        self._waiting.append(record)
+
+    def _step(self, record: records.Record | None) -> None:
         if self.memory.stop_seen_at:
             self._date_the_stop()
         self._do_chores()
+        if record:
+            if self._waiting:  # They came before this record, so it has no bearing on them.
+                self._rule_on_waiting()
+            self._take(record)
+        self._rule_on_waiting()
         if self.memory.controls.is_halted:
-            self._obey_while_halted(record)
-        else:
-            self._tell_shard(record)
-            self.arbiter.hear(self._batches())
-            self._tell_arbiter(record)
+            self._stay_halted_or_resume()
         if not self.memory.controls.is_halted:
-            (self.arbiter.postpone if is_catching_up else self.arbiter.settle)()
+            (self.arbiter.postpone if self.clock.index <= self.decides_after else self.arbiter.settle)()
         self._collect()
 
-    def _obey_while_halted(self, record: records.Record | None) -> None:
-        for need, watch in sorted(self.shard.watches.items()):
-            self.arbiter.vetoes.hear(need, Level(went_at=watch.went_at, went_ts=watch.went_ts))
-        if isinstance(record, records.Report):
-            self.memory.roster.hear(record, self.clock)
-        elif isinstance(record, records.Request):
-            self._answers.once(record, _refuse_while_halted)
+    def _rule_on_waiting(self) -> None:
+        """The arbiter first hears the levels, so that a claim is judged by all the evidence so far."""
+        waiting, self._waiting = self._waiting, []
+        if is_halted := self.memory.controls.is_halted:
+            for need, watch in sorted(self.shard.watches.items()):
+                self.arbiter.vetoes.hear(need, Level(went_at=watch.went_at, went_ts=watch.went_ts))
         else:
-            self._tell_shard(record)
-            self._tell_arbiter(record)
+            self.arbiter.hear(self._batches())
+        for record in waiting:
+            if is_halted and isinstance(record, records.Request):
+                self._answers.once(record, _refuse_while_halted)
+            elif not (is_halted and isinstance(record, records.Report)):
+                self._tell_arbiter(record)
+
+    def _stay_halted_or_resume(self) -> None:
         self.shard.idle()
         self.shard.forget_levels()
         self.arbiter.review_targets()
@@ -253,7 +294,7 @@ class Gate:
     def _batches(self) -> list[Batch]:
         return self.shard.step()
 
-    def _tell_shard(self, record: records.Record | None) -> None:
+    def _tell_shard(self, record: records.Record) -> None:
         roster = self.memory.roster
         match record:
             case records.Report():
@@ -272,7 +313,7 @@ class Gate:
             case records.Retract():
                 self._answers.once(record, lambda: self._retract(record))
 
-    def _tell_arbiter(self, record: records.Record | None) -> None:
+    def _tell_arbiter(self, record: records.Record) -> None:
         arbiter = self.arbiter
         match record:
             case records.Report():

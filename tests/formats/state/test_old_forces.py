@@ -1,6 +1,7 @@
 """0.6.0 kept less with an action in force. The history and the log give the rest."""
 
 import asyncio
+import sys
 
 import msgspec
 import pytest
@@ -54,6 +55,7 @@ def ask(rig, kind):
 
 def undrain(rig, outcome):
     assert ask(rig, "undrain_host") == "act"
+    rig.gate.stepwise = [(0, sys.maxsize)]  # 0.6.0 ended an action at its result's own position.
     rig.claim(act := rig.last_act())
     rig.result(act, outcome)
     if outcome == "unknown":

@@ -14,7 +14,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate.upgrade.from_0_5 import recall
 from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
 from tests.evidence.facts.test_fact_successors import say
-from tests.evidence.stage import Notes, Stage
+from tests.evidence.stage import Notes, Stage, edited
 from tests.evidence.test_upgrade import upgraded
 
 ALL = "h0", "h1", "h2"
@@ -60,7 +60,8 @@ def test_one_labelled_series_of_a_fact_does_not_end_another(is_recent, monkeypat
 
 @pytest.mark.parametrize("is_recent", [False, True])
 def test_a_series_that_0_5_0_dropped_holds_however_long_ago_it_spoke(is_recent, monkeypatch):
-    stage, (memory, disk) = Stage(), (variant(Origin.ALERT, {"test": one}) for one in ("memory", "disk"))
+    stage = Stage(edited(("format: 1", "format: 1\nresolved_for_s: 0")))
+    memory, disk = (variant(Origin.ALERT, {"test": one}) for one in ("memory", "disk"))
     for test in memory, disk:
         stage.append([Event(stage.time, "burn_in", host="h0", value=1)], [test])
     stage.hardware(*[0] * 30)

@@ -10,7 +10,7 @@ from galewatch.gate.state.actions import ATTEMPTS_MAX
 from galewatch.log.entries import Kind
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
-from tests.gate.rig import ACTUATOR
+from tests.gate.rig import ACTUATOR, refolded
 
 
 @pytest.fixture
@@ -79,12 +79,7 @@ def test_decisions_do_not_depend_on_chunks_or_checkpoints(rig):
             rig.wait(rng.choice([0.1, 1, 20, 130]))
     assert {d.outcome for d in rig.decisions} == {"act", "blocked", "no_action", "escalated"}
 
-    other, entries = Gate(), list(rig.entries)
-    while entries:
-        count = rng.randint(1, 30)
-        other.apply(entries[:count])
-        other, entries = Gate(other.checkpoint()), entries[count:]
-    assert other.checkpoint() == rig.gate.checkpoint()
+    assert refolded(rig.entries, lambda: rng.randint(1, 30)) == rig.gate.checkpoint()
 
 
 @pytest.mark.parametrize(("signal", "value"), [("hw_errors", 0), ("burn_in", 1)])

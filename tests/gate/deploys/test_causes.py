@@ -4,8 +4,7 @@ import pytest
 
 from galewatch.evidence.causes import Culprit
 from galewatch.gate import records
-from galewatch.gate.gate import Gate
-from tests.gate.rig import Rig
+from tests.gate.rig import Rig, refolded
 
 DB, RACK, FLEET = Culprit("dependency", "db"), Culprit("rack", "r0"), Culprit("fleet")
 BACK = {"from": "v2", "to": "v1"}
@@ -55,11 +54,7 @@ class Shop(Rig):
 def shop():
     shop = Shop()
     yield shop
-    twin = Gate()
-    for entry in shop.entries:
-        twin.apply([entry])
-        twin = Gate(twin.checkpoint()) if entry.index % 5 == 0 else twin
-    assert twin.checkpoint() == shop.gate.checkpoint()
+    assert refolded(shop.entries, lambda: 5) == shop.gate.checkpoint()
 
 
 @pytest.mark.parametrize(

@@ -6,9 +6,9 @@ from galewatch.evidence.deploys import verdicts
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
 from galewatch.gate import records
-from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
 from tests.gate.pods import ROLLBACK, Web, pods
+from tests.gate.rig import refolded
 
 HOSTS = range(6)
 V1, V2, V3 = (pods(version, HOSTS) for version in ("v1", "v2", "v3"))
@@ -540,11 +540,7 @@ def test_a_wide_service_is_read_in_proportion_to_what_changes(monkeypatch):
         web.update([name], [was])
     assert len(reads) < 8 * len(hosts)
 
-    twin = Gate()
-    for entry in web.entries:
-        twin.apply([entry])
-        twin = Gate(twin.checkpoint()) if entry.index % 7 == 0 else twin
-    assert twin.checkpoint() == web.gate.checkpoint()
+    assert refolded(web.entries, lambda: 7) == web.gate.checkpoint()
 
 
 @pytest.mark.parametrize("hosts_first", [True, False])

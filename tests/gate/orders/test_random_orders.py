@@ -12,11 +12,10 @@ import pytest
 from galewatch.evidence.premises import notices_for, plan
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
-from galewatch.gate.gate import Gate
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import Need
 from tests.cluster import small_inventory
-from tests.gate.rig import ACTUATOR, WORKERS, Rig
+from tests.gate.rig import ACTUATOR, WORKERS, Rig, refolded
 
 HOSTS, SERVICES, TENANTS = ["h1", "h2", "h3"], ["s0", "s1"], ["t0", "t1"]
 TARGETS = {"host": HOSTS, "service": SERVICES, "tenant": TENANTS}
@@ -146,9 +145,4 @@ def test_no_walk_stops_the_gate_or_depends_on_batches_and_checkpoints(seed):
     for _ in range(300):
         walk.step()
     assert any(decision.action for decision in walk.rig.decisions)
-    twin, entries = Gate(), walk.rig.entries
-    while entries:
-        count = walk.rng.randrange(1, 40)
-        twin.apply(entries[:count])
-        twin, entries = Gate(twin.checkpoint()), entries[count:]
-    assert twin.checkpoint() == walk.rig.gate.checkpoint()
+    assert refolded(walk.rig.entries, lambda: walk.rng.randrange(1, 40)) == walk.rig.gate.checkpoint()

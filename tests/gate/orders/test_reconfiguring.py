@@ -25,7 +25,7 @@ def test_an_event_that_names_too_much_counts_after_its_signal_changes_subject(ri
     rig.send("hw_errors", 50, 50, 50, service="s5", host="h5")
     rig.send("hw_errors", 50, 50, 50, host="h15", tenant="t3")
     assert rig.vote("drain_host", "h5") == rig.vote("drain_host", "h15") == ["act"]
-    (event,) = Frame(rig.entries[-6]).events(rig.gate.world.catalog, 0, 1)
+    (event,) = Frame(rig.entries[-10]).events(rig.gate.world.catalog, 0, 1)
     assert (event.service, event.host) == ("s5", "h5")
 
 

@@ -103,8 +103,10 @@ def sockets(_, names):
 
 
 def standing(cluster):
+    """Without the holds' prefixes, since an order that names one from before a recovery must lift nothing."""
     seen = cluster.json("GET", "/v1/overview")
-    return seen["controls"]["holds"], seen["in_force"], cluster.json("GET", "/v1/inventory")
+    holds = [hold | {"prefix": None} for hold in seen["controls"]["holds"]]
+    return holds, seen["in_force"], cluster.json("GET", "/v1/inventory")
 
 
 @pytest.mark.parametrize("upgrade", [live, stopped_cleanly, killed_between_seals, from_a_backup])

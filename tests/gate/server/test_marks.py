@@ -13,6 +13,7 @@ from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
+from galewatch.log.ledger.rounds import ends_round
 
 
 def entry(index, kind=Kind.TICK, payload=b"", steady=0.0):
@@ -46,6 +47,9 @@ class ToyGate:
 
     def __init__(self):
         self.clock, self.digest, self.outcome = SimpleNamespace(index=0), "", "folded"
+
+    has_waiting, round_index = False, property(lambda gate: gate.clock.index)
+    ends_round = staticmethod(ends_round)
 
     def apply(self, entries, samples=None):
         output = Output()

@@ -104,7 +104,7 @@ def test_aliases_are_told_before_marks_confirm_them_and_numbers_only_after(rig, 
     copy, key = Names(gates), ("hw_errors", None, "new0", None)
     rig.patch(hosts=hosts("spare", 1))  # The catalog grows, so that the next host finds a slot.
     asyncio.run(copy.reach(gates.head()))
-    gates.unconfirmed = 1
+    gates.unconfirmed = 2  # The patch, and the tick after it.
     rig.patch(hosts=[{"id": "new0", "rack": "new", "aliases": ["10.0.0.1"]}])
     asyncio.run(copy.reach(gates.head()))
     assert copy.directory.host("10.0.0.1") == "new0"

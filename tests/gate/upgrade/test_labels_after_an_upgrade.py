@@ -8,6 +8,7 @@ from galewatch.gate import checkpoint
 from galewatch.gate.history.rows import History
 from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
+from galewatch.log.ledger.attestations import Attested
 from tests.evidence.facts.test_scopes import DISK, UNSCOPED
 from tests.gate.upgrade.test_reopening import mark_of
 
@@ -16,7 +17,7 @@ def reopened(rig):
     (mark, digest), marked = mark_of(rig.entries), reopen.MarkedRows()
     marked.read([mark])
     reopening = reopen.Reopening(History(), None, marked.between("", digest), digest)
-    reopening.refold(rig.entries, [])
+    reopening.refold(rig.entries, Attested())
     rig.gate = reopening.finish()
 
 

@@ -12,6 +12,7 @@ from galewatch.gate import checkpoint
 from galewatch.gate.gate import Gate
 from galewatch.gate.upgrade import reopen
 from galewatch.log.entries import Kind
+from galewatch.native.layouts import YOUNG
 from galewatch.policy.world import Need
 from tests.evidence.facts.test_scopes import DISK, MEMORY, UNSCOPED
 from tests.gate.upgrade.test_labels_after_an_upgrade import reopened, state_of
@@ -49,7 +50,7 @@ def is_under_test(rig):
     return explaining_fact(Need("drain_host", "h1"), rig.gate.seen)[0] is not None
 
 
-@pytest.mark.parametrize(("stored", "later"), [({"disk": "a"}, {"disk": "a"}), ({}, {}), (UNSCOPED, DISK)])
+@pytest.mark.parametrize(("stored", "later"), [({"disk": "a"}, {"disk": "a"}), ({}, {})])
 @pytest.mark.parametrize("was_known", [False, True])
 def test_a_series_that_fired_there_recovers(rig, monkeypatch, stored, later, was_known):
     monkeypatch.setattr(reopen, "_FORMAT_OF_0_6_0", checkpoint.FORMAT)
@@ -80,10 +81,28 @@ def test_a_healthy_series_does_not_pay_for_one_that_fired_there(tail, stored, ot
     assert state_of(tail) == "firing"
 
 
+def test_no_scope_pays_for_what_fired_there_with_none(tail):
+    send(tail, 50, UNSCOPED, is_old=True)
+    take_over(tail)
+    send(tail, 50, DISK, times=1)
+    send(tail, 0, DISK)
+    assert state_of(tail) == "firing"
+
+
+def test_the_rows_of_0_7_0_look_for_second_exporters(rig, monkeypatch):
+    send(rig, 0, DISK, times=200)
+    rows = lambda: rig.gate.seen.tables.by_condition["host_faulty"].rows  # noqa: E731
+    assert not (rows()["flags"] & YOUNG).any()
+    monkeypatch.setattr(reopen, "_FORMAT_OF_0_7_0", checkpoint.FORMAT)
+    reopened(rig)
+    assert (rows()["flags"] & YOUNG).any()
+
+
 def test_a_scope_ends_the_fact_that_it_stated_there(tail):
     send(tail, 1, UNSCOPED, "burn_in", is_old=True, times=1)
     take_over(tail)
     assert is_under_test(tail)
+    send(tail, 1, DISK, "burn_in", times=1)
     send(tail, 0, DISK, "burn_in")
     assert not is_under_test(tail)
 
@@ -95,6 +114,7 @@ def test_a_scope_ends_a_fact_of_0_5_0_that_it_repeated_there(rig, monkeypatch):
     rig.gate.decides_after = 10**9
     send(rig, 1, UNSCOPED, "burn_in", is_old=True)
     take_over(rig)
+    send(rig, 1, DISK, "burn_in", times=1)
     send(rig, 0, DISK, "burn_in")
     assert not is_under_test(rig)
 
@@ -110,6 +130,7 @@ def test_what_0_7_0_stored_is_not_taken_for_unscoped(rig):
     send(rig, 1, UNSCOPED, "burn_in", is_old=True, times=1)
     reopened(rig)
     take_over(rig)
+    send(rig, 1, DISK, "burn_in", times=1)
     send(rig, 0, DISK, "burn_in")
     assert is_under_test(rig)
 

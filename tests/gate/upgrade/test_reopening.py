@@ -31,7 +31,7 @@ def reopened(entries, *other_marks):
     marked.read([*other_marks, mark, *other_marks])
     with later_release.installed():
         reopening = Reopening(History(), None, marked.between("", digest), digest)
-        reopening.refold(entries, [])
+        reopening.refold(entries, Attested())
         return reopening.finish(), reopening.history
 
 
@@ -69,7 +69,7 @@ def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, mon
 
     monkeypatch.setattr(Slots, "_find_blanks", from_the_other_end)
     reopening = Reopening(History(), None, marked.between("", digest), digest)
-    reopening.refold(rig.entries, [])
+    reopening.refold(rig.entries, Attested())
     cases = reopening.finish().arbiter.state.cases
     assert [need.target for need, case in cases.items() if case.level.symptoms] == ["one"]
 

@@ -77,7 +77,7 @@ class Shop(Rehearsal):
     def stances(self, number=1):
         return self._replicas[f"n{number}"][1]
 
-    def series(self, service):
+    def series_of(self, service):
         return np.array(self._gate.world.series_about("error_rate", "service", service))
 
 
@@ -195,7 +195,7 @@ def test_grafting_brings_a_wiped_workers_summaries_back_within_the_bound():
 
 def test_summaries_outlast_a_session_and_obey_a_retraction_that_a_peer_has_yet_to():
     shop = Shop()
-    stances, series = shop.stances(), shop.series("db")
+    stances, series = shop.stances(), shop.series_of("db")
     stale = offer_of(shop.stances(2), series)
     stances.start_from(opening(shop._gate, shop._feeds.open("n1", NAME)))
     surroundings = stances.beliefs.surroundings

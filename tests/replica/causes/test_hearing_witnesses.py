@@ -98,9 +98,9 @@ def test_it_hears_of_alerts_in_its_zone_mates_groups():
     shop.names.remove("db")
     shop.run(1)
     for one in ours, mate:
-        one.beliefs.surroundings.summaries.forget(shop.series("db"))
+        one.beliefs.surroundings.summaries.forget(shop.series_of("db"))
     shop.deploy("user0")
-    mate.beliefs.seen.fold(alerts(shop.series("db"), shop.position, shop.time))
+    mate.beliefs.seen.fold(alerts(shop.series_of("db"), shop.position, shop.time))
     shop.run(4, failing=["user0"])
     fetch(ours, {0: mate})
     assert implicated(ours) == [["the dependency db"]]
@@ -139,4 +139,4 @@ def test_a_new_worker_abstains_until_it_has_what_others_have_learnt(shop, old, n
     assert not ours.calls
     asyncio.run(peers.catch_up(ours))
     assert bool(ours.calls) == votes
-    assert (ours.beliefs.surroundings.summaries.rows["learnt"][shop.series("db")] > 15).all() == bool(old)
+    assert (ours.beliefs.surroundings.summaries.rows["learnt"][shop.series_of("db")] > 15).all() == bool(old)

@@ -343,9 +343,8 @@ class Lifecycle:
                 since = self._clock.time if is_first else act.waiting_since
                 claimed = replace(act, state="claimed", claimant=claim.incarnation, actuator=claim.actuator)
                 fence = self._fences.take(act) if act.attempt == 1 else act.fence
-                self._targets.put_act(
-                    replace(claimed, fence=fence, waiting_since=since, claimed_at=self._clock.time)
-                )
+                dated = replace(claimed, claimed_at=self._clock.time, claimed_position=self._clock.position)
+                self._targets.put_act(replace(dated, fence=fence, waiting_since=since))
 
     def result(self, act: Act, result: Result) -> None:
         if act.ends_generation is not None or act.may_run_despite(result.outcome, result.attempt):

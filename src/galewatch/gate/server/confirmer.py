@@ -76,6 +76,7 @@ class Confirmer:
             self._check()
 
     def folded(self, index: int, steps: Iterable[Step]) -> None:
+        """No round was open at `index`. Nothing later is marked or released, although it may be folded."""
         self._index = index
         for step in steps:
             self._digests.append((step.index, step.digest))
@@ -104,7 +105,7 @@ class Confirmer:
         standing_marks = attested.marks.values()  # The rows that they cover are in the log already.
         for index, digest in self._digests[1:]:
             if len(digests) == DIGESTS_PER_MARK_MAX or size > ROWS_PER_MARK_BYTES_MAX:
-                through = index - 1
+                through = digests[-1][0]  # A round ended there.
                 break
             digests.append((index, digest))
             if index > attested.confirmed and not any(m.digest_at(index) == digest for m in standing_marks):

@@ -33,9 +33,10 @@ HEAVY_STATEMENTS = 5000
 class Failed(Restart):
     """The gate raised an error on one of these entries."""
 
-    def __init__(self, indexes: range, cause: str) -> None:
+    def __init__(self, indexes: range, cause: str, has_waiting: bool) -> None:
+        """`has_waiting` says that records before them were waiting for their round's end."""
         super().__init__(cause)
-        self.indexes = indexes
+        self.indexes, self.has_waiting = indexes, has_waiting
 
 
 class Pass(NamedTuple):
@@ -80,7 +81,7 @@ class Fold:
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
         self.gate, self.history, self.suspects = gate, history, suspects
-        gate.decides_after = attested.taken_over_at
+        gate.decides_after, gate.stepwise = attested.taken_over_at, tuple(attested.stepwise)
         self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
         self.read_index, self._period = gate.clock.index, period
         self._sealed_period, self._unsealed_work = period, 0
@@ -119,6 +120,8 @@ class Fold:
     def _is_seal_due(self, entry: Entry) -> bool:
         """It depends on the log since the last such entry alone, so gates agree wherever they started."""
         self._unsealed_work += _work(entry)
+        if not self.gate.ends_round(entry):
+            return False
         period = int(entry.steady // SEAL_EVERY_S)
         opens_period, self._period = period > self._period, max(self._period, period)
         is_old = period - self._sealed_period >= PERIODS_APART_MAX
@@ -131,7 +134,7 @@ class Fold:
 
     def apply(self, one: Pass, samples: Samples | None = None) -> Output:
         """After `Failed`, the gate's state is undefined."""
-        gate, entries = self.gate, one.entries
+        gate, entries, has_waiting = self.gate, one.entries, self.gate.has_waiting
         try:
             if entries[0].index in self._set_aside:
                 output = gate.set_aside(entries[0])
@@ -139,14 +142,14 @@ class Fold:
                 output = gate.apply(entries, samples)
             self.history.record(output)
         except Exception as error:
-            raise Failed(one.indexes, f"{type(error).__name__}: {error}") from error
+            raise Failed(one.indexes, f"{type(error).__name__}: {error}", has_waiting) from error
         later = iter(entries)
         made_at = next(later)
         for made in output.decisions:
             while made_at.last < made[0].position:
                 made_at = next(later)
             self._unreleased.append(made_at.index)
-        self.confirmer.folded(gate.clock.index, output.steps)
+        self.confirmer.folded(gate.round_index, output.steps)
         if output.ordered or output.paged:
             self.confirmer.hold()
         return output

@@ -120,7 +120,7 @@ class Follower:
     def _apply(self, one: Pass, samples: Samples | None) -> None:
         first = one.entries[0].index
         if self._suspects.is_fatal(first) and first not in self.fold.attested.set_aside:
-            raise Failed(one.indexes, "the gate's process died on it")
+            raise Failed(one.indexes, "the gate's process died on it", self._gate.has_waiting)
         self.sound = False
         with self._suspects.folding(one.indexes):
             output = self.fold.apply(one, samples)

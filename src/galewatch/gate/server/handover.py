@@ -179,7 +179,7 @@ class HandOver:
             Reopening, history, sealed, steps, attested.digest, attested.taken_over_at
         )
         async for entries in self._entries(start, attested.confirmed):
-            await asyncio.to_thread(reopening.refold, entries, attested.set_aside)
+            await asyncio.to_thread(reopening.refold, entries, attested)
         if reopening.ignored_labels:
             await recall_senders(self._log, reopening.seen)
             await self._recall_debts_and_forces(reopening)

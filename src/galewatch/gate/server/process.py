@@ -204,7 +204,8 @@ class GateProcess:
                 await attest(self._log, Mark(self._name, epoch, wanted=last))
                 await asyncio.sleep(SECOND_TRY_AFTER_S)
                 return
-            await attest(self._log, Failure(self._name, epoch, first, str(failed)[:REASON_CHARACTERS_MAX]))
+            reason = str(failed)[:REASON_CHARACTERS_MAX]
+            await attest(self._log, Failure(self._name, epoch, first, reason, failed.has_waiting))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FAILED_WAIT_S):
                     while (attested := await self._attested()).epoch == epoch and attested.sealed < first:

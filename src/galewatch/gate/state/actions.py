@@ -66,6 +66,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The log time of its commit, its approval or its first claim. Its wait for a start counts from here."""
     claimed_at: float = 0.0
     """The log time of its latest claim. Its deadline counts from here."""
+    claimed_position: int | None = None
+    """Where its latest claim was granted: at the end of the claim's round."""
     note: str = ""
     finished: float | None = None
     finished_position: int | None = None

@@ -8,6 +8,7 @@ dropped. `journal/reopening.md` has the designs that lose something.
 """
 
 import contextlib
+import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import groupby
@@ -31,8 +32,10 @@ from galewatch.gate.shard.shard import Layout, Shard, ShardState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.upgrade import steps as upgrades
 from galewatch.gate.upgrade.from_0_5.recall import Recollection
+from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger.attestations import MarkWithRows
+from galewatch.log.ledger import rounds
+from galewatch.log.ledger.attestations import Attested, MarkWithRows
 from galewatch.policy.world import Need, World, split_key
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
@@ -84,6 +87,7 @@ class Reopening:
         self.ignored_labels = state["format"] <= _FORMAT_OF_0_6_0
         # Whatever 0.7.0 took over was written by 0.6.0 or earlier.
         self._unlabelled_through = taken_over_at * (state["format"] == _FORMAT_OF_0_7_0)
+        self._is_up_to_0_7_0 = state["format"] <= _FORMAT_OF_0_7_0
         upgrades.upgrade(state)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
@@ -110,28 +114,29 @@ class Reopening:
         for act in rows.ended:
             self.history.actions.recent.append(Row(act["number"], act["finished"], msgspec.json.encode(act)))
 
-    def refold(self, entries: Iterable[Entry], set_aside: list[int]) -> None:
-        for is_skipped, run in groupby(entries, lambda entry: entry.index in set_aside):
+    def refold(self, entries: Iterable[Entry], attested: Attested) -> None:
+        stepwise = [(0, sys.maxsize if self._is_up_to_0_7_0 else attested.taken_over_at), *attested.stepwise]
+        for is_skipped, run in groupby(entries, lambda entry: entry.index in attested.set_aside):
             if is_skipped:
                 for entry in run:
                     self.clock.advance(entry)
                     if not self.ignored_labels:  # Those releases took nothing from it.
                         self._shard.salvage(entry)
             else:
-                self._refold(list(run))
+                self._refold(list(run), stepwise)
 
-    def _refold(self, entries: list[Entry]) -> None:
+    def _refold(self, entries: list[Entry], stepwise: list[rounds.Span]) -> None:
         samples = replace(Samples.read(entries), ignores_labels=self.ignored_labels)
         if self.clock.index < self._unlabelled_through:
             samples = samples.labelled_through(self._unlabelled_through)
         fold_before = self._shard.seen.folding(samples)
         for entry in entries:
-            if is_step := entry.count and entry.kind is not Kind.EVENTS:
+            if entry.count and entry.kind is not Kind.EVENTS:
                 fold_before(entry.first)
             self.clock.advance(entry)
             if effect := entry.holds_record and self._noted.effects.get(entry.first):
                 self._repeat(records.unpack_record(entry.payload), effect)
-            if is_step:
+            if rounds.ends_round(entry, stepwise):
                 self._shard.seen.expire(self.clock.time, self.clock.position)
             if entry.index == self._unlabelled_through:
                 fold_before(self.clock.position + 1)
@@ -173,6 +178,8 @@ class Reopening:
         saved.arbiter.cases = {need: case for need, case in cases if checkpoint.lasting_part(case)}
         self._world.topology.former.expire(self.clock.time)
         memory.follows_unlabelled = self.ignored_labels or self.clock.index < self._unlabelled_through
+        if self._is_up_to_0_7_0:
+            look_for_second_exporters(self._shard.seen)
         if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)

@@ -25,6 +25,7 @@ from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Answer
 from galewatch.gate.state.pages import Page
 from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
@@ -125,7 +126,13 @@ class Rehearsal:
     def _record(self, record: records.Record) -> None:
         self._append(Kind.RECORD, records.pack_record(record), 1, [], [])
 
+    def _tick(self) -> None:
+        self._append(Kind.TICK, b"", 1, [], [])
+
     def _apply(self) -> None:
+        """It ends the round first, as the leader would."""
+        if self._unapplied and not ends_round(self._unapplied[-1]):
+            self._tick()
         entries, self._unapplied = self._unapplied, []
         output = self._gate.apply(entries)
         self._feeds.publish(output)

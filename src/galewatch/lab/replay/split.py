@@ -47,7 +47,7 @@ class _ShardOnly(Gate):
         self._real.mail[self.clock.position] += map(msgspec.msgpack.encode, self.shard.step())
         return []
 
-    def _tell_arbiter(self, record: records.Record | None) -> None:
+    def _tell_arbiter(self, record: records.Record) -> None:
         if not isinstance(record, records.Request):
             super()._tell_arbiter(record)
 

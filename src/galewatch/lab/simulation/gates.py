@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from unittest import mock
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
@@ -41,6 +42,7 @@ class Era(NamedTuple):
     def gate(self, saved: bytes | None = None) -> Gate:
         gate = Gate(saved or self.start)
         gate.decides_after = self.attested.taken_over_at * self.is_later
+        gate.stepwise = self.attested.stepwise
         return gate
 
     def fold(self, gate: Gate, entry: Entry) -> Output:
@@ -64,14 +66,14 @@ def eras(entries: list[Entry]) -> Iterator[Era]:
     with later_release.installed():
         marked.read(entries)
         reopening = Reopening(History(), None, marked.between("", taken_over.digest), taken_over.digest)
-        reopening.refold(before, attested.set_aside)
+        reopening.refold(before, replace(attested, taken_over_at=0))
         yield Era(True, reopening.finish().checkpoint(), after, attested)
 
 
 class _Sample(NamedTuple):
     host: str
-    set_aside: list[int]
-    """What that gate had skipped. A gate of an epoch that has since ended may rightly differ."""
+    skipped: object
+    """What that gate had set aside or stepped through. One whose epoch has ended may rightly differ."""
     checkpoint: bytes
 
 
@@ -91,9 +93,10 @@ class GateAudit:
 
         def sampled(fold: Fold, one: Pass, samples: Samples | None = None) -> Output:
             output, host = apply(fold, one, samples), current().host
-            if (output.decisions or self._timeline.chance(_SAMPLED_SHARE)) and not host.outsider:
+            is_sampled = output.decisions or self._timeline.chance(_SAMPLED_SHARE)
+            if is_sampled and not (host.outsider or fold.gate.has_waiting):
                 index = fold.gate.clock.index
-                sample = _Sample(host.name, _up_to(index, fold.attested.set_aside), fold.gate.checkpoint())
+                sample = _Sample(host.name, _up_to(index, fold.attested), fold.gate.checkpoint())
                 self._samples.setdefault((current().is_later, index), []).append(sample)
             return output
 
@@ -115,10 +118,12 @@ class GateAudit:
                     gate.apply(era.entries[done + 1 - first : stop + 1 - first])
             if b"".join(captured) != before:
                 raise Broken(f"a capture changed: it shows what came after it, by entry {index}")
+            if gate.has_waiting:  # The log ends in mid-round.
+                return
             true = gate.checkpoint()
             for sample in self._samples.get((era.is_later, index), ()):
                 self._timeline.marks["gate: states were compared"] += 1
-                if sample.set_aside == _up_to(index, set_aside) and sample.checkpoint != true:
+                if sample.skipped == _up_to(index, era.attested) and sample.checkpoint != true:
                     where = first_difference(*map(plain, (sample.checkpoint, true)))
                     raise Broken(f"gates differ: {sample.host}'s at entry {index} and the log's, in {where}")
             if self._timeline.chance(_SAMPLED_SHARE):
@@ -180,5 +185,6 @@ def check_partitions(era: Era, timeline: Timeline) -> None:
         timeline.marks["gate: partitions were compared"] += 1
 
 
-def _up_to(index: int, indexes: list[int]) -> list[int]:
-    return sorted(one for one in indexes if one <= index)
+def _up_to(index: int, attested: Attested) -> object:
+    stepwise = [span for span in attested.stepwise if span[0] < index]
+    return sorted(one for one in attested.set_aside if one <= index), stepwise

@@ -4,6 +4,7 @@
 - The rows in the marks lose nothing: from any earlier checkpoint, they lead to the same lasting state.
 """
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
@@ -39,6 +40,8 @@ from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.gates import first_difference, plain
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Batch, Entry, Kind
+from galewatch.log.ledger.attestations import Attested
+from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
 
@@ -174,10 +177,13 @@ def restore_at_random(timeline: Timeline) -> list[Entry]:
     life.live()
     entries, timeline.now = life.entries, float(LIFE_S)
     # Half come just before the state changes, where a timer may be due and not yet have been looked at.
-    eves = [step.index - entries[0].index for step in Gate(life.founded).apply(entries).steps[1:]]
+    ends = [done for done, entry in enumerate(entries, 1) if ends_round(entry)]
+    changes = [step.index - entries[0].index for step in Gate(life.founded).apply(entries).steps[1:]]
+    eves = [ends[before - 1] for at in changes if (before := bisect_right(ends, at))]
     starts = rng.sample(eves, min(RESTORES // 2, len(eves)))
-    starts += rng.sample(range(1, len(entries)), RESTORES - len(starts))
-    spans = [(start, min(len(entries), start + int(timeline.between(1, 300)))) for start in starts]
+    starts += rng.sample(ends[:-1], RESTORES - len(starts))
+    stops = [min(ends[-1], start + int(timeline.between(1, 300))) for start in starts]
+    spans = [(start, ends[bisect_left(ends, stop)]) for start, stop in zip(starts, stops, strict=True)]
     moments, rows = _fold_once(life.founded, entries, {at for span in spans for at in span})
     for start, stop in spans:
         _check_restore(moments[start].saved, entries[start:stop], moments[stop].saved)
@@ -224,7 +230,7 @@ def _check_reopening(sealed: _Moment, rows: list[bytes], entries: list[Entry], e
     with later_release.installed():
         steps = [msgspec.msgpack.decode(one, type=Rows) for one in rows]
         ours = Reopening(sealed.history.copy(), sealed.saved, steps, digest)
-        ours.refold(entries, [])
+        ours.refold(entries, Attested())
         true = Reopening(expected.history.copy(), expected.saved, [], digest)
         one, other = (plain(reopening.finish().checkpoint()) for reopening in (ours, true))
     what = f"a reopening from entry {entries[0].index - 1} to {entries[-1].index}"

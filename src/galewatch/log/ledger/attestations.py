@@ -9,6 +9,10 @@ race between them:
     Vote      "this snapshot is on my disk"             three that match make a seal
     Waiting   "I run later rules, and hold this state"  three fence the present rules, and then replace them
 
+A record is partly handled at its round's end, so a later entry may fail in its place. Two failures while
+records wait therefore set nothing aside. They make every unconfirmed record a round by itself, and the entry
+that fails next is the one to blame.
+
 The log's ledger keeps the result, so that a wiped member knows it before it folds anything. A gate starts
 from the ledger's copy, and applies the entries that it reads to that.
 
@@ -26,6 +30,7 @@ from operator import itemgetter
 import msgspec
 
 from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger.rounds import Span
 
 VOTES_TO_SEAL = 3
 RULES_OF_0_5_0 = 5
@@ -83,6 +88,8 @@ class MarkWithRows(Mark, frozen=True, tag="mark"):
 class Failure(_Statement, frozen=True):
     index: int
     reason: str
+    has_waiting: bool = False
+    """Earlier records were waiting for their round's end."""
 
 
 class Vote(_Statement, frozen=True):
@@ -116,6 +123,8 @@ class Attested(msgspec.Struct):
     wanted: int = 0
     set_aside: list[int] = []
     """The indexes of the entries that no gate or replica may fold."""
+    stepwise: list[Span] = []
+    """Where gates have failed in mid-round, so that each record ends a round."""
     seals: list[Seal] = []
     """Oldest first, and all under the present rules."""
     marked_under: int = RULES_OF_0_5_0
@@ -200,7 +209,10 @@ class Attested(msgspec.Struct):
             return
         self.failures[failure.member] = failure.index
         if list(self.failures.values()).count(failure.index) > 1:
-            self.set_aside.append(failure.index)
+            if failure.has_waiting:
+                self.stepwise.append((self.confirmed, failure.index))
+            else:
+                self.set_aside.append(failure.index)
             self._begin_epoch()
 
     def _on_vote(self, vote: Vote) -> None:

@@ -4,10 +4,15 @@ Events and routine records leave a round open, and the leader ends it with a tic
 order. It ends its own round, because a log on full disks takes a stop and no tick.
 """
 
+from collections.abc import Iterable
+
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.orders import record_type
 
 _ROUTINE = frozenset({b"report", b"join", b"claim", b"result", b"steps", b"change", b"paged"})
+
+Span = tuple[int, int]
+"""The indexes after the first, up to and including the second."""
 
 
 def is_routine(kind: Kind, payload: bytes) -> bool:
@@ -15,6 +20,11 @@ def is_routine(kind: Kind, payload: bytes) -> bool:
     return kind == Kind.EVENTS or (kind == Kind.RECORD and record_type(payload) in _ROUTINE)
 
 
-def ends_round(entry: Entry) -> bool:
-    """An entry with no position, such as a mark or a repeated batch, neither ends a round nor opens one."""
-    return entry.count > 0 and not is_routine(entry.kind, entry.payload)
+def ends_round(entry: Entry, stepwise: Iterable[Span] = ()) -> bool:
+    """An entry with no position, such as a mark or a repeated batch, neither ends a round nor opens one.
+
+    Within a `stepwise` span every record ends a round.
+    """
+    if entry.count > 0 and not is_routine(entry.kind, entry.payload):
+        return True
+    return entry.holds_record and any(after < entry.index <= last for after, last in stepwise)
