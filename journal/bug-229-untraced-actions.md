@@ -28,5 +28,10 @@ One new host counted as an ordinary move unless the inventory's `version` follow
 one new host that shows no errors holds the rollback, and pages. Its cost is a page where a bad deploy spares one instance and that very one is moved. The checker no longer
 requires that rollback. `test_errors_that_spare_the_new_hosts_are_paged` has the case.
 
+A `bench --hosts-only` run (seed 9202, scale 0.15) then rolled back a hotfix all the same. Its first host came a moment after the old hosts' errors began, so while silent it was left out,
+and nothing announces a healthy first sample. Now a silent new host holds the rollback, unless it replaced one that was firing: that one's first sample is announced.
+Holding for every silent host was tried. It broke the promise that a bad deploy is rolled back while its instances are replaced. [The counts](holes-in-a-history.md#counts) have the cost in time.
+`test_a_host_that_replaces_one_which_had_not_fired_is_heard_before_the_rollback` has the case.
+
 If the old hosts complete their runs before any host has changed, the log is that of every bad deploy in place. Waiting would lose all of those to save a rare hotfix, and a wrong
 rollback pages `no better` within a minute. So the gate acts, `galewatch init` warns of services that list only `hosts`, and the manual states the limit.

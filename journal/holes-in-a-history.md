@@ -32,3 +32,24 @@ A frame that cannot be decoded gives 40,000 services a hole in 0.05 s of CPU, or
 paged, also where a second sender's blank notice only repeated a proper one.
 
 ## Counts
+
+From `tests/evidence/histories.py` on fresh seeds, at lags of up to 120 s. "After" includes the fix of [157](bug-157-good-version-is-skipped.md).
+
+| histories | | right | late | paged | silent | wrong |
+|---|---|---|---|---|---|---|
+| 2000000 to 2005999 | Before and after, the same seeds in each | 5,976 | 14 | 10 | 0 | 0 |
+| 4000000 to 4001499, with `holes` | Before | 493 | 1 | 154 | 653 | 199 |
+| | After | 549 | 1 | 950 | 0 | 0 |
+
+The fixes of [229](bug-229-untraced-actions.md) cost time where hosts move during a bad deploy. The fleet's script was played to a gate and replicas in process, with only `hosts`, scale 0.02,
+3 incidents and 2 changes a second. Times run from when the script's errors first fire.
+
+| seeds | before: rollbacks, median | after |
+|---|---|---|
+| 9104 to 9107 | 81, 0.48 s | 80, 0.79 s. Without the wait for a silent new host: 80, 0.52 s |
+| 9108 to 9111 | 84, 0.85 s | The same times |
+| Both | 165, 0.53 s | 164, 0.82 s |
+
+That is over the 0.2 s that a fix may cost. Five of the 165 changed. Just under half take 0.2 s and the rest are spread up to 20 s, so the median lies where few values are.
+On real processes, `bench --seed 9202 --scale 0.15 --duration 100 --churn 15 --hosts-only` gave a median of 0.09 s (of 14) without that wait, and one wrong rollback. With it, it gave 0.12 s (of 13) and none.
+Neither missed a required action. Those are single runs at a load of about 50.

@@ -99,3 +99,13 @@ def test_a_version_is_unknown_if_its_new_hosts_disagree_with_the_rest(well, bad,
     runs_on(web, [7, 8, 9], "v3")
     assert once_settled(web, [7, 8, 9]) == (last_good and ("v3", last_good))
     assert last_good or "deploy cannot tell" in web.paged
+
+
+def test_a_host_that_replaces_one_which_had_not_fired_is_heard_before_the_rollback():
+    web = on_v2()
+    web.scrape(bad=OLD, times=2)
+    runs_on(web, [1, 2, 3, 4, 5], "v2")
+    web.scrape(bad=[1, 2, 3, 4], times=1)
+    assert web.proposed is None
+    web.scrape([5], [1, 2, 3, 4], times=1)
+    assert web.proposed is None

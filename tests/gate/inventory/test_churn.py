@@ -106,6 +106,7 @@ def test_a_service_that_moves_onto_a_host_being_drained_waits_for_that_drain(rig
     rig.claim(drain := rig.last_act())
     rig.move("s4", "h4", "h5", "h20")
     rig.bad_deploy("s4", "v2")
+    rig.errors("s4", instances=3)
     assert rig.vote("rollback_deploy", "s4", params=V2_TO_V1) == ["rollback_or_drain"]
     rig.move("s4", "h4", "h5", "h6")
     assert (rig.vote("rollback_deploy", "s4", "..")[-1], drain.state) == ("act", "claimed")

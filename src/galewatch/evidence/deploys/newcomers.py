@@ -34,12 +34,14 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
 
 
 def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated: float) -> bool:
-    """One that has sent nothing counts as spared if it was there when the others' bad runs began."""
+    """One that has sent nothing counts as spared, unless it replaced a firing one after the others' bad runs
+    began. Only such a one's first healthy sample is announced, and so would stop the rollback."""
     world, premise = found.seen.world, census.premise
     signal = world.policy.conditions[premise.condition].signal
     if premise.state != "firing" or world.policy.signals[signal].of != "instance":
         return False
     fired = {world.instance_of(one.series) for one in census.witnesses if one.own_ts <= one.fired_ts}
+    standing_in = {world.instance_of(one.series) for one in census.witnesses} - fired
     rest = sorted(joined.keys() - fired)
     failing, spared = len(joined) - len(rest), 0
     if failing > share_of(premise.on_more_than, len(joined)):
@@ -51,7 +53,7 @@ def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated
         if any(_is_bad(one.stretches, table.rule.samples) for one in own):
             failing += 1
         else:
-            spared += bool(own) or joined[slot] < dated
+            spared += bool(own) or joined[slot] < dated or slot not in standing_in
     return spared > 0 and failing <= share_of(premise.on_more_than, failing + spared)
 
 
