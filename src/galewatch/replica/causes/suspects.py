@@ -180,8 +180,10 @@ class _Inquiry:
             suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
         if cause := weigh(suspects):
             suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
-        elif self._fleet.is_spreading:  # For as long as that lasts, so the slot escalates and pages.
-            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S, time + DOUBTED_FOR_S)
+        elif self._fleet.is_spreading:
+            self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
+            if any(odds(one) >= CLEARED for one in suspects if one.cause.kind != "fleet"):
+                self._until = max(self._until, time + DOUBTED_FOR_S)  # So the slot escalates, and pages.
         elif self._fleet.is_rising and any(map(_has_failing_witness, suspects)):
             self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
         return Survey(
