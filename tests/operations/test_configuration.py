@@ -1,5 +1,6 @@
 """Changing the policy and the inventory of a running cluster."""
 
+import asyncio
 import json
 import re
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from galewatch.policy.parse import default_policy_text
-from tests.cluster import samples, small_inventory
+from tests.cluster import QUICK, Cluster, samples, small_inventory
 from tests.operations.stage import faulty, galewatch, ok
 from tests.programs import eventually
 
@@ -109,6 +110,30 @@ def test_a_policy_is_tried_on_stored_evidence_and_then_applied(cluster, target, 
             "the fan's symptom to go",
         )
         ok(cluster, "policy", "apply", file(DEFAULT), "--yes")
+
+
+def test_an_edit_may_keep_a_name_that_would_be_refused_as_a_new_one(tmp_path, file):
+    def declaring(*names):
+        return DEFAULT.replace(
+            "signals:\n", "signals:\n" + "".join(f"  {one}: {{of: host}}\n" for one in names)
+        )
+
+    old = Cluster(tmp_path / "cluster")
+    asyncio.run(old.init(small_inventory(), None, QUICK, []))
+    for written in tmp_path.rglob("policy.yaml"):
+        written.write_text(declaring("crc_total"))  # As the `init` of 0.7.0 would have.
+    try:
+        asyncio.run(old.start_all())
+        for command in ["diff"], ["test"], ["apply", "--yes"]:
+            refused = galewatch(old, "policy", *command, file(declaring("crc_total", "ecc_total")))
+            assert "signals.ecc_total" in refused.err
+            ok(old, "policy", *command, file(declaring("crc_total", "ecc")))
+        assert (
+            old.ask("PUT", f"/v1/policy?replaces={version(old)}", declaring("ecc_total").encode())[0] == 400
+        )
+    finally:
+        for name in old.running:
+            old.kill(name)
 
 
 def test_a_replay_can_start_late_in_the_log(cluster, file):

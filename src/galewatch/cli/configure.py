@@ -19,7 +19,8 @@ from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entri
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
 from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.parse import check_new_names, default_policy_text, parse_accepted_policy, parse_policy
+from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 PATIENCE_S = 90.0
@@ -64,8 +65,8 @@ def diff_policy(
     file: File, cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False
 ) -> None:
     """Show what a file would change."""
-    new = parse_policy(file.read_bytes())
-    (say_json if json else _say_changes)(policy_changes(_world(cluster, token).policy, new))
+    new = parse_accepted_policy(file.read_bytes())
+    (say_json if json else _say_changes)(_edits(_world(cluster, token), new))
 
 
 @policy.command("apply")
@@ -73,8 +74,8 @@ def apply_policy(
     file: File, yes: Yes = False, cluster: ClusterOption = HERE, token: TokenOption = None
 ) -> None:
     """Show what a file changes, ask, and apply it to the running cluster."""
-    new = parse_policy(text := file.read_bytes())
-    _apply("policy", text, lambda world: policy_changes(world.policy, new), yes, cluster, token)
+    new = parse_accepted_policy(text := file.read_bytes())
+    _apply("policy", text, lambda world: _edits(world, new), yes, cluster, token)
     controls = msgspec.json.decode(_get(cluster, token, "/v1/controls"))
     for kind, set_to in controls["modes"].items():
         if controls["actuator"] and set_to["mode"] == "shadow":
@@ -90,12 +91,14 @@ def test_policy(
     json: JsonOption = False,
 ) -> None:
     """Replay stored evidence under a file, and show what it would have done. The cluster is only read."""
-    candidate = parse_policy(file.read_bytes())
+    candidate = parse_accepted_policy(file.read_bytes())
 
     async def run() -> Findings:
         async with connect(cluster, token) as client:
             window = await last_seconds(client, last)
-            trial, errors = Trial(await read_world(client), candidate, window), Console(stderr=True)
+            world = await read_world(client)
+            check_new_names(candidate, world.policy)
+            trial, errors = Trial(world, candidate, window), Console(stderr=True)
             with Progress(console=errors, transient=True, disable=not errors.is_terminal) as progress:
                 task = progress.add_task("Replaying", total=window.last - window.first + 1)
                 async for entry in read_entries(client, window):
@@ -173,6 +176,11 @@ def _world_and_generation(cluster: Path, token: str | None) -> tuple[World, int 
             return await read_world(client), client.generation
 
     return asyncio.run(read())
+
+
+def _edits(world: World, new: Policy) -> list[Change]:
+    check_new_names(new, world.policy)
+    return policy_changes(world.policy, new)
 
 
 def _apply(

@@ -37,15 +37,21 @@ def load_yaml(text: bytes) -> object:
 
 
 def parse_policy(text: bytes) -> Policy:
-    """For a policy that somebody wants to put in force."""
+    """For a policy that is not an edit of a cluster's."""
     policy = parse_accepted_policy(text)
-    for place, cause in _unreadable_signals(policy):
-        raise InvalidInput(f"policy: {place}: {cause}")
+    check_new_names(policy, None)
     return policy
 
 
+def check_new_names(policy: Policy, in_force: Policy | None) -> None:
+    """A name that the cluster has already may stay. Events that are not from Prometheus can have any."""
+    known = {*in_force.signals, *in_force.labels.signals} if in_force else set()
+    for place, cause in _unreadable_signals(policy, known):
+        raise InvalidInput(f"policy: {place}: {cause}")
+
+
 def parse_accepted_policy(text: bytes) -> Policy:
-    """For one that a cluster already has. An earlier release may have let it name an unreadable signal."""
+    """For one that a cluster already has, or for an edit of it, whose caller then calls `check_new_names`."""
     if len(text) > POLICY_BYTES_MAX:
         raise InvalidInput(f"policy: larger than the limit of {POLICY_BYTES_MAX} bytes")
     try:
@@ -80,10 +86,10 @@ def _convert(part: object, shape: object, place: str) -> object:
         raise InvalidInput(f"{place}: {error}") from None
 
 
-def _unreadable_signals(policy: Policy) -> Problems:
+def _unreadable_signals(policy: Policy, known: set[str]) -> Problems:
     """Names under which no reading would ever come, so that the policy would silently never act."""
     for section, names in ("signals", policy.signals), ("labels.signals", policy.labels.signals):
-        for name in names:
+        for name in (one for one in names if one not in known):
             if _QUERY.search(name) or (section == "signals" and _OPERATOR.search(name)):
                 cause = (
                     "this reads like a query, but a name is only ever compared as it is written. Put the"

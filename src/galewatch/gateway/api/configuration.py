@@ -55,7 +55,7 @@ from galewatch.policy.inventory import (
     parse_inventory,
     parse_patch,
 )
-from galewatch.policy.parse import POLICY_BYTES_MAX
+from galewatch.policy.parse import POLICY_BYTES_MAX, check_new_names
 from galewatch.policy.world import World
 from galewatch.wire.rpc import Link
 
@@ -125,6 +125,7 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
         return await _leave_as_it_is(request, backend.configure(replaces, author), key, settings.version)
     assert configure.policy
     try:
+        check_new_names(configure.policy, settings.policy)
         check_kinds(settings.controls.setting("actuator"), configure.policy)
         await asyncio.to_thread(try_out, configure, await _world(backend))
     except InvalidInput as error:

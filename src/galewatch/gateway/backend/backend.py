@@ -24,7 +24,7 @@ from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.policy.inventory import parse_inventory
-from galewatch.policy.parse import parse_accepted_policy, parse_policy
+from galewatch.policy.parse import parse_accepted_policy
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link
 
@@ -116,11 +116,10 @@ class Backend:
 
     def configure(self, replaces: int, author: str, policy: bytes | None = None) -> records.Configure:
         """The record that applies a policy, which this validates. It has no patch yet."""
-        parse = parse_policy if replaces else parse_accepted_policy  # `init` has accepted the first.
         return records.Configure(
             replaces,
             self.site.cluster.id[:8],
-            parse(policy) if policy is not None else None,
+            parse_accepted_policy(policy) if policy is not None else None,
             policy.decode("utf-8-sig", "replace") if policy else "",
             author=author,
         )
