@@ -73,6 +73,9 @@ def target(address, server="server.address", job="node"):
         # An agent that scrapes its own host.
         ("hw_errors", "service.name=node service.instance.id=localhost:9100 host.name=h0", "", "h0"),
         ("hw_errors", f"{target('10.8.0.7:80')} host.name=h7", "", "h7"),
+        ("hw_errors", f"{target('H0.example.com:9100')} host.name=h0", "", "h0"),
+        ("hw_errors", f"{target('host.docker.internal:9100')} host.name=h0", "", "h0"),
+        ("hw_errors", f"{target('h01.example.com:9100')} host.name=h0", "", DISPUTED),
         # A client's point names the server that it calls.
         ("error_rate", "service.name=api host.name=h0", "server.address=h7", "api h0"),
         ("hw_errors", f"{target('10.9.9.9:9100')} host.name=h0", "", DISPUTED),

@@ -30,7 +30,7 @@ _DETECTED_HOST = "host.name"
 """A Collector's resource detection puts the Collector's own host here, whatever the resource describes."""
 _SERVER = "server.address", "net.host.name"
 """Where a Collector's receiver puts the host that it read from, and the earlier name for that."""
-_LOOPBACK = re.compile(r"localhost|127\.[\d.]+|0\.0\.0\.0|::1?")
+_LOOPBACK = re.compile(r"localhost|127\.[\d.]+|0\.0\.0\.0|::1?|host\.(docker|containers)\.internal")
 
 Rivals = tuple[str, str]
 """The names of two labels that disagree."""
@@ -173,7 +173,7 @@ class Referee:
         hosts = {host} if (host := reading.known_host(target)) else self._directory.hosts_of(target)
         if roles.host == _DETECTED_HOST and roles.host not in of_point:
             stamp = reading.known_host(labels[roles.host])
-            if stamp in hosts:
+            if stamp in hosts or (stamp and not hosts and _differ_by_a_domain(labels[roles.host], target)):
                 return None
             if stamp and not (hosts or roles.node or roles.address or roles.pod):
                 return roles.host, INSTANCE_ID  # The Collector may be an agent on the target's host, or not.
@@ -208,3 +208,9 @@ def _target_of(labels: dict[str, str]) -> int:
 def _is_loopback(address: str) -> bool:
     """Such an address means the scraper's own host, whichever host the inventory may have under it."""
     return bool(_LOOPBACK.fullmatch(without_port(address)))
+
+
+def _differ_by_a_domain(hostname: str, address: str) -> bool:
+    """As `db1` and `db1.example.com:9100` do, either way round."""
+    short, long = sorted((hostname.lower(), without_port(address).lower()), key=len)
+    return f"{long}.".startswith(f"{short}.") and not short.isdecimal()
