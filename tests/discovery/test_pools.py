@@ -8,7 +8,7 @@ import pytest
 from galewatch.discovery.kubernetes.fleet import BUDGET
 from galewatch.discovery.kubernetes.objects import Budget
 from galewatch.discovery.open import read_once
-from tests.discovery.test_fleet import Scene
+from tests.discovery.test_fleet import Scene, ready
 from tests.gate.rig import Rig
 from tests.kubelet import workload
 from tests.kubernetes import AGENT, control_plane
@@ -76,6 +76,30 @@ def test_a_pool_ends_with_what_made_it(how):
     else:
         scene.put("Deployment", disk(0, replicas=2))
     assert not redundant(scene)
+
+
+def test_workloads_that_run_different_programs_are_no_pool():
+    scene, database = covered(BY_ROLE), disk(3)
+    database["spec"]["template"]["spec"]["containers"][0]["name"] = "postgres"
+    scene.put("Deployment", database)
+    assert redundant(scene) == DISKS
+    scene.remove("Deployment", "shop/disk0")
+    assert not redundant(scene)
+
+
+def test_members_are_kept_while_their_node_has_all_of_the_pools_ready_pods():
+    def run(number, node, is_ready=True):
+        owner = {"kind": "ReplicaSet", "name": f"disk{number}-1", "controller": True}
+        metadata = {"name": f"disk{number}-1-x", "namespace": "shop", "ownerReferences": [owner]}
+        metadata["labels"], spec = {"pod-template-hash": "1"}, {"nodeName": node, "containers": [{}]}
+        scene.put("Pod", {"metadata": metadata, "spec": spec, "status": ready(is_ready)})
+        return DISKS - redundant(scene)
+
+    scene = covered(BY_ROLE)
+    assert run(0, "a") == {"shop/disk0"}
+    assert run(1, "a") == {"shop/disk0", "shop/disk1"}
+    assert run(2, "b") == set()
+    assert run(2, "b", is_ready=False) == {"shop/disk0", "shop/disk1"}
 
 
 def test_a_drain_that_waits_for_a_service_goes_ahead_once_it_is_redundant():

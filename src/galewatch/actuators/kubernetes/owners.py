@@ -152,7 +152,7 @@ class Peers:
         if not budgets:
             return None
         candidates = {
-            each["metadata"]["uid"]: Candidate(labels(each["spec"]["template"]), bool(_single(each)))
+            each["metadata"]["uid"]: Candidate.of(each["spec"]["template"], each["spec"]["replicas"])
             for plural in ("deployments", "statefulsets")
             for each in await self._api.items(f"{apps}/{plural}")
         }

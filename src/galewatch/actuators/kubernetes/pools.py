@@ -19,19 +19,30 @@ class Candidate(NamedTuple):
     pod_labels: Mapping[str, str]
     is_single: bool
     """It wants one pod at most."""
+    program: str
+    """The name of its first container. Images would not do, since they differ during an upgrade."""
+
+    @classmethod
+    def of(cls, template: Mapping[str, Any], replicas: int) -> "Candidate":
+        pod_labels, first = template.get("metadata", {}).get("labels", {}), template["spec"]["containers"][0]
+        return cls(pod_labels, replicas <= 1, first.get("name", ""))
 
 
 def pools(selectors: Iterable[Selector], workloads: Mapping[K, Candidate]) -> list[list[K]]:
     """Of one namespace, from its budgets' selectors.
 
-    A budget that covers the whole namespace, or any workload with several pods, makes no pool.
+    A budget that covers the whole namespace, or any workload with several pods, makes no pool. A chart's one
+    budget may cover an application, its cache and its database, so members must also run the same program.
     """
     found = []
     for selector in selectors:
         if selector.get("matchLabels") or selector.get("matchExpressions"):
             members = [key for key, one in workloads.items() if _selects(selector, one.pod_labels)]
-            if len(members) >= MEMBERS_MIN and all(workloads[key].is_single for key in members):
-                found.append(members)
+            if all(workloads[key].is_single for key in members):
+                by_program: dict[str, list[K]] = {}
+                for key in members:
+                    by_program.setdefault(workloads[key].program, []).append(key)
+                found += [alike for alike in by_program.values() if len(alike) >= MEMBERS_MIN]
     return found
 
 

@@ -116,7 +116,7 @@ class Fleet:
             ):  # A rollback would be refused, and so use up the attempts that it needs later.
                 says = "true"
             workload = _Workload(first(self._keys.group, labels), says, _needs(found), found.least_pods, spec)
-            self._budgets.set_workload((kind, key), Candidate(of_pods, spec.replicas <= 1))
+            self._budgets.set_workload((kind, key), Candidate.of(found.spec.template, spec.replicas))
             if workload != old:
                 self._workloads[kind, key] = workload
                 self._touch(key)
@@ -159,11 +159,16 @@ class Fleet:
             _unfile(self._pods_of, old.workload, key)
             _unfile(self._pods_on, old.node, key)
             self._count_images(old, -1)
+            self._budgets.note_pod(old.workload)
             self._touch(old.workload[1], key)
         if pod:
             self._pods[key] = self._pods_of[pod.workload][key] = self._pods_on[pod.node][key] = pod
             self._count_images(pod, 1)
+            self._budgets.note_pod(pod.workload)
             self._touch(pod.workload[1], key)
+
+    def _serving_nodes(self, key: WorkloadKey) -> set[str]:
+        return {pod.node for pod in self._pods_of.get(key, {}).values() if pod.ready}
 
     def _count_images(self, pod: Pod, change: int) -> None:
         if pod.images:
@@ -203,7 +208,7 @@ class Fleet:
             del self._deleted_at[oldest]
         self._work_out_hosts()
         self._work_out_tenants()
-        for _, name in self._budgets.work_out():
+        for _, name in self._budgets.work_out(self._serving_nodes):
             self._touch(name)
         deploys = {
             name: deploy for name in self._changed.services if (deploy := self._work_out(name, logged, now))
@@ -266,7 +271,7 @@ class Fleet:
             protected=is_protected(workload.protected, namespace.protected),
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
-            redundant=self._budgets.is_pooled(key),
+            redundant=self._budgets.is_redundant(key),
         )
         if is_reinstalled or self._instances[name].ended or name in self._rollouts:
             self._timed.add(name)
