@@ -286,3 +286,18 @@ def test_a_healthy_disk_does_not_pay_for_one_that_shared_its_row_under_0_6_0():
     await_labels(stage.seen, stage.time)
     stage.restart()
     assert "clear" not in [labelled(stage, sdb=0, sda=5) for _ in range(5)]
+
+
+@pytest.mark.parametrize(("before", "after", "state"), [(0, 50, "firing"), (50, 0, "clear")])
+def test_the_servers_of_an_ha_pair_do_not_keep_breaking_each_others_runs(before, after, state):
+    """Both miss two scrapes just as the value changes. Each then starts its run afresh, but only once."""
+    stage, pair = Stage(), [disk(replica=one) for one in "ab"]
+
+    def scrapes(value, times):
+        return [scrape(stage, {one: value}, gap_s=gap_s) for _ in range(times) for one, gap_s in gaps][-1]
+
+    gaps = list(zip(pair, (10, 5), strict=True))
+    scrapes(before, 5)
+    scrapes(after, 1)
+    stage.time += 30
+    assert scrapes(after, 3) == state

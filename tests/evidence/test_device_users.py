@@ -73,3 +73,40 @@ def test_a_host_does_not_count_as_silent_while_the_new_series_makes_its_first_ru
     assert stage.reading().may_resume
     assert scrape(stage, {idle: 5}, times=9, gap_s=15) == "unknown"
     assert not stage.reading().may_resume
+
+
+def in_use(labels, replica=None):
+    return variant(Origin.SCRAPE, {"gpu": "0"}, replica, labels)
+
+
+@pytest.mark.parametrize("has_markers", [True, False])
+@pytest.mark.parametrize("replicas", [[None], ["a", "b"]])
+@pytest.mark.parametrize("busy_scrapes", [3, 20])
+def test_a_device_that_was_idle_just_before_its_fault_recovers_when_idle_again(
+    busy_scrapes, replicas, has_markers
+):
+    stage = Stage()
+    idle, busy = ([in_use(labels, one) for one in replicas] for labels in (EXPORTER, EXPORTED))
+
+    def change(old, new, value, times):
+        """Prometheus sends a scrape's stale markers after its samples."""
+        markers = {one | ENDED: None for one in old if has_markers}
+        scrape(stage, dict.fromkeys(new, value) | markers, gap_s=15)
+        return scrape(stage, dict.fromkeys(new, value), times=times - 1, gap_s=15)
+
+    change([], idle, 0, 5)
+    assert change(idle, busy, 50, busy_scrapes) == "firing"
+    assert change(busy, idle, 0, 2) != "clear"
+    assert scrape(stage, dict.fromkeys(idle, 0), times=10, gap_s=15) == "clear"
+
+
+@pytest.mark.parametrize("is_beside", [True, False], ids=["heard beside it", "missed no scrape"])
+def test_a_series_that_never_made_way_for_the_faulty_one_does_not_pay_for_it(is_beside):
+    stage, other, faulty = Stage(), in_use(EXPORTER), in_use(EXPORTED)
+    scrape(stage, {other: 0}, times=5, gap_s=15)
+    if is_beside:
+        scrape(stage, {faulty: 50, other: 0}, gap_s=15)
+        scrape(stage, {other | ENDED: None}, gap_s=15)
+    assert scrape(stage, {faulty: 50}, times=3, gap_s=15 if is_beside else 4) == "firing"
+    scrape(stage, {faulty | ENDED: None})
+    assert "clear" not in [scrape(stage, {other: 0}, gap_s=15) for _ in range(15)]

@@ -297,7 +297,10 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
     FOR_ROWS(twin, t, row->slot) {
         if (twin == row || LABELS(twin->variant) != LABELS(row->variant) || twin->pod != row->pod) continue;
         int meanwhile = 0;
-        for (int at = 0; at < t->rule.earlier + DEPTH; at++) meanwhile += twin->ts[at] > *newest && twin->ts[at] < s->ts;
+        // A break in the twin's run has the date of the sample after it. If it counted as a scrape too, the two
+        // servers would break each other's runs in turn, for ever.
+        for (int at = 0; at < t->rule.earlier + DEPTH; at++)
+            meanwhile += twin->ts[at] > *newest && twin->ts[at] < s->ts && (!at || twin->ts[at] != twin->ts[at - 1]);
         if (usual_s && s->ts - *newest > 2.5 * usual_s) return true;
         if (meanwhile <= 1) continue;
         const struct machine its = replay(t, twin, (struct moment){s->ts, 0});
@@ -387,12 +390,15 @@ static bool is_contradicted(const struct table *t, const struct row *row) {
 }
 
 // Of a YOUNG row. When an exporter moves, the old one is soon silent. If both go on, there are two. Only the
-// elder is marked, so a replacement that was merely slow leaves no mark once the old one has gone.
+// elder is marked, so a replacement that was merely slow leaves no mark once the old one has gone. A row that
+// has moved keeps its `born`, so only the time since the series' last move counts. Otherwise the first server
+// of an HA pair to see a move would seem to have long stood beside the other.
 static void look_for_double(struct table *t, struct row *row, double time) {
     bool is_too_soon = false;
     FOR_ROWS(other, t, row->slot) {
         if (!is_elsewhere(t, other, row->variant, row->kinship, row->pod) || is_alert(other->variant) || is_alert(row->variant)) continue;
-        if (smaller(row->heard, other->heard) > larger(row->born, other->born) + t->rule.unknown_after_s)
+        const double together_from = larger(larger(row->born, other->born), t->series[row->slot].replaced);
+        if (smaller(row->heard, other->heard) > together_from + t->rule.unknown_after_s)
             set_doubled(t, other->born <= row->born ? other : row, true);
         else is_too_soon |= silent_after(t, other) >= time;
     }
@@ -515,6 +521,25 @@ int64_t unjudge_alerts(struct table *t, double time, int64_t position, int64_t *
     return changed;
 }
 
+// Whether a host's healthy row had stopped before another of its family began, which now owes. An idle GPU's
+// series does so when a job starts, and comes back when a drain has evicted the job. It is then that one's
+// successor, as it would be if it had been away for long enough to be forgotten.
+static bool made_way_for_a_debtor(const struct table *t, const struct row *row, const struct sample *s) {
+    if (!another_owes(t, row) || row->flags & OWES || t->rule.debts_move == ALWAYS || is_alert(s->variant)) return false;
+    if (isnan(s->value) || !(row->flags & ENDED || has_paused(t, row, s->ts)) || stood_beside_a_debtor(t, row)) return false;
+    FOR_ROWS(debtor, t, row->slot) {
+        const bool is_kin = is_elsewhere(t, debtor, s->variant, s->kinship, s->pod);
+        if (is_kin && debtor->flags & OWES && row->heard < debtor->born && debtor->born < s->ts) return true;
+    }
+    return false;
+}
+
+static void forget(struct table *t, const struct row *row) {
+    uint32_t *link = &t->first[row->slot];
+    while (row_at(t, *link) != row) link = &row_at(t, *link)->next;
+    drop_row(t, link);
+}
+
 // Any sample, and the row of its variant if there is one.
 __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct row *row, struct sample s, int mark) {
     const double newest_ts = row ? BUFFER_TS(t, row)[DEPTH - 1] : -INFINITY;
@@ -536,6 +561,7 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
     }
     if (!row && is_alert(s.variant) && isnan(s.value)) return take_for_all_alerts(t, slot, s);
     int news = END;
+    if (row && mark != MARK_GAP && made_way_for_a_debtor(t, row, &s)) forget(t, row), row = NULL, news = CHANGED;
     const bool is_new = !row || silent_after(t, row) < s.time;
     if (is_new) {
         if (isnan(s.value) || mark == MARK_GAP) return END;

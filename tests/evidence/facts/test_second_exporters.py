@@ -109,3 +109,18 @@ def test_no_hold_passes_to_a_new_address_in_a_family_with_second_exporters(overl
 def test_with_no_sign_of_a_second_exporter_a_move_is_followed_unless_the_policy_forbids_it(is_followed):
     assert is_followed(Stage())
     assert not is_followed(Stage(edited(UNFOLLOWED)))
+
+
+@pytest.mark.parametrize("first", "ab")
+@pytest.mark.parametrize("bad_scrapes_of_b", [2, 5])
+def test_the_servers_of_an_ha_pair_follow_a_move_one_after_the_other(bad_scrapes_of_b, first):
+    """Between their first scrapes of the new address, one's row is there and the other's is at the old."""
+    stage, order = Stage(), sorted("ab", key=lambda one: one != first)
+    old, new = ({one: disk(address=address, replica=one) for one in "ab"} for address in ("old", "new"))
+    for bad_scrapes_left in range(25, 0, -1):
+        scrape(stage, {old["a"]: 50 * (bad_scrapes_left <= 5)}, gap_s=10)
+        scrape(stage, {old["b"]: 50 * (bad_scrapes_left <= bad_scrapes_of_b)}, gap_s=5)
+    assert stage.state() == "firing"
+    scrape(stage, {one | ENDED: None for one in old.values()}, gap_s=15)
+    states = [scrape(stage, {new[one]: 0}, gap_s=7) for _ in range(4) for one in order]
+    assert states[-1] == "clear"
