@@ -54,3 +54,12 @@ def test_a_version_is_good_unless_a_rollouts_hosts_never_reported(new, shown, is
     scene.tick(1)
     scene.errors(*OLD, *new)
     assert required(scene) == [[{"from": "v3", "to": "v2"}]] * (do_new_report or not is_rollout)
+
+
+@pytest.mark.parametrize("joins_first", [False, True])
+def test_a_silent_new_host_forbids_a_rollback_only_if_it_was_there_when_the_errors_began(joins_first):
+    scene = on_v2(["h5"] * joins_first, "v1")
+    scene.errors(*OLD)
+    runs_on(scene, [*OLD, "h5"])
+    scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+    assert ("ADMISSIBLE" in scene.judge().broken) == joins_first

@@ -188,9 +188,27 @@ class Deploys:
                 and not any(low < each.value < high for each in history.samples())
             )
 
+        def is_spared(member: Member) -> bool:
+            """Its silence says nothing if it came only after the errors had begun."""
+            errors = (
+                each.date
+                for other in self.roster(service).ever
+                for each in self._kept(service, condition.signal, other)
+                if each.date >= versions.latest.date and low < each.value < high
+            )
+            has_reported = any(
+                not math.isnan(each.value) for each in self._kept(service, condition.signal, member)
+            )
+            return has_reported or member.joined.date < min(errors, default=math.inf)
+
         new = _newcomers(members, versions, versions.latest)
         is_of_instances = self._epoch().policy.signals[condition.signal].of == "instance"
-        return is_of_instances and 0 < len(new) < len(members) and all(map(is_well, new))
+        return (
+            is_of_instances
+            and len(new) < len(members)
+            and all(map(is_well, new))
+            and any(map(is_spared, new))
+        )
 
     def _runs(self, service: str, release: Release, member: Member, possible: int, fired: Fired) -> Answers:
         """Whether it runs that release's version."""
