@@ -3,6 +3,7 @@
 import random
 
 import msgspec
+import numpy as np
 import pytest
 
 from galewatch.evidence.frames.samples import Samples
@@ -82,6 +83,21 @@ def known(seen, series):
     """What a fold has of some series, in a form that does not depend on the order of its tables."""
     saved = seen.save(series)
     return bytes(saved.records), [repr(sorted(part.items())) for part in (saved.facts, saved.notices)]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_worker_with_some_groups_knows_which_series_it_reads_after_each_patch(seed):
+    rig, draw = Followed(), random.Random(seed)
+    feed, worker = rig.worker()
+    worker.groups, kept = set(rig.gate.world.groups[:2]), 0
+    for number in range(60):
+        change(rig, draw, number)
+        worker.absorb(msgspec.structs.replace(feed.take(), groups=None))
+        world, surroundings = worker.beliefs.world, worker.beliefs.surroundings
+        kept += surroundings._is_read is not None
+        found = surroundings.reads(np.arange(world.catalog.size))
+        assert np.array_equal(found, world.series_read_by(worker.groups))
+    assert kept > 30
 
 
 @pytest.mark.parametrize("seed", range(4))

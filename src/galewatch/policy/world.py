@@ -4,6 +4,7 @@ A patch changes a world in place. A new policy makes a new world, which takes ov
 """
 
 from collections.abc import Collection, Iterator
+from functools import cached_property
 from typing import NamedTuple, cast
 
 import msgspec
@@ -357,6 +358,10 @@ class World:
 
     def reading_rules(self) -> list[tuple[str, Target, int]]:
         """Each signal, a kind of target whose deciders read it, and which of them."""
+        return self._reading_rules
+
+    @cached_property
+    def _reading_rules(self) -> list[tuple[str, Target, int]]:
         rules: dict[tuple[str, Target, int], None] = {}
         for signal, declared in self.policy.signals.items():
             rules[signal, "service" if declared.of == "instance" else declared.of, 0] = None
@@ -366,13 +371,24 @@ class World:
 
     def readers(self) -> Iterator[tuple[Numbers, Numbers]]:
         """Pairs of equally long arrays: present series, and the number of a group that reads each."""
-        for signal, of, role in self.reading_rules():
+        for signal, of, role in self._reading_rules:
             subject, groups = self.policy.signals[signal].of, self.topology.deciders(of)[role]
             live = self.topology.live(subject)
             yield (
                 self.series[signal][live],
                 groups[self.catalog.instances[of][live] if subject == "instance" else live],
             )
+
+    def readers_of(self, signal: str, slot: int) -> list[int]:
+        """As `readers`, for one present subject."""
+        is_instance = self.policy.signals[signal].of == "instance"
+        return [
+            self.topology.deciders(of)[role].item(
+                self.catalog.instances[of].item(slot) if is_instance else slot
+            )
+            for its, of, role in self._reading_rules
+            if its == signal
+        ]
 
     def series_read_by(self, groups: Collection[str]) -> NDArray[np.bool_]:
         chosen = self._chosen(groups)

@@ -117,11 +117,26 @@ class Surroundings:
             self._groups, self._is_read = groups, None
 
     def follow(self, touched: Touched) -> None:
-        self._is_read = None
+        self._follow_readers(touched)
         if touched.closed:
             self._runs.clear()  # Their numbers may now mean other series.
         self._summaries.follow(touched)
         self._surveyor.follow(touched)
+
+    def _follow_readers(self, touched: Touched) -> None:
+        """Working out the whole mask takes far longer than a patch, so only rare patches discard it."""
+        if touched.grew or touched.regrouped or touched.groups_changed:
+            self._is_read = None
+        if self._is_read is None or self._groups is None:
+            return
+        world = self._seen.world
+        for signal, declared in world.policy.signals.items():
+            series = world.series[signal]
+            for slot in touched.left[declared.of]:
+                self._is_read[series.item(slot)] = False
+            for slot in touched.joined[declared.of]:
+                readers = (world.groups[group] for group in world.readers_of(signal, slot))
+                self._is_read[series.item(slot)] = any(group in self._groups for group in readers)
 
     def retract(self, retractions: Iterable[Retracted]) -> None:
         """A summary cannot give one sample back, so it starts again."""

@@ -70,7 +70,6 @@ class Dealer:
 
     def __init__(self, world: World, shares: Iterable[Share]) -> None:
         self._world, self.shares, self._signals = world, list(shares), world.policy.signals
-        self._rules = world.reading_rules()
         self._is_worded = np.append(world.is_deploy, True)
         """The last place in this and in each table stands for any series that the world lacks."""
         self._tables = []
@@ -104,19 +103,9 @@ class Dealer:
                 for slot in touched.left[declared.of]:
                     table[world.series[signal][slot]] = _everyone(some)
                 for slot in touched.joined[declared.of]:
-                    readers = by_group[self._groups_reading(signal, slot)]
+                    readers = by_group[world.readers_of(signal, slot)]
                     table[world.series[signal][slot]] = np.bitwise_or.reduce(readers)
         return True
-
-    def _groups_reading(self, signal: str, slot: int) -> list[int]:
-        world, is_instance = self._world, self._signals[signal].of == "instance"
-        return [
-            world.topology.deciders(of)[role].item(
-                world.catalog.instances[of].item(slot) if is_instance else slot
-            )
-            for its, of, role in self._rules
-            if its == signal
-        ]
 
     def deal(self, entries: Sequence[Entry]) -> dict[Share, bytes]:
         """Leaves out the shares that get nothing."""
