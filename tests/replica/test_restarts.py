@@ -55,8 +55,8 @@ def test_a_peers_past_settles_it_at_once_and_is_not_lost_to_a_worker_without_one
     scene, is_over = excused([1])
     old, series = restart(scene), np.arange(scene.world.catalog.size)
     scene.run(1)
-    old.graft(series, scene.summaries.rows)
-    scene.summaries.graft(series, old.rows)
+    old.graft(series, scene.summaries.of(series))
+    scene.summaries.graft(series, old.of(series))
     scene.surveyor.refresh()
     assert (is_over(), scene.verdict(0), scene.waited_s) == (False, str(S1), 0)
 

@@ -199,10 +199,10 @@ def test_summaries_outlast_a_session_and_obey_a_retraction_that_a_peer_has_yet_t
     stale = offer_of(shop.stances(2), series)
     stances.start_from(opening(shop._gate, shop._feeds.open("n1", NAME)))
     surroundings = stances.beliefs.surroundings
-    assert (surroundings.summaries.rows["learnt"][series] > 15).all()
+    assert (surroundings.summaries.of(series)["learnt"] > 15).all()
     surroundings.retract([Retracted(shop.position + 1, Retraction(series.tolist(), 1, 100))])
     assert len(exchange.graft(stances.beliefs, stale)) == 0
-    assert (surroundings.summaries.rows["learnt"][series] <= 4).all()
+    assert (surroundings.summaries.of(series)["learnt"] <= 4).all()
 
 
 def test_a_model_is_given_recent_values_their_texts_and_what_earlier_actions_achieved():

@@ -194,7 +194,7 @@ def test_a_series_that_wanders_within_its_usual_range_is_not_elevated():
     scene.run(100, step_s=1)
     scene.fail(1, errors=0.0095)
     scene.run(6)
-    assert not scene.summaries.rows["elevated"][scene.world.series_about("error_rate", "service", "s1")].any()
+    assert not scene.summaries.of(scene.world.series_about("error_rate", "service", "s1"))["elevated"].any()
 
 
 @seeds
@@ -299,7 +299,7 @@ def test_a_wiped_worker_gets_its_baselines_back_from_a_peer_and_its_news_from_th
     wiped, series = Summaries(scene.world, 1), np.arange(scene.world.catalog.size)
     wiped.seed_from(scene.seen)
     ours = scene.world.series_about("error_rate", "service", "s0")
-    assert (wiped.rows["elevated"][ours] & 0b11 == 0b11).all()
+    assert (wiped.of(ours)["elevated"] & 0b11 == 0b11).all()
     assert wiped.rows["learnt"].max() < scene.summaries.rows["learnt"].max()
-    wiped.graft(series, scene.summaries.rows)
+    wiped.graft(series, scene.summaries.of(series))
     assert np.array_equal(wiped.rows["usual"], scene.summaries.rows["usual"])

@@ -65,7 +65,7 @@ class Beliefs:
             name = census.premise.condition
             table, signal = self.seen.tables.by_condition[name], self.world.policy.conditions[name].signal
             for series in self._most_telling(list(census.instances), name, RECENT_SERIES_MAX):
-                summary, symptom = summaries.rows[series], summaries.symptoms.get(signal)
+                summary, symptom = summaries.rows[summaries.places[series]], summaries.symptoms.get(signal)
                 usual = symptom.sign * float(summary["usual"]) if symptom and summary["learnt"] else None
                 rows = list(table.rows_of(self.seen.tables.slots.item(series)))
                 for row in sorted(rows, key=lambda row: row["state"] != FIRING)[:1]:

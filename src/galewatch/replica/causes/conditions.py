@@ -18,7 +18,8 @@ class Conditions:
     """For one signal, and for a moment only. Series are given by slot."""
 
     def __init__(self, seen: Observations, summaries: Summaries, signal: str) -> None:
-        self._seen, self._summaries, self._series = seen, summaries, seen.world.series[signal]
+        self._seen, self._series, span = seen, seen.world.series[signal], summaries.spans[signal]
+        self._rows, self._told = summaries.rows[span], summaries.told[span]
         self._name = summaries.symptoms[signal].condition
         self._table = seen.tables.by_condition[self._name]
 
@@ -29,17 +30,17 @@ class Conditions:
         """
         series, fires = self._series[slots], self._table.firing[slots] > 0
         found = np.where(fires, -math.inf, np.where(self._table.first[slots] > 0, math.inf, math.nan))
-        for at in np.flatnonzero(fires & (self._summaries.rows["heard"][series] == -math.inf)).tolist():
+        for at in np.flatnonzero(fires & (self._rows["heard"][slots] == -math.inf)).tolist():
             found[at] = min(self._seen.reading(series.item(at), self._name).fired_ts, self._seen.time)
-        return np.where(self._is_told(series), self._summaries.told["fired_ts"][series], found)
+        return np.where(self._is_told(slots), self._told["fired_ts"][slots], found)
 
     def fire(self) -> NDArray[np.bool_]:
         """For every slot."""
         fires: NDArray[np.bool_] = self._table.firing[: len(self._series)] > 0
-        told = np.flatnonzero(self._is_told(self._series))
-        fires[told] = self._summaries.told["fired_ts"][self._series[told]] < math.inf
+        told = np.flatnonzero(self._is_told(slice(None)))
+        fires[told] = self._told["fired_ts"][told] < math.inf
         return fires
 
-    def _is_told(self, series: Integers) -> NDArray[np.bool_]:
-        told_at: Floats = self._summaries.told["at"][series]
+    def _is_told(self, slots: Integers | slice) -> NDArray[np.bool_]:
+        told_at: Floats = self._told["at"][slots]
         return told_at > max(0.0, self._seen.time - self._seen.world.policy.unknown_after_s)

@@ -158,7 +158,7 @@ class Look:
         self._is_heard = heard >= onset.ts
         # Alerts, and metrics that exist only while there are errors, are heard only from what fails. As far
         # as the failures are of that sort, a series that says nothing is well.
-        never_well = fails & (witnesses.summaries.rows["learnt"][witnesses.series[panorama.slots]] == 0)
+        never_well = fails & (witnesses.rows["learnt"][panorama.slots] == 0)
         is_mute = (heard == -math.inf) | (witnesses.time - heard > witnesses.world.policy.unknown_after_s)
         if never_well.any():
             ratios[is_mute & (ratios == 1)] = 1 - (1 - NO_ALERT) * never_well.sum() / fails.sum()

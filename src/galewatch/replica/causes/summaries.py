@@ -8,79 +8,27 @@ No event costs a step of Python. The gate has none of this, and no declared rule
 """
 
 import math
-from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from galewatch.evidence.deploys.histories import rollback_symptoms
 from galewatch.evidence.frames.samples import Samples
-from galewatch.evidence.frames.variants import MARKS, Origin, origin_of
+from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.observations import Observations
-from galewatch.native.layouts import DEPTH
-from galewatch.native.library import Floats, Integers
+from galewatch.native.layouts import DEPTH, Records
+from galewatch.native.library import Columns, Integers
+from galewatch.native.summaries import BLANK_ROW, Summariser, Symptom
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
 RECENT = 8
 """How many samples a summary remembers, each as one bit."""
-TAKEN_MAX = 3
-"""Of one series in one pass: the newest."""
-BUSY_S, BUSY_GAPS_S = 0.3, (0.05, 0.15)
-"""A series that reports more often than the first is sampled at gaps between the other two."""
-LEARNT_MIN, LEARNT_MAX = 6, 64
-"""Until it has so many healthy samples a series is judged by its condition. It forgets older than so many."""
-SPREADS, RISE_MIN = 3.5, 0.2
-"""A sample is elevated if it exceeds the usual by so many mean deviations, and by this share of the way from
-there to the firing threshold. One that would fire always is."""
-NEW_USUAL_AFTER_S = 3600.0
-"""A series that has stayed elevated so long without firing has a new usual level."""
+BUSY_GAPS_S = 0.05, 0.15
+"""A series that reports very often is sampled at gaps between these."""
 NOISE_MIN, NOISE_SAMPLES = 0.01, 20_000
-
-ROW = np.dtype(
-    [
-        *((name, "<f8") for name in ("heard", "rose_at", "calm_at", "blind_to")),
-        *((name, "<i8") for name in ("first", "last")),
-        *((name, "<f4") for name in ("value", "usual", "spread", "period")),
-        *((name, "u1") for name in ("elevated", "high", "learnt")),
-    ],
-    align=True,
-)
-"""`heard`, `value` and `last` are the newest sample's time, value and position. `elevated` has a bit for each
-recent sample, the newest lowest. `rose_at` and `first` are where the latest rise began, and `calm_at` is when
-the last that was more than noise ended. Values are turned so that higher is worse.
-
-A summary that began in the middle of a series, as after a restart, may take a failure for usual if that
-began before `blind_to`. `high` has the bits that `elevated` could have had with the past known."""
 
 TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
 """When another worker last spoke of a series' condition, or 0, and what it said (see `conditions.py`)."""
-
-Rows = NDArray[Any]
-_BLANK = np.array((*[-math.inf] * 4, *[0] * 9), ROW)
-
-
-class Symptom(NamedTuple):
-    """A rollback's condition, with its thresholds turned so that higher is worse."""
-
-    condition: str
-    sign: float
-    fires: float
-    clears: float
-
-    @property
-    def floor(self) -> float:
-        """Nothing up to this is elevated, whatever is usual. The best is taken to be 0, or where a fall is
-        the symptom a whole: 1, or 100."""
-        best = -(10.0 ** math.ceil(math.log10(-self.clears))) if self.clears < 0 else 0.0
-        return best + RISE_MIN * (self.fires - best)
-
-    def limits(self, rows: Rows) -> NDArray[np.float32]:
-        """Above which a sample is elevated."""
-        usual = rows["usual"]
-        rise = np.maximum(SPREADS * rows["spread"], RISE_MIN * (self.fires - usual))
-        limits = np.where(rows["learnt"] >= LEARNT_MIN, np.minimum(usual + rise, self.fires), self.clears)
-        return limits.astype(np.float32)
 
 
 def symptoms_of(world: World) -> dict[str, Symptom]:
@@ -97,18 +45,35 @@ def symptoms_of(world: World) -> dict[str, Symptom]:
 
 
 class Summaries:
+    """Only the symptoms' signals have rows. Each signal's lie together, in the order of their slots."""
+
     def __init__(self, world: World, seed: int, earlier: "Summaries | None" = None) -> None:
         """It keeps what an `earlier` one, of an older state of the same log, knew of the same series."""
         self._random = np.random.default_rng(seed)
         self.world, self.symptoms = world, symptoms_of(world)
-        self.rows: Rows = np.full(world.catalog.size, _BLANK)
-        """By series."""
-        self.told: Rows = np.zeros(world.catalog.size, TOLD)
-        """Only of the series that this worker does not read."""
-        self._blips = {signal: np.zeros(2) for signal in self.symptoms}
+        self._lay_out()
+        self._blips = dict.fromkeys(self.symptoms, (0.0, 0.0))
         """Recent samples between two calm ones: how many were elevated, and how many there were."""
         if earlier:
             self._carry(earlier)
+
+    def _lay_out(self) -> None:
+        world, count = self.world, 1 + sum(len(self.world.series[signal]) for signal in self.symptoms)
+        self.rows: Records = np.full(count, BLANK_ROW)
+        self.told: Records = np.zeros(count, TOLD)
+        """Beside `rows`. It is filled in only for the series that this worker does not read."""
+        self.places = np.zeros(world.catalog.size, np.int32)
+        """By series: where its row is. Those of other signals share the first, which stays blank."""
+        self.spans: dict[str, slice] = {}
+        self.summarisers: dict[str, Summariser] = {}
+        start = 1
+        for signal, symptom in self.symptoms.items():
+            span = self.spans[signal] = slice(start, start + len(world.series[signal]))
+            self.places[world.series[signal]] = np.arange(span.start, span.stop)
+            self.summarisers[signal] = Summariser(
+                symptom, self.rows[span], start, self.places, world.present, world.policy.unknown_after_s
+            )
+            start = span.stop
 
     def _carry(self, earlier: "Summaries") -> None:
         world, version = self.world, earlier.world.catalog.version
@@ -116,111 +81,69 @@ class Summaries:
             if signal in earlier.symptoms and earlier.symptoms[signal].sign == symptom.sign:
                 series = np.intersect1d(world.series[signal], earlier.world.series[signal])
                 series = series[world.present[series] & (world.catalog.freed_at(series) <= version)]
-                self.rows[series], self._blips[signal] = earlier.rows[series], earlier._blips[signal]
+                self.rows[self.places[series]], self._blips[signal] = (
+                    earlier.of(series),
+                    earlier._blips[signal],
+                )
+
+    def of(self, series: Integers) -> Records:
+        """A copy of their rows."""
+        return self.rows.take(self.places.take(series))
 
     def noise(self, signal: str) -> float:
         """The share of healthy samples that are elevated. Only a blip that has ended counts as one."""
-        elevated, total = self._blips[signal].tolist()
-        return max(NOISE_MIN, float(elevated + 0.5) / (total + 25))
+        elevated, total = self._blips[signal]
+        return max(NOISE_MIN, (elevated + 0.5) / (total + 25))
 
     # Changes
 
     def absorb(self, run: Samples) -> None:
         """The run has been resolved, and holds no edit."""
-        if not len(run.series):
-            return
-        signals = self.world.series_signal.take(run.series, mode="clip")
-        for signal in self.symptoms:
-            if len(its := self.world.series[signal]):
-                rows = np.flatnonzero(signals == self.world.series_signal[its[0]])
-                rows = self._sample(rows, run)
-                ts = np.minimum(run.ts[rows], run.spans[-1][1])
-                self._take_newest(signal, run.series[rows], ts, run.value[rows], run.positions[rows])
+        for signal in self.symptoms if len(run.series) else ():
+            gap_s = self._random.uniform(*BUSY_GAPS_S)
+            self._take(signal, run.columns, run.variants, run.spans[-1][1], gap_s)
 
-    def _sample(self, rows: Integers, run: Samples) -> Integers:
-        series, summaries = run.series[rows], self.rows
-        is_due = run.ts[rows] - summaries["heard"][series] >= self._random.uniform(*BUSY_GAPS_S)
-        is_due |= (summaries["period"][series] >= BUSY_S) | (summaries["learnt"][series] < LEARNT_MAX // 4)
-        is_due &= self.world.present[series] & np.isfinite(run.value[rows])
-        if run.variants is not None:
-            variants = run.variants[rows]
-            is_due &= (variants & MARKS == 0) & (origin_of(variants) != Origin.ALERT)
-        return rows.compress(is_due)
-
-    def _take_newest(self, signal: str, series: Integers, ts: Floats, value: Floats, at: Integers) -> None:
-        order = np.argsort(series, kind="stable")
-        ordered = series[order]
-        later = ordered.searchsorted(ordered, "right") - np.arange(len(order)) - 1
-        for place in reversed(range(TAKEN_MAX)):
-            if len(rows := order[later == place]):
-                self._take(signal, series[rows], ts[rows], value[rows], at[rows])
-
-    def _take(self, signal: str, series: Integers, ts: Floats, sent: Floats, positions: Integers) -> None:
-        """One sample for each of some series. One that is late, or is the newest again, is dropped."""
-        symptom, rows = self.symptoms[signal], self.rows[series]
-        value = np.clip(symptom.sign * sent, -1e30, 1e30).astype(np.float32)
-        is_new = (ts > rows["heard"]) | ((ts == rows["heard"]) & (value != rows["value"]))
-        if not is_new.all():
-            series, rows, ts, value, positions = (its[is_new] for its in (series, rows, ts, value, positions))
-        before, usual = rows["elevated"].copy(), rows["usual"].copy()
-        is_elevated = value > symptom.limits(rows)
-        now = rows["elevated"] = before << 1 | is_elevated
-        rows["high"] = rows["high"] << 1 | is_elevated | (value > np.float32(symptom.floor))
-        is_blind = (rows["blind_to"] > -math.inf) & (rows["learnt"] < LEARNT_MIN)
-        rows["blind_to"][is_blind] = ts[is_blind]
-
-        rose, calmed = is_elevated & (before & 0b11 == 0), now & 0b1111 == 0b1110
-        rows["rose_at"][rose], rows["first"][rose], rows["calm_at"][calmed] = (
-            ts[rose],
-            positions[rose],
-            ts[calmed],
-        )
-        between_calm = (now & 0b101 == 0) & (rows["learnt"] >= 2)
-        counts = np.count_nonzero(between_calm & (now & 0b10 != 0)), np.count_nonzero(between_calm)
-        self._blips[signal] = self._blips[signal] * math.exp(-counts[1] / NOISE_SAMPLES) + counts
-
-        is_usual = ~is_elevated | ((ts - rows["rose_at"] > NEW_USUAL_AFTER_S) & (value <= symptom.fires))
-        # Were every high sample left out, a spread that began too narrow could never widen.
-        is_usual |= (before & 1 == 0) & (value < symptom.clears)
-        weight = is_usual / (rows["learnt"] + np.float32(1))
-        rows["spread"] += weight * (np.abs(value - usual) * (rows["learnt"] > 0) - rows["spread"])
-        rows["usual"] += weight * (value - usual)
-        rows["learnt"] = np.minimum(rows["learnt"] + is_usual, LEARNT_MAX)
-
-        gap = np.where(rows["heard"] > -math.inf, ts - rows["heard"], 0)
-        # A sender's batch may hold several samples, so it is the longest of the recent gaps that counts.
-        rows["period"] = np.minimum(np.maximum(gap, 0.8 * rows["period"]), self.world.policy.unknown_after_s)
-        rows["heard"], rows["value"], rows["last"] = ts, value, positions
-        self.rows[series] = rows
+    def _take(
+        self, signal: str, columns: Columns, variants: Integers | None, time: float, gap_s: float
+    ) -> None:
+        blips, between_calm = self.summarisers[signal].take(columns, variants, time, gap_s)
+        (elevated, total), kept = self._blips[signal], math.exp(-between_calm / NOISE_SAMPLES)
+        self._blips[signal] = elevated * kept + blips, total * kept + between_calm
 
     def follow(self, touched: Touched) -> None:
-        if more := self.world.catalog.size - len(self.rows):
-            self.rows = np.concatenate([self.rows, np.full(more, _BLANK)])
-            self.told = np.concatenate([self.told, np.zeros(more, TOLD)])
-        for signal in self.symptoms:
-            if slots := touched.left[self.world.policy.signals[signal].of]:
-                self.forget(self.world.series[signal][slots])
+        if touched.grew:
+            rows, told, spans = self.rows, self.told, self.spans
+            self._lay_out()
+            for signal, old in spans.items():
+                new = slice(start := self.spans[signal].start, start + old.stop - old.start)
+                self.rows[new], self.told[new] = rows[old], told[old]
+        for signal, span in self.spans.items():
+            for slot in touched.left[self.world.policy.signals[signal].of]:
+                self.rows[span.start + slot], self.told[span.start + slot] = BLANK_ROW, (0, 0)
 
     def forget(self, series: Integers) -> None:
-        self.rows[series], self.told["at"][series] = _BLANK, 0
+        places = self.places[series]
+        self.rows[places], self.told["at"][places] = BLANK_ROW, 0
 
     def seed_from(self, seen: Observations) -> None:
         """Takes the fold's last few samples of each series, as far as they are news."""
         for signal, symptom in self.symptoms.items():
-            table = seen.tables.by_condition[symptom.condition]
+            table, ours = seen.tables.by_condition[symptom.condition], self.rows[self.spans[signal]]
             slots = np.flatnonzero(table.first)
             series, rows = self.world.series[signal][slots], table.rows[table.first[slots]]
             is_sampled = origin_of(rows["variant"]) != Origin.ALERT
             has_past = np.isfinite(rows["value"][:, -DEPTH]) & is_sampled
-            self.rows["blind_to"][series[has_past & (self.rows["heard"][series] == -math.inf)]] = seen.time
+            ours["blind_to"][slots[has_past & (ours["heard"][slots] == -math.inf)]] = seen.time
             for place in range(-DEPTH, 0):
-                has = np.flatnonzero(np.isfinite(rows["value"][:, place]) & is_sampled)
-                ts, value, at = (rows[name][has, place] for name in ("ts", "value", "position"))
-                self._take(signal, series[has], np.minimum(ts, seen.time), value, at)
+                ts, value, at = (rows[name][is_sampled, place] for name in ("ts", "value", "position"))
+                columns = at.astype(np.int64), series[is_sampled], ts, value.astype(np.float64)
+                self._take(signal, columns, None, seen.time, -math.inf)
 
-    def graft(self, series: Integers, theirs: Rows) -> None:
+    def graft(self, series: Integers, theirs: Records) -> None:
         """Takes another worker's recent samples where they are newer, and its baselines where better."""
-        ours = self.rows[series]
+        places = self.places[series]
+        places, theirs = places[places > 0], theirs[places > 0]
+        ours = self.rows[places]
         merged = np.where(theirs["heard"] > ours["heard"], theirs, ours)
         our_start, their_start = (
             np.where(its["learnt"], its["blind_to"], math.inf) for its in (ours, theirs)
@@ -232,10 +155,10 @@ class Summaries:
         was_blinder = merged["blind_to"] > learned["blind_to"]
         for name in "usual", "spread", "learnt", "blind_to":
             merged[name] = learned[name]
-        for signal, symptom in self.symptoms.items() if was_blinder.any() else ():
+        for signal, span in self.spans.items() if was_blinder.any() else ():
             # Those samples were judged without the past that is known now.
-            rose = was_blinder & np.isin(series, self.world.series[signal])
-            rose &= merged["value"] > symptom.limits(merged)
+            rose = was_blinder & (places >= span.start) & (places < span.stop)
+            rose &= self.summarisers[signal].are_elevated(merged)
             merged["elevated"][rose] = merged["high"][rose]
             merged["rose_at"][rose] = np.where(learned["elevated"] & 0b11, learned, merged)["rose_at"][rose]
-        self.rows[series] = merged
+        self.rows[places] = merged

@@ -18,19 +18,19 @@ from galewatch.evidence.causes import Culprit
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.gate.state.memory import Retracted
+from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
-from galewatch.replica.causes.summaries import Rows, Summaries
+from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.causes.suspects import Survey, Surveyor
 
-SUMMARISED_EVERY_S = 0.25
-"""Unless a survey needs them sooner. A pass costs about the same for 100 events as for 10,000."""
 SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
 SURVEYS_PER_S, SURVEYS_AT_ONCE = 500, 50
 REPEATS_PER_S = {False: 40, True: 100}
-FETCHED_FOR_S = 1.5
-"""For so long, another worker's summary is recent enough to survey."""
+FETCHED_EVERY_S, FETCHED_FOR_S = 0.25, 1.5
+"""A survey asks again for another worker's summary that is older than the first, and waits for one that is
+older than the second."""
 
 
 class Pace:
@@ -79,7 +79,7 @@ class Pace:
 class Surroundings:
     def __init__(self, seen: Observations, seed: int, earlier: "Surroundings | None" = None) -> None:
         """For one policy. It keeps what an `earlier` one knew, and takes the fold's last samples."""
-        self._seen, self._runs, self._summarised_at = seen, list[Samples](), seen.time
+        self._seen = seen
         self._groups: Collection[str] | None = earlier._groups if earlier else None
         self._is_read: NDArray[np.bool_] | None = None
         self.is_new: bool = earlier.is_new if earlier else False
@@ -87,29 +87,18 @@ class Surroundings:
         self.is_summarising: bool = earlier.is_summarising if earlier else True
         self.retracted_at: int = earlier.retracted_at if earlier else 0
         """The position of the latest retraction that the summaries obey."""
-        self._summaries: Summaries = Summaries(seen.world, seed, earlier._summaries if earlier else None)
-        self._surveyor = Surveyor(seen, self._summaries, seed)
+        self.summaries: Summaries = Summaries(seen.world, seed, earlier.summaries if earlier else None)
+        self._surveyor = Surveyor(seen, self.summaries, seed)
         self._wanted: list[Integers] = []
         if self.is_summarising:
-            self._summaries.seed_from(seen)
-
-    @property
-    def summaries(self) -> Summaries:
-        """Up to the last event that was folded."""
-        if self._runs:
-            runs, self._runs = self._runs, []
-            self._summaries.absorb(_joined(runs))
-        self._summarised_at = self._seen.time
-        return self._summaries
+            self.summaries.seed_from(seen)
 
     # Changes
 
     def take(self, run: Samples) -> None:
         """The run has been resolved and folded."""
         if self.is_summarising:
-            self._runs.append(run)
-        if self._seen.time >= self._summarised_at + SUMMARISED_EVERY_S:
-            _ = self.summaries
+            self.summaries.absorb(run)
 
     def read_only(self, groups: Collection[str] | None) -> None:
         """It has the events of these groups' series alone, or with None of all."""
@@ -118,9 +107,7 @@ class Surroundings:
 
     def follow(self, touched: Touched) -> None:
         self._follow_readers(touched)
-        if touched.closed:
-            self._runs.clear()  # Their numbers may now mean other series.
-        self._summaries.follow(touched)
+        self.summaries.follow(touched)
         self._surveyor.follow(touched)
 
     def _follow_readers(self, touched: Touched) -> None:
@@ -143,18 +130,16 @@ class Surroundings:
         if new := [one for one in retractions if one.position > self.retracted_at]:
             self.retracted_at = max(one.position for one in new)
             series = np.array([series for one in new for series in one.retraction.series], np.int64)
-            self.summaries.forget(series[series < len(self._summaries.rows)])
+            self.summaries.forget(series[series < self._seen.world.catalog.size])
             self._surveyor.refresh()
 
     # Questions. Each gives None while other workers' summaries are awaited.
 
     def survey(self, need: Need) -> Survey | None:
-        _ = self.summaries
         found = self._surveyor.survey(need, self._seen.time) or NOTHING_SUSPECTED
         return found if self._has(found.series) and not self.is_new else None
 
     def is_over(self, culprit: Culprit, since: float) -> bool | None:
-        _ = self.summaries
         found = self._surveyor.revisit(culprit, since, self._seen.time)
         return found.is_over if self._has(found.series) else None
 
@@ -170,10 +155,13 @@ class Surroundings:
     def unheard(self, series: Integers, within_s: float) -> Integers:
         """Those of other workers, of which none has spoken so lately."""
         series = series[~self.reads(series) & self._seen.world.present[series]]
-        return series.compress(self._seen.time - self._summaries.told["at"][series] >= within_s)
+        told_at = self.summaries.told["at"][self.summaries.places[series]]
+        return series.compress(self._seen.time - told_at >= within_s)
 
     def _has(self, series: Integers) -> bool:
-        if len(due := self.unheard(series, SUMMARISED_EVERY_S)):
+        if self._groups is None:
+            return True
+        if len(due := self.unheard(series, FETCHED_EVERY_S)):
             self._wanted.append(due)
         return not len(self.unheard(due, FETCHED_FOR_S))
 
@@ -185,23 +173,15 @@ class Surroundings:
         wanted, self._wanted = self._wanted, []
         return np.unique(np.concatenate([np.zeros(0, np.int64), *wanted]))
 
-    def graft(self, series: Integers, rows: Rows, fired_ts: Floats, time: float) -> None:
+    def graft(self, series: Integers, rows: Records, fired_ts: Floats, time: float) -> None:
         """Takes what another worker had at that log time."""
         summaries = self.summaries
         summaries.graft(series, rows)
-        is_news = ~self.reads(series) & (time >= summaries.told["at"][series])
-        summaries.told["at"][series[is_news]] = time
-        summaries.told["fired_ts"][series[is_news]] = fired_ts[is_news]
+        places = summaries.places[series]
+        is_news = ~self.reads(series) & (time >= summaries.told["at"][places]) & (places > 0)
+        summaries.told["at"][places[is_news]] = time
+        summaries.told["fired_ts"][places[is_news]] = fired_ts[is_news]
         self._surveyor.refresh()
 
 
 NOTHING_SUSPECTED = Survey((), 0.0, None, [], np.zeros(0, np.int64))
-
-
-def _joined(runs: list[Samples]) -> Samples:
-    if len(runs) == 1:
-        return runs[0]
-    *columns, variants = map(
-        np.concatenate, zip(*((*run.columns, run.variants) for run in runs), strict=True)
-    )
-    return runs[-1].with_rows(columns, variants)

@@ -150,7 +150,7 @@ class _Inquiry:
         witnesses, slots = self._witnesses, np.array([self._service])
         if witnesses.of == "instance":
             slots = self._topology.instances["service"].of(self._service)
-        rows = witnesses.summaries.rows[witnesses.series[slots]]
+        rows = witnesses.rows[slots]
         self._cited = int(rows["first"].max(initial=0)), int(rows["last"].max(initial=0))
         if not (is_elevated := rows["elevated"] & 0b11 != 0).any():
             fired_ts = witnesses.fired_at(slots)

@@ -11,12 +11,13 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.deploys.releases import changes
 from galewatch.evidence.observations import Observations
+from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
 from galewatch.policy.world import World
 from galewatch.replica.causes.conditions import Conditions
-from galewatch.replica.causes.summaries import RECENT, Rows, Summaries
+from galewatch.replica.causes.summaries import RECENT, Summaries
 
 SURELY = 1e4
 """No series says more than this."""
@@ -154,6 +155,8 @@ class Witnesses:
         self.world, self.time, self.draws, self.summaries = seen.world, seen.time, draws, summaries
         self._seen, self._within_s, self.signal = seen, within_s, signal
         self.series, self.of = self.world.series[signal], self.world.policy.signals[signal].of
+        self.rows = summaries.rows[summaries.spans[signal]]
+        """By slot."""
         self._conditions = Conditions(seen, summaries, signal)
         self._ratios = ratios(min(round(summaries.noise(signal), 2), 0.45))
         self._are_deployed: dict[int, bool] = {}
@@ -182,15 +185,15 @@ class Witnesses:
 
     def any_undeployed_rising(self, slots: Integers) -> bool:
         """Whether the two newest samples of one of these are elevated."""
-        rising = slots[self.summaries.rows["elevated"][self.series[slots]] & 0b11 == 0b11].tolist()
+        rising = slots[self.rows["elevated"][slots] & 0b11 == 0b11].tolist()
         services = self.world.catalog.instance_services
         return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
 
     def in_trouble(self) -> tuple[Integers, Integers]:
         """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
-        rows, fires = self.summaries.rows, self._conditions.fire()
-        slots = np.flatnonzero((rows["elevated"][self.series] & 1 == 1) | fires)
-        its = rows.take(self.series[slots])
+        rows, fires = self.rows, self._conditions.fire()
+        slots = np.flatnonzero((rows["elevated"] & 1 == 1) | fires)
+        its = rows.take(slots)
         is_current = (self.time - its["heard"] <= self.world.policy.unknown_after_s) | (
             its["heard"] == -math.inf
         )
@@ -204,9 +207,9 @@ class Witnesses:
 
     def has_doubts(self, series: Integers, onset: Onset) -> bool:
         """Whether a wary reading of these would differ."""
-        return bool(self._are_doubted(self.summaries.rows.take(series), onset).any())
+        return bool(self._are_doubted(self.summaries.of(series), onset).any())
 
-    def _are_doubted(self, rows: Rows, onset: Onset) -> NDArray[np.bool_]:
+    def _are_doubted(self, rows: Records, onset: Onset) -> NDArray[np.bool_]:
         floor = self.summaries.symptoms[self.signal].floor
         are_doubted: NDArray[np.bool_] = (rows["blind_to"] >= onset.ts) & (rows["usual"] > floor)
         are_doubted &= rows["high"] & 0b111 != 0
@@ -214,7 +217,7 @@ class Witnesses:
 
     def read(self, slots: Integers, onset: Onset, as_of_now: bool = False) -> tuple[Floats, ...]:
         """The fields of a `Reading`, as columns. `as_of_now`, the newest samples count however old."""
-        rows = self.summaries.rows.take(self.series.take(slots))
+        rows = self.rows.take(slots)
         if onset.is_wary:
             is_doubted = self._are_doubted(rows, onset)
             rows["elevated"][is_doubted], rows["rose_at"][is_doubted] = rows["high"][is_doubted], onset.ts

@@ -15,9 +15,9 @@ import numpy as np
 from galewatch.evidence.conditions.tables import StoredRecords
 from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
+from galewatch.native.summaries import ROW, SPREADS
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.causes.conditions import Conditions
-from galewatch.replica.causes.summaries import ROW, SPREADS
 
 COMPARED = 256
 """How many series a comparison samples."""
@@ -40,15 +40,14 @@ class Offer(msgspec.Struct, frozen=True):
 def offer(beliefs: Beliefs, prefix: int, wanted: bytes) -> Offer:
     world, surroundings = beliefs.world, beliefs.surroundings
     series, summaries = np.frombuffer(wanted, "<i8"), surroundings.summaries
-    series = series[(series >= 0) & (series < len(summaries.rows))]
+    series = series[(series >= 0) & (series < world.catalog.size)]
     series = series[surroundings.reads(series)]
     packed = np.zeros(len(series), _PACKED)
-    packed[_SUMMARY], packed["fired_ts"] = summaries.rows[series], math.nan
-    for signal in summaries.symptoms:
-        its = np.flatnonzero(
-            np.isin(world.series_signal[series], world.series_signal[world.series[signal][:1]])
-        )
-        slots = beliefs.seen.tables.slots_of(series[its])
+    packed[_SUMMARY], packed["fired_ts"] = summaries.of(series), math.nan
+    places = summaries.places[series].astype(np.int64)
+    for signal, span in summaries.spans.items():
+        its = np.flatnonzero((places >= span.start) & (places < span.stop))
+        slots = places[its] - span.start
         packed["fired_ts"][its] = Conditions(beliefs.seen, summaries, signal).fired_ts(slots)
     rows = StoredRecords.of(_PACKED, 0, len(series)), packed.tobytes()
     return Offer(
@@ -96,7 +95,7 @@ def distance(beliefs: Beliefs, offers: list[Offer]) -> float:
 def _apart(beliefs: Beliefs, series: Integers, theirs: Records) -> Floats:
     """1 if one takes for usual what the other would call elevated, or knows far less of what is usual."""
     is_heard = theirs["heard"] > -math.inf
-    ours, theirs = beliefs.surroundings.summaries.rows[series[is_heard]], theirs[is_heard]
+    ours, theirs = beliefs.surroundings.summaries.of(series[is_heard]), theirs[is_heard]
     scale = SPREADS * np.maximum(ours["spread"], theirs["spread"]) + 0.1 * np.abs(theirs["usual"]) + 1e-12
     learnt = np.maximum(ours["learnt"], theirs["learnt"]).astype(np.float64)
     lacking = (theirs["learnt"].astype(np.float64) - ours["learnt"]) / (learnt + 8)

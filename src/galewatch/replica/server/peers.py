@@ -18,7 +18,7 @@ from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
 from galewatch.native.library import Integers
 from galewatch.replica import api
-from galewatch.replica.causes.surroundings import SUMMARISED_EVERY_S
+from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.repair import exchange
 from galewatch.replica.repair.deltas import Delta, Excerpt, Outcome
 from galewatch.replica.repair.divergence import Comparison, Fingerprints, Round, View, settle
@@ -98,7 +98,7 @@ class Peers:
             lacking = await self._fetch(stances, self._links.values(), lacking, ANSWER_S)
         stances.fetched(is_unanswered=len(lacking) > 0)
         if len(lacking):
-            await asyncio.sleep(SUMMARISED_EVERY_S)
+            await asyncio.sleep(FETCHED_EVERY_S)
 
     async def _fetch(
         self, stances: Stances, links: Iterable[Link], series: Integers, timeout_s: float
