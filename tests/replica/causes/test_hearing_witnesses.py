@@ -139,4 +139,4 @@ def test_a_new_worker_abstains_until_it_has_what_others_have_learnt(shop, old, n
     assert not ours.calls
     asyncio.run(peers.catch_up(ours))
     assert bool(ours.calls) == votes
-    assert (ours.beliefs.surroundings.summaries.rows["learnt"][shop.series_of("db")] > 15).all() == bool(old)
+    assert (ours.beliefs.surroundings.summaries.of(shop.series_of("db"))["learnt"] > 15).all() == bool(old)

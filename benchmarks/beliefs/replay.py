@@ -1,0 +1,268 @@
+"""What one worker costs, on a recording of all that its gate sent it in a hard storm.
+
+    python -m benchmarks.beliefs.replay record TAPE [--seed N] [--scale S] [--outages N]
+    python -m benchmarks.beliefs.replay play TAPE [--share N] [--profile ordinary|storm]
+    python -m benchmarks.beliefs.replay race TAPE SRC SRC... [--share N] [--cores 0,1,2]
+
+`record` runs the real gate and five replicas on virtual time, in rounds of 25 ms, with noise and churn.
+`play` gives the tape to a new worker. Its votes do not reach the gate, and sockets and the event loop are
+left out. With `--share N` it runs one group in N, and a whole worker that is not timed answers for its peers.
+
+`race` compares checkouts' `src` folders with the first. In each run they share one core, and take turns at
+each 0.2 s of log, so that a busy host slows them alike.
+"""
+
+import argparse
+import cProfile
+import gc
+import heapq
+import itertools
+import json
+import os
+import pickle
+import pstats
+import random
+import statistics
+import subprocess
+import sys
+import time
+import zlib
+from collections import Counter, deque
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.cluster.config import ReasonerSettings
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate import api, records
+from galewatch.gate.dealer.opening import captured, compress, opening, read_opening
+from galewatch.lab.fleet.churn import Churn
+from galewatch.lab.fleet.feed import Feed
+from galewatch.lab.fleet.script import Script
+from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, Burst, Workload
+from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.log.entries import Batch, Kind
+from galewatch.policy.inventory import Patch, parse_inventory
+from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.world import World
+from galewatch.replica.reasoner import SeededReasoner
+from galewatch.replica.repair import exchange
+from galewatch.replica.voting.stances import Stances
+
+START, ROUND_S, TURN_S, BATCHES_PER_ROUND = 1_800_000_000.0, 0.025, 0.2, 5
+PARTS = {"ordinary": (20, 30), "storm": (30, 40)}
+
+
+class Names:
+    """A gateway's index of series. It hears of each patch at the end of the patch's round."""
+
+    def __init__(self, world):
+        self._world = World.unpack(world.pack())
+        self.index = self._new_index()
+
+    def _new_index(self):
+        world = self._world
+        index = SeriesIndex(world.catalog, world.policy.signals, world.policy.labels)
+        index.follow(world.catalog.version, [], world.present)
+        return index
+
+    def follow(self, edits):
+        for edit in edits:
+            touched = self._world.apply(edit.patch, edit.time)
+            if touched.grew or touched.closed:
+                self.index = self._new_index()
+            else:
+                self.index.follow_changes(
+                    self._world.catalog.version, touched.named, touched.joined, touched.left
+                )
+
+
+def record(options):
+    workload = Workload(
+        options.seed,
+        options.scale,
+        60,
+        bursts=(Burst(PARTS["storm"][0], hard=True),),
+        bad_text=True,
+        changes_per_s=CHANGES_PER_S * options.scale,
+        rollouts=ROLLOUTS,
+        dependencies=options.outages is not None,
+        outages=options.outages or 0,
+    )
+    script, policy = Script(workload), parse_policy(default_policy_text())
+    churn, pace = Churn(script), script.series.pace
+    feed = Feed(script, np.ones(len(script.fleet.names), np.bool_), 0, churn)
+    changes = deque(heapq.merge(*churn.lanes, key=lambda change: change.time_s))
+    inventory = parse_inventory(msgspec.json.encode(script.fleet.inventory()))
+    cluster = Rehearsal(policy, inventory, START, ReasonerSettings(error=0.05))
+    names, (taped, _) = Names(cluster._gate.world), cluster._replicas["n1"]
+    with options.tape.open("wb") as tape:
+        pickle.dump(compress(captured(opening(cluster._gate, taped))), tape)
+
+        def take(plain=taped.take):
+            pickle.dump(msgspec.msgpack.encode(update := plain()), tape)
+            names.follow(update.edits)
+            return update
+
+        taped.take, step_s = take, ROUND_S / BATCHES_PER_ROUND
+        for step in range(1, round(PARTS["storm"][1] / step_s) + 1):
+            cluster.time = START + (time_s := step * step_s)
+            while changes and changes[0].time_s <= time_s:
+                patch = msgspec.json.decode(msgspec.json.encode(changes.popleft().patch), type=Patch)
+                cluster._record(records.Change(records.pack_patch(patch)))
+            rows, endings, beats = feed.take(float(pace.beats(time_s)))
+            if len(rows):
+                lines = feed.render(rows, endings, START + pace.seconds(beats))
+                frame = pack_frame([names.index.rows_of_lines(lines)])
+                cluster._append(Kind.EVENTS, frame, len(rows), [Batch(len(rows))], [])
+            if step % BATCHES_PER_ROUND == 0:
+                cluster._step()
+    print(Counter(decision.outcome for decision in cluster.decisions))
+
+
+class Peers:
+    """A whole worker that does not vote. It plays the feeder and the rest of the zone."""
+
+    def __init__(self, packed, groups):
+        self._whole, self._groups = Stances(1), set(groups)
+        self._whole.recheck = lambda: None
+        self._whole.start_from(read_opening(packed))
+
+    def deal(self, update):
+        self._whole.absorb(update)
+        world = self._whole.beliefs.world
+        is_wanted = world.series_read_by(self._groups) | world.is_deploy | ~world.present
+        runs = (run.select(is_wanted[run.series]) for run in map(Samples.unpack, update.samples))
+        pieces = [piece for run in runs if len(run.series) for piece in run.pack([len(run.series)])]
+        return replace(update, samples=pieces, groups=None)
+
+    def offer(self, series):
+        return exchange.offer(self._whole.beliefs, self._whole.prefix, series.tobytes())
+
+
+class Player:
+    def __init__(self, packed, share):
+        start = read_opening(packed)
+        start = replace(start, groups=start.groups[::share], update=replace(start.update, groups=None))
+        self.peers = Peers(packed, start.groups) if share > 1 else None
+        self.stances, self.reasoner = Stances(0), SeededReasoner(ReasonerSettings(error=0))
+        self.stances.start_from(start)
+        self.votes, self.counts, self.untimed_s = [], Counter(), 0.0
+        self._thinking, self._ties, self._reported_at = [], itertools.count(), 0.0
+        self._delays_s = np.random.default_rng(1).lognormal(np.log(2), np.log(4) / 2.326, 997).tolist()
+        """By seat, so that two variants' votes differ by what they believe, and not by their dice."""
+
+    def round(self, update):
+        stances = self.stances
+        while self._thinking and self._thinking[0][0] <= update.time:
+            _, _, question, conclusion = heapq.heappop(self._thinking)
+            stances.conclude(question, conclusion.bounded())
+        stances.absorb(update)
+        if stances.beliefs.surroundings.wants_summaries:
+            wanted, began = stances.beliefs.surroundings.take_wanted(), time.thread_time()
+            offer = self.peers.offer(wanted)
+            self.untimed_s += time.thread_time() - began
+            exchange.graft(stances.beliefs, offer)
+            stances.fetched()
+        calls, stances.calls = stances.calls, {}
+        for question in filter(None, calls.values()):
+            delay_s = self._delays_s[zlib.crc32(repr(question.seat).encode()) % len(self._delays_s)]
+            _, conclusion = self.reasoner.think(question)
+            heapq.heappush(self._thinking, (update.time + delay_s, next(self._ties), question, conclusion))
+            self.counts["calls"] += 1
+        if stances.urgent or update.time >= self._reported_at + stances.report_every_s:
+            self._reported_at, report = update.time, stances.report("n1", "session", 1)
+            self.counts["bytes"] += len(records.pack_record(report))
+            self.votes += [
+                (*one.need, one.second, one.act, one.cause, update.time) for one in report.proposals
+            ]
+
+
+def play(options):
+    tape, decode = options.tape.open("rb"), msgspec.msgpack.Decoder(api.Update).decode
+    player, spent, profile, turn = Player(pickle.load(tape), options.share), Counter(), cProfile.Profile(), -1
+    gc.freeze()
+    gc.set_threshold(100_000, 20, 100)
+    while tape.peek(1):
+        update = decode(encoded := pickle.load(tape))
+        if player.peers:
+            encoded = msgspec.msgpack.encode(player.peers.deal(update))
+        time_s = update.time - START
+        part = next((name for name, (first, stop) in PARTS.items() if first <= time_s < stop), "rest")
+        if options.in_turns and turn != (turn := time_s // TURN_S):
+            print(flush=True)
+            input()
+        if part == options.profile:
+            profile.enable()
+        began, player.untimed_s = time.thread_time(), 0.0
+        player.round(decode(encoded))
+        spent[part] += time.thread_time() - began - player.untimed_s
+        profile.disable()
+    if options.profile:
+        pstats.Stats(profile).strip_dirs().sort_stats("cumtime").print_stats(150).sort_stats(
+            "tottime"
+        ).print_stats(40)
+    costs = {name: 1000 * spent[name] / (stop - first) for name, (first, stop) in PARTS.items()}
+    resident_mb = int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+    votes = player.votes if options.in_turns else len(player.votes)
+    print(json.dumps({**costs, **player.counts, "mb": resident_mb, "votes": votes}))
+
+
+def race_once(options, core):
+    command = ["taskset", "-c", core, sys.executable, __file__, "play", options.tape, "--in-turns"]
+    start = partial(subprocess.Popen, [*command, f"--share={options.share}"], stdin=-1, stdout=-1, text=True)
+    running = {
+        src: start(env=os.environ | {"PYTHONPATH": src, "PYTHONHASHSEED": "0"}) for src in options.sources
+    }
+    for process in running.values():
+        process.stdout.readline()
+    figures = {}
+    while waiting := [src for src in running if src not in figures]:
+        for src in random.sample(waiting, len(waiting)):
+            print(file=running[src].stdin, flush=True)
+            if (line := running[src].stdout.readline()) != "\n":
+                figures[src] = json.loads(line)
+    return figures
+
+
+def race(options):
+    with ThreadPoolExecutor() as pool:
+        runs = list(pool.map(partial(race_once, options), options.cores.split(",")))
+    base = options.sources[0]
+    for src in options.sources:
+        line, its = [src], runs[0][src]
+        for part in PARTS:
+            ratios = sorted(run[src][part] / run[base][part] for run in runs)
+            cost = statistics.median(run[src][part] for run in runs)
+            line.append(f"{part} {cost:.0f} ms/s, " + " ".join(f"{ratio:.3f}" for ratio in ratios))
+        ours, theirs = ({repr(vote[:-1]) for vote in runs[0][one]["votes"]} for one in (src, base))
+        is_same = "the same" if its["votes"] == runs[0][base]["votes"] else "at other times"
+        line.append(f"{len(ours)} votes (+{len(ours - theirs)} -{len(theirs - ours)}, {is_same})")
+        print(*line, f"{its['calls']} calls", f"{its['bytes'] // 1000} kB", f"{its['mb']} MB", sep=" | ")
+    print(f"load average {os.getloadavg()[0]:.0f}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("job", choices=["record", "play", "race"])
+    parser.add_argument("tape", type=Path)
+    parser.add_argument("sources", nargs="*")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--scale", type=float, default=1.0)
+    parser.add_argument("--outages", type=int)
+    parser.add_argument("--share", type=int, default=1)
+    parser.add_argument("--profile", choices=PARTS)
+    parser.add_argument("--cores", default="0,1,2")
+    parser.add_argument("--in-turns", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    {"record": record, "play": play, "race": race}[options.job](options)
+
+
+if __name__ == "__main__":
+    main()
