@@ -63,3 +63,21 @@ def test_a_silent_new_host_forbids_a_rollback_only_if_it_was_there_when_the_erro
     runs_on(scene, [*OLD, "h5"])
     scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
     assert ("ADMISSIBLE" in scene.judge().broken) == joins_first
+
+
+@pytest.mark.parametrize(
+    ("hosts", "shown", "is_move"),
+    [([*OLD[1:], "h5"], "v1", True), ([*OLD[1:], "h5"], "v2", False), ([*OLD, "h5"], "v1", False)],
+)
+@pytest.mark.parametrize("acts", [False, True])
+def test_the_move_of_a_well_instance_during_the_errors_leaves_the_rollback_alone(hosts, shown, is_move, acts):
+    scene = on_v2([], "v1")
+    scene.errors("h0", value=0)
+    scene.errors(*OLD[1:])
+    runs_on(scene, hosts, shown)
+    scene.errors("h5", value=0)
+    if acts:
+        scene.act("rollback_deploy", "web", {"from": "v2", "to": "v1"})
+        assert ("ADMISSIBLE" in scene.judge().broken) != is_move
+    else:
+        assert required(scene) == [[{"from": "v2", "to": "v1"}]] * is_move

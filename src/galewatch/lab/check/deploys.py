@@ -172,8 +172,33 @@ class Deploys:
             return bool(are_bad) and all(are_bad[-condition.samples :])
 
         new = _newcomers(list(self.roster(service).present.values()), versions, versions.latest)
+        if self._is_ordinary_move(service, condition, new, surely=True):
+            return False
         failing = sum(map(is_failing, new))
         return failing < len(new) and failing <= share_of(premise.on_more_than, len(new))
+
+    def _is_ordinary_move(self, service: str, condition: Condition, new: list[Member], surely: bool) -> bool:
+        """Whether the one new host only took a well one's place, after the errors had begun."""
+        versions, roster = self.versions(service), self.roster(service)
+        if len(new) != 1 or self._epoch().fleet.services[service].version == versions.latest.version:
+            return False
+        joined, (low, high) = new[0].joined, condition.fires.interval
+
+        def are_bad(member: Member, until: float = math.inf) -> list[bool]:
+            samples = self._kept(service, condition.signal, member)
+            return [low < each.value < high for each in samples if each.date <= until]
+
+        lasts = [are_bad(each)[-1:] for each in roster.ever if each.left == joined]
+        others = [each for each in roster.present.values() if each is not new[0]]
+        if not surely:
+            return any(last != [True] for last in lasts) and any(any(are_bad(e, joined.date)) for e in others)
+        folds = [self.history(service, condition.signal, each)[condition] for each in others]
+        return (
+            lasts == [[False]]
+            and versions.latest.version not in versions.ever_shown
+            and _newcomers(roster.ever, versions, versions.latest) == new
+            and any(fold.possible == State.FIRING and fold.onset < joined.position for fold in folds)
+        )
 
     def has_only_well_newcomers(self, service: str, premise: Premise) -> bool:
         """Whether that is beyond doubt: hosts have joined since the notice, and none has had a bad sample."""
@@ -202,6 +227,8 @@ class Deploys:
             return has_reported or member.joined.date < min(errors, default=math.inf)
 
         new = _newcomers(members, versions, versions.latest)
+        if self._is_ordinary_move(service, condition, new, surely=False):
+            return False
         is_of_instances = self._epoch().policy.signals[condition.signal].of == "instance"
         return (
             is_of_instances

@@ -41,6 +41,7 @@ class Versions:
         """Each report of a rollout's latest progress."""
         self._shown = self._releases[0]
         """The release that the inventory has caught up with."""
+        self.ever_shown = {version}
         self._holes: dict[float, Release] = {}
         """Notices that name no version, by their `ts`. One with a version and that `ts` fills the hole."""
 
@@ -144,6 +145,7 @@ class Versions:
 
     def show(self, release: Release) -> None:
         """A version that a new inventory gives. That is no deploy if it only catches up with a notice."""
+        self.ever_shown.add(release.version)
         ahead = (each for each in self._releases if each.by == "notice" and self._shown < each < release)
         for each in ahead:
             is_recent = release.date - each.date <= INVENTORY_LAG_S_MAX or each == self.latest
