@@ -169,3 +169,16 @@ def test_a_veto_ends_at_a_whole_healthy_run_after_an_edit_has_taken_its_symptom_
     story.hardware(20, healthy_s)
     story.hardware(200, 20)
     assert story.taken() == [("drain_host", "h7")] * (healthy_s >= 3)
+
+
+def test_a_new_host_that_reports_well_after_the_errors_began_holds_a_rollback_back():
+    story = Story()
+    story.errors(0.0)
+    story.deploy("v2")
+    story.order(records.Stop(stopped=True))
+    story.errors(0.5)
+    story.change(api.Patch(services=[api.Service("web", "g1", "t", ["h0", "h1", "h2", "h5"], "v1")]))
+    story.wait(0.5)
+    story.errors(0.0, 2, ["h5"])
+    story.order(records.Stop(stopped=False))
+    assert story.taken() == []
