@@ -48,6 +48,9 @@ def test_why_shows_the_samples_the_checks_and_each_lineage(cluster):
     assert {"fresh", "supported", "hold_down"} <= {c["name"] for c in why["checks"] if c["passed"]}
     for vote in why["votes"]:
         assert {"deploy", "error_rate"} == {reason["signal"] for reason in vote["lineage"]}
+        (logged,) = cluster.lines(f"/v1/log?from={vote['position']}&limit=1")
+        assert vote["trace"] and "grounds" not in logged
+        assert vote["trace"] in [one["trace"] for one in logged["proposals"] if one["lineage"]]
     text = galewatch(cluster, "why", number)
     assert "[red]v2" in text and "\x1b" not in text and why["votes"][0]["replica"] in text
 

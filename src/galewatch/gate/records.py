@@ -5,6 +5,7 @@
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Malformed
@@ -64,7 +65,8 @@ class Proposal(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     reasoned_at: int
     round: int
     summary: str
-    trace: list[str]
+    trace: list[str] = []
+    """In the log, this and `lineage` are in `Report.grounds`. Up to 0.7.0 they were here."""
     began: float = 0
     """The log time at `reasoned_at`."""
     after: int = 0
@@ -104,6 +106,27 @@ class Report(Tagged, frozen=True):
     loads: dict[str, int] = {}
     """Now and then, the events a second of each group."""
     recoveries: list[Recovery] = []
+    grounds: bytes = b""
+    """Each proposal's trace and lineage, compressed. They are most of a vote, and no gate reads them."""
+
+    def packed(self) -> "Report":
+        """With its proposals' traces and lineage moved to `grounds`."""
+        if not self.proposals:
+            return self
+        grounds = msgspec.msgpack.encode([(one.trace, one.lineage) for one in self.proposals])
+        bare = [replace(one, trace=[], lineage=[]) for one in self.proposals]
+        return replace(self, proposals=bare, grounds=zstd.compressor.compress(grounds))
+
+    def unpacked(self) -> "Report":
+        """The reverse."""
+        if not self.grounds:
+            return self
+        pairs = zip(self.proposals, _grounds.decode(zstd.decompressor.decompress(self.grounds)), strict=True)
+        whole = [replace(one, trace=trace, lineage=lineage) for one, (trace, lineage) in pairs]
+        return replace(self, proposals=whole, grounds=b"")
+
+
+_grounds = msgspec.msgpack.Decoder(list[tuple[list[str], list[Reason]]])
 
 
 # From executors

@@ -16,7 +16,7 @@ from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Refusal, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame
-from galewatch.gate.records import FORMAT, unpack_patch
+from galewatch.gate.records import FORMAT, Report, unpack_patch, unpack_record
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import media_type_of
 from galewatch.gateway.http.http import (
@@ -197,6 +197,8 @@ def _describe(entry: Entry) -> dict[str, object]:
         return {"type": "members", "members": members_in(entry)}
     # Untyped, so that a record of an earlier release reads as it was written.
     fields: dict[str, object] = msgspec.msgpack.decode(entry.payload[len(FORMAT) :])
+    if "grounds" in fields and isinstance(report := unpack_record(entry.payload), Report):
+        fields = msgspec.to_builtins(report.unpacked())
     fields.pop("digest", None)
     if isinstance(fields.get("patch"), bytes) and not fields.get("founders"):
         fields["patch"] = unpack_patch(cast(bytes, fields["patch"]))

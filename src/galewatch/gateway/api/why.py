@@ -74,8 +74,9 @@ async def _policy_at(backend: Backend, position: int) -> Policy | None:
 async def read_proposal(backend: Backend, decision: Decision, voter: Voter) -> Proposal:
     report = unpack_record((await entry_at(backend, voter.position)).payload)
     assert isinstance(report, Report)
+    proposals = report.unpacked().proposals
     # An owner's proposal names no group, and the slot may be named after an earlier owner.
-    by_seat = {p.second: p for p in report.proposals if p.need == (decision.kind, decision.subject)}
+    by_seat = {p.second: p for p in proposals if p.need == (decision.kind, decision.subject)}
     return by_seat.get(voter.replica.rpartition("/")[0]) or by_seat[""]
 
 

@@ -22,4 +22,4 @@ class Outbox:
         withdrawals, self._withdrawals = list(self._withdrawals.values()), {}
         recoveries, self.recoveries = list(self.recoveries.values()), {}
         proposals = [self.proposals.pop(seat) for seat in list(self.proposals)[:PROPOSALS_PER_REPORT_MAX]]
-        return Report(worker, session, seq, prefix, withdrawals, proposals, loads, recoveries=recoveries)
+        return Report(worker, session, seq, prefix, withdrawals, proposals, loads, recoveries).packed()
