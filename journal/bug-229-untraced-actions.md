@@ -33,5 +33,9 @@ and nothing announces a healthy first sample. Now a silent new host holds the ro
 Holding for every silent host was tried. It broke the promise that a bad deploy is rolled back while its instances are replaced. [The counts](holes-in-a-history.md#counts) have the cost in time.
 `test_a_host_that_replaces_one_which_had_not_fired_is_heard_before_the_rollback` has the case.
 
+That rule then withheld 20 of 443 rollbacks in a hard storm, each because the one instance that a bad deploy had spared was moved. The benchmark moves failing services far more often than
+a fleet does, but an ordinary move is meant to leave other actions alone. So a lone new host no longer counts if it replaced a well one after the errors began: a well host in a well host's place is no news.
+A move between the notice and the errors still pages, since that is the hotfix's log. `test_a_well_host_that_is_moved_after_the_errors_began_holds_nothing_back` has the cases.
+
 If the old hosts complete their runs before any host has changed, the log is that of every bad deploy in place. Waiting would lose all of those to save a rare hotfix, and a wrong
 rollback pages `no better` within a minute. So the gate acts, `galewatch init` warns of services that list only `hosts`, and the manual states the limit.

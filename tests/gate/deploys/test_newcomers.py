@@ -109,3 +109,17 @@ def test_a_host_that_replaces_one_which_had_not_fired_is_heard_before_the_rollba
     assert web.proposed is None
     web.scrape([5], [1, 2, 3, 4], times=1)
     assert web.proposed is None
+
+
+@pytest.mark.parametrize(
+    ("replaced", "version", "is_a_move"), [(0, "v1", True), (0, "v2", False), (1, "v1", False)]
+)
+def test_a_well_host_that_is_moved_after_the_errors_began_holds_nothing_back(replaced, version, is_a_move):
+    web, failing = on_v2(), [one for one in OLD[1:] if one != replaced]
+    web.scrape([0], OLD[1:], times=1)
+    staying = [one for one in OLD if one != replaced]
+    runs_on(web, [*staying, 5], version)
+    web.scrape([one for one in staying if one not in failing], failing, times=2)
+    for _ in range(5):  # Within one slot.
+        assert web.proposed == (("v2", "v1") if is_a_move else None)
+        web.scrape([5, *(one for one in staying if one not in failing)], failing, times=1)

@@ -11,7 +11,7 @@ from itertools import takewhile
 import numpy as np
 
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.ledger import BLANK
+from galewatch.evidence.deploys.ledger import BLANK, Stay
 from galewatch.evidence.deploys.releases import changes, without_echoes
 from galewatch.evidence.deploys.traces import Stretch, traces_of
 from galewatch.evidence.premises import Premises, Symptoms
@@ -30,7 +30,24 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
     start = deploys[-1].ts
     end = start + (found.action.reverts_deploy_within_s or 0)
     joined = {slot: since for slot, since in ledger.joined.items() if start <= since <= end}
-    return bool(joined) and any(_are_spared(found, one, joined, symptoms.dated) for one in found.censuses)
+    may_be_move = len(joined) == 1 and all(one.version != deploys[-1].version for one in ledger.shown)
+    replaced = [one for one in ledger.departed if may_be_move and one.left in joined.values()]
+    return bool(joined) and any(
+        _are_spared(found, one, joined, symptoms.dated) and not _is_ordinary_move(found, one, replaced)
+        for one in found.censuses
+    )
+
+
+def _is_ordinary_move(found: Premises, census: Census, replaced: list[Stay]) -> bool:
+    """Whether the only newcomer took a well host's place, after the others' errors had begun. Its health
+    then says no more against the deploy than that host's did."""
+    condition = census.premise.condition
+    if len(replaced) != 1 or any(_bad_run(one.stretches) for one in replaced[0].traces.get(condition, ())):
+        return False
+    world, table = found.seen.world, found.seen.tables.by_condition[condition]
+    fired = np.array(sorted({world.instance_of(one.series) for one in census.witnesses}), np.int64)
+    runs = (_bad_run(one.stretches) for its in traces_of(table, fired).values() for one in its)
+    return any(run[-1].first <= replaced[0].left for run in runs if run)
 
 
 def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated: float) -> bool:
@@ -59,5 +76,10 @@ def _are_spared(found: Premises, census: Census, joined: dict[int, float], dated
 
 def _is_bad(stretches: Sequence[Stretch], samples: int) -> bool:
     """Whether it ends in a bad run, or has had nothing but bad samples."""
-    tail = list(takewhile(lambda one: one.leads == FIRING, reversed(stretches)))
+    tail = _bad_run(stretches)
     return len(tail) == len(stretches) or sum(one.count for one in tail) >= samples
+
+
+def _bad_run(stretches: Sequence[Stretch]) -> list[Stretch]:
+    """The stretches of bad samples at the end, newest first."""
+    return list(takewhile(lambda one: one.leads == FIRING, reversed(stretches)))
