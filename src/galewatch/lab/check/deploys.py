@@ -227,9 +227,9 @@ class Deploys:
             return has_reported or member.joined.date < min(errors, default=math.inf)
 
         new = _newcomers(members, versions, versions.latest)
-        if self._is_ordinary_move(service, condition, new, surely=False):
-            return False
         is_of_instances = self._epoch().policy.signals[condition.signal].of == "instance"
+        if is_of_instances and self._is_ordinary_move(service, condition, new, surely=False):
+            return False
         return (
             is_of_instances
             and len(new) < len(members)
