@@ -89,6 +89,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272 on a busy host, against an aim of 50 | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. In 0.1.0, 100 machines were twice as slow as 25 |
 | [Real partitions](real-partitions.md) | Tell an undo's level when it changes, and forget it | 1, 2 and 64 partitions decide the same; 60,000 new hosts cost 0.9 s, not minutes | Production still runs one, and a storm's profile is flat |
+| [Rounds in the gate](rounds-in-the-gate.md) | Decide only where a tick or an order ends a round | A few points a second at which shards can meet the arbiter | One more epoch before a bad entry is set aside |
 | [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
 
 ## In and out
@@ -146,7 +147,7 @@ These designs are gone. Their entries keep the reasons and the mistakes.
 
 ## Bugs
 
-One file for each: who found it, how it showed, its cause, the fix, its test and its cost. The [README](../README.md#known-issues) lists those that are open.
+One file for each: who found it, how it showed, its cause, the fix, its test and its cost. [Known issues](../docs/known-issues.md) lists those that are open.
 
 Redesigns and checks that came of them:
 
@@ -159,6 +160,11 @@ Redesigns and checks that came of them:
 - [What 0.7.0's fixes cost](cost-of-0.7.0.md)
 - [The testers' leads on causes and votes](leads-of-causes.md)
 - [Rations of work](rations.md)
+- [Fences that fall with time](fences-that-fall.md)
+- [Holes in a service's history](holes-in-a-history.md)
+- [Labels that disagree about the subject](labels-that-disagree.md)
+- [A moved exporter, or a second one](second-exporters.md)
+- [Checking the rules that 0.8.0 changes](checking-the-rules-of-0-8-0.md)
 - [A verdict on each failure that 0.6.0 admitted](admitted-failures.md)
 
 | bug | what it was |
@@ -507,3 +513,46 @@ Redesigns and checks that came of them:
 | [503](bug-503-doubt-unannounced.md) | a change in an alert's doubt was not always announced |
 | [504](bug-504-failure-through-a-rollback.md) | pods that failed right through a rollback did not count against its version |
 | [505](bug-505-finished-before-a-pause.md) | An action that ended during a pause of all members is dated from before it |
+| [506](bug-506-archive-moving-was-stale.md) | `archive_moving` was false just after the archive was changed |
+| [507](bug-507-recovered-action-that-ran.md) | after `recover`, an action that ran is called `cancelled` |
+| [508](bug-508-garbled-200.md) | a 200 that is cut short makes the client store a batch twice |
+| [509](bug-509-unknown-remote-write-message.md) | a remote-write message of an unknown type got 204, and was lost |
+| [510](bug-510-write-once-bucket.md) | a bucket that refuses overwrites lost the archive's sightings in silence |
+| [511](bug-511-alert-blip-ends-look-alike.md) | three seconds of failed scrapes drained a host under test |
+| [512](bug-512-collector-host-blamed.md) | a Collector's own host was drained for the hosts that it scrapes |
+| [513](bug-513-absent-subject-loses-its-fact.md) | a host that was out of the inventory lost its look-alike, and was drained |
+| [513](bug-513-log-scopes-share-a-fact.md) | one logger ended another's look-alike |
+| [514](bug-514-undo-while-another-cause-stands.md) | an undo returns a host to service while another cause still fires |
+| [515](bug-515-resume-from-before-a-recovery.md) | a resume from before a recovery lifts the recovery's stop |
+| [516](bug-516-accept-takes-a-larger-loss.md) | the page said 12 of 40 hosts, and `inventory accept` removed 35 |
+| [517](bug-517-retracted-recovery-leaves-no-veto.md) | a veto that a recovery ended stays ended when that recovery is retracted |
+| [518](bug-518-undated-log-record.md) | a log record with no time, sent three times, made a run |
+| [519](bug-519-own-tenant-charged-to-namespace.md) | a series' own `tenant` was charged to its `exported_namespace` |
+| [520](bug-520-removed-worker-returns.md) | a removed worker that booted again voted, and shut out its successor |
+| [521](bug-521-policy-test-misses-a-new-metric.md) | `policy test` was blind to a metric that only the candidate reads |
+| [522](bug-522-restored-plane-freezes-inventory.md) | after a restore of Kubernetes's etcd, the inventory froze in silence |
+| [523](bug-523-refused-setting-applies-later.md) | a setting gets 400, and its copy under the same key gets 200 |
+| [524](bug-524-reporting-host-paged-as-silent.md) | a threshold edit pages that a reporting host has stopped reporting |
+| [525](bug-525-small-false-answers.md) | `why`, query parameters and `policy check` gave false answers |
+| [526](bug-526-console-filter-and-double-tap.md) | the console showed a part as if it were all, and a double tap confirmed |
+| [527](bug-527-trouble-outlives-a-kill.md) | a killed executor leaves its trouble's alert firing |
+| [531](bug-531-virtual-machine-never-migrates.md) | a virtual machine was never asked to evict, and stayed on the faulty node |
+| [532](bug-532-hung-webhook-defeats-every-write.md) | a hung admission webhook defeated every write, and one refused eviction stranded the other pods |
+| [533](bug-533-drain-changes-a-devices-labels.md) | a repaired GPU node stayed cordoned, because the drain had changed its series' labels |
+| [534](bug-534-storage-daemons-block-every-drain.md) | storage daemons blocked every drain |
+| [535](bug-535-restart-ships-a-bad-image.md) | a bad image that was shipped by `rollout restart` brought no decision and no page |
+| [536](bug-536-fs-group.md) | Kubernetes's `fsGroup` put intact disks in doubt |
+| [537](bug-537-remote-write-2.md) | remote write 2.0 was refused, and nobody was told |
+| [539](bug-539-busy-api-server-is-listed-again.md) | discovery answered a 429 by listing all pods again |
+| [540](bug-540-ollama-ignores-the-token-limit.md) | `output_tokens_max` did nothing on Ollama |
+| [540](bug-540-slow-bodies-and-exponents.md) | a slow body got 408, and OTLP's times with an exponent got 400 |
+| [541](bug-541-simulator-on-newer-pythons.md) | the simulator crashed on Python 3.13 and 3.14 |
+| [620](bug-620-gate-and-checker-disagree.md) | the gate and the checker read some random histories differently |
+| [621](bug-621-deploy-ends-a-veto.md) | a deploy's reset ends the veto of an action that is no rollback |
+| [623](bug-623-a-new-hosts-healthy-sample-is-not-noticed.md) | a new host's first healthy sample did not hold a rollback back |
+| [645](bug-645-ha-pair-taken-for-two-exporters.md) | behind an HA pair, a repaired host whose exporter had moved stayed drained |
+| [646](bug-646-ha-pair-breaks-its-own-runs.md) | an HA pair's servers broke each other's runs for ever |
+| [647](bug-647-idle-device-resumes.md) | a GPU that failed soon after its job began was never undrained |
+| [648](bug-648-old-policy-cannot-be-edited.md) | an upgraded cluster could not edit a policy that named a signal `*_total` |
+| [649](bug-649-collector-scrapes-its-own-host-by-name.md) | a Collector that scraped its own host by its full name blamed nobody |
+| [650](bug-650-pools-were-too-wide.md) | pools took more from the `keep` rule than storage daemons need |
