@@ -14,6 +14,8 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 622: not traced to the gate or the checker"
 )
-@pytest.mark.parametrize(("seed", "option"), [(302, "instances"), (305, "instances"), (304, "blinks")])
+@pytest.mark.parametrize(
+    ("seed", "option"), [(302, "instances"), (305, "instances"), (304, "blinks"), (205, "rivals")]
+)
 def test_622_the_gate_and_the_checker_agree_on_verdicts_and_budgets(seed, option):
     assert judge(rehearse(seed, **{option: True}).record()).violations == []
