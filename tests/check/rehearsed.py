@@ -145,7 +145,9 @@ class Recorded(Rehearsal):
             )
         self.seen.append(record.DecisionsRead(*call, len(self.decisions), 1))
         for act in self.actions.values():
-            view = api.ActionState(act.id, act.state, act.attempt, act.finished, act.finished_position)
+            view = api.ActionState(
+                act.id, act.state, act.attempt, act.finished, act.finished_position, act.claimed_position
+            )
             self.seen.append(record.ActionRead(*call, act.id, view))
         self.seen += [record.PagerCall(page.time, page.key, True) for page in self.pages]
         lines = [self.lines.get(at) for at in range(1, self.position + 1)]

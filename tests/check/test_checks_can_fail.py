@@ -1889,6 +1889,32 @@ def forgot_a_deploy_in_an_entry_that_was_set_aside(scene):
     scene.act("rollback_deploy", "web", BACK)
 
 
+# Rounds
+
+
+@breaks(Check.ADMISSIBLE_AT_CLAIM)
+def symptom_went_between_a_claim_and_the_end_of_its_round(scene):
+    scene.fail("h0")
+    drain = scene.decide("drain_host", "h0")
+    scene.claim(drain)
+    scene.hardware("h0", 0, 0, 0)
+    scene.tick()
+    ruled_at = scene.head
+    scene.finish(drain, claim=False)
+    scene.change(ActionRead, view=replace(scene.last(ActionRead).view, claimed_position=ruled_at))
+
+
+@breaks(Check.ADMISSIBLE, "operator")
+def overruling_that_was_ruled_on_at_the_end_of_its_round_cast_no_veto(scene):
+    scene.fail("h0")
+    drain = scene.act("drain_host", "h0", state="overruled")
+    scene.tick()
+    scene.change(ActionRead, view=ActionState(drain.action.id, "failed", 1, scene.time, scene.head))
+    scene.wait(31)
+    scene.fail("h0")
+    scene.act("drain_host", "h0")
+
+
 # Fences
 
 

@@ -175,6 +175,8 @@ class ActionState(msgspec.Struct):
     finished: float | None
     finished_position: int | None
     abort: str = ""
+    claimed_position: int | None = None
+    """Where its latest claim was granted."""
 
 
 async def read_action(backend: Backend, action: str) -> ActionState:

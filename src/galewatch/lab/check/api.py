@@ -178,6 +178,7 @@ class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):
     attempt: int | None = None
     finished: float | None = None
     finished_position: int | None = None
+    claimed_position: int | None = None
 
 
 Mode = Literal["live", "approve", "shadow"]

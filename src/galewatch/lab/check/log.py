@@ -74,6 +74,7 @@ class Log:
         self._stamped_at = [0]
         self._stamps = [-np.inf]
         self._page_starts = [0]
+        self._round_ends: list[int] = []
         sieve = Sieve(self.series, self.edits.policies)
         sieve.keep_all(self._of_failed_actions(record))
         notes: list[tuple[int, Note]] = []
@@ -89,6 +90,7 @@ class Log:
             self._page_starts.append(int(page.positions[0]))
             sieve.add(*self._follow_edits(page))
             self.notices += page.notices
+            self._round_ends += page.round_ends
             notes += page.notes
             is_event += page.is_event.data
             lines += page.line_hashes.data
@@ -96,6 +98,10 @@ class Log:
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
         self.first_heard = sieve.first_heard
         self.orders = Orders(notes, self.edits, self.time_at)
+        self._round_results: dict[tuple[str, int], str] = {}
+        for (action, position), outcome in self.orders.results.items():
+            if outcome in ("done", "failed", "refused", "overruled"):
+                self._round_results.setdefault((action, self.round_end(position)), outcome)
         self.retractions = [(at, note) for at, note in notes if isinstance(note, Retract)]
         self.reports = [
             (position, Enlist(note.founders) if isinstance(note, Configure) else note)
@@ -175,6 +181,15 @@ class Log:
                 if len(workers) > 1:
                     return self.time_at(position)
         return np.inf
+
+    def round_end(self, position: int) -> int:
+        """Of the round that holds this position, or one past the head."""
+        index = bisect_left(self._round_ends, position)
+        return self._round_ends[index] if index < len(self._round_ends) else self.head + 1
+
+    def result_ruled_at(self, action: str, position: int) -> str | None:
+        """What was reported there, or in the round that ended there. After a failure, gates rule at once."""
+        return self.orders.results.get((action, position)) or self._round_results.get((action, position))
 
     def time_at(self, position: int) -> float:
         return self._stamps[bisect_right(self._stamped_at, max(position, 0)) - 1]

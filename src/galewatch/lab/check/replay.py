@@ -91,7 +91,12 @@ class Replay:
             elif isinstance(order, Resolve):
                 self._at(position, _Step.ORDER, partial(self._resolve, order))
         for (id_, _), position in self._history.claims.items():
-            self._at(position, _Step.PREFIX, partial(self.checks.claimed, *self._history.acts[id_]))
+            judge_claim = partial(self.checks.claimed, *self._history.acts[id_])
+            view = self._history.states.get(id_)
+            if view is None or view.claimed_position in (None, position):
+                self._at(position, _Step.PREFIX, judge_claim)
+            else:  # It was ruled on at its round's end, before the order that may have ended the round.
+                self._at(self._log.round_end(position), _Step.EVENT, judge_claim)
         for decision in self._history.decisions:
             self._at(decision.position, _Step.DECISION, partial(self._decide, decision))
         for decision, action in self._history.acts.values():
@@ -315,7 +320,7 @@ class Replay:
 
     def _finish(self, taken: Taken, state: str) -> None:
         world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
-        reported = orders.results.get(at)
+        reported = self._log.result_ruled_at(*at)
         was_refused = reported != "failed" and orders.refused_at.get(at[0], math.inf) <= self._position
         taken.refused = state == "failed" and was_refused and not orders.resolved_as(*at)
         if state == "failed" and (orders.resolved_as(*at) or was_refused):

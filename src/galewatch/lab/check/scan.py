@@ -65,6 +65,8 @@ class Columns:
     positions: NDArray[np.int64]
     times: NDArray[np.float64]
     is_event: NDArray[np.bool_]
+    round_ends: list[int]
+    """The positions of ticks and orders. The gate rules there on the claims and results since the last."""
     line_hashes: Hashes
     event_hashes: Hashes
     samples: Samples
@@ -77,6 +79,7 @@ class Columns:
 _ENTRIES = msgspec.json.Decoder(_Entry)
 _NOTE = msgspec.json.Decoder(Note)
 _EVENT, _NOTED = 1, 2
+_ROUTINE = frozenset({"report", "join", "claim", "result", "steps", "change", "paged"})
 _TYPES = {"event": _EVENT} | {shape.__struct_config__.tag: _NOTED for shape in get_args(Note)}
 
 
@@ -111,8 +114,18 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
                 Stray(int(found["position"][row]), float(found["time"][row]), own[row])
                 for row in np.flatnonzero(~is_known)
             ]
+    ends = [entries[row].position for row in np.flatnonzero(~is_event) if entries[row].type not in _ROUTINE]
     return Columns(
-        positions, times, is_event, hash_lines(lines), hashes, np.concatenate(samples), strays, notices, notes
+        positions,
+        times,
+        is_event,
+        ends,
+        hash_lines(lines),
+        hashes,
+        np.concatenate(samples),
+        strays,
+        notices,
+        notes,
     )
 
 
