@@ -112,6 +112,11 @@ def test_a_metric_that_the_candidate_begins_to_read_acts_as_it_would_have(send, 
     ]
 
 
+def test_the_end_of_the_window_is_not_taken_for_a_silence():
+    found = findings(written("new", {"host": "h5"}), policy("old"), policy("new") + b"unknown_after_s: 10\n")
+    assert (changes(found), found.pages) == ({"h5": 1}, [])
+
+
 def test_the_pages_include_those_of_the_gateways():
     found = findings(written("new", {"host": "h0", "node": "h5"}), policy("old"), policy("new"))
     assert not found.differences and ["disagree" in page for page in found.pages] == [True]

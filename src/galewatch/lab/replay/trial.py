@@ -19,7 +19,7 @@ from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 SETTLE_S = 15.0
-"""After the last entry, for the slots that are still open."""
+"""After the last entry, for the slots that are still open. It is cut short if series would seem to fall silent."""
 
 
 class Window(msgspec.Struct, frozen=True):
@@ -124,8 +124,8 @@ class Trial:
         self._events += entry.count if entry.kind is Kind.EVENTS else 0
 
     def findings(self) -> Findings:
-        for side in self._sides:
-            side.run_until(self._end + SETTLE_S)
+        for side, policy in zip(self._sides, self._policies, strict=False):
+            side.run_until(self._end + min(SETTLE_S, policy.unknown_after_s / 2))
         old, new = (Counter((d.kind, str(d.outcome)) for d in side.decisions) for side in self._sides)
         tallies = [Tally(*key, old[key], new[key]) for key in sorted(old | new)]
         old, new = (Counter((a.kind, a.target) for a in side.actions.values()) for side in self._sides)
