@@ -22,4 +22,4 @@ The page waits for the target's third request, since `up` follows its scrape's o
 
 - With no `up`, a series whose own tenant is named as the scraper's namespace is taken for the scraper's. That is how a central exporter is usually labelled.
 - Just after a scraper begins to add a label, a gateway that gets the series before the new `up` takes that label for the series' own until that `up` reaches it.
-- A central exporter's `instance` never disputes a `host`, unless its port is a node exporter's. So a scraper that stamps `host` on other exporters of many hosts is believed, as the policy's `labels` say.
+- A central exporter's `instance` never disputes a `host`, unless its port is a node exporter's, or it has no port and `up` has both. So a scraper that stamps `host` on other exporters of many hosts is believed, as the policy's `labels` say.

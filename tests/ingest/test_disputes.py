@@ -112,6 +112,7 @@ PROXY, EXPORTER = "job=proxy instance=10.8.0.9:90 namespace=monitoring", "job=ce
         ("hw_errors", f"{EXPORTER} node=h0 host=h0", "exported_node=h3", "h3", "h3"),
         ("hw_errors", "job=node instance=h7:9100 host=h0", "", DISPUTED, DISPUTED),
         ("hw_errors", "job=node instance=h7:9100", "host=h3", DISPUTED, "h3"),
+        ("hw_errors", "job=central instance=h0", "node=h7", "h7", "h7"),
         ("hw_errors", "job=ipmi instance=h0:9290", "host=h7", "h7", "h7"),
         ("hw_errors", "job=node instance=localhost:9100 host=h7", "", "h7", "h7"),
     ],
@@ -120,6 +121,12 @@ def test_a_targets_up_tells_the_scrapers_labels_from_the_series_own(signal, adde
     reader = new_reader()
     assert blamed(lambda: write(reader, signal, f"{added} {own}")) == without_up
     assert blamed(lambda: write(reader, signal, f"{added} {own}", added)) == with_up
+
+
+def test_a_host_that_the_scraper_adds_is_not_blamed_for_an_instance_that_names_another():
+    reader, labels = new_reader(), "job=node instance=h7 host=h0"
+    write(reader, "hw_errors", labels, labels)
+    assert blamed(lambda: write(reader, "hw_errors", labels, labels)) == DISPUTED
 
 
 def test_nobody_is_paged_for_an_up_that_comes_in_the_next_request():

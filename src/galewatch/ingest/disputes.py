@@ -154,10 +154,18 @@ class Referee:
         if self._reads_addresses and key not in of_point and (key == _DETECTED_HOST or target):
             places += [one for one in (INSTANCE_ID, *_SERVER) if labels.get(one) and one not in of_point]
         for one in places:
-            # A central exporter's `instance` is its own host, and no rival. A node exporter has no other.
-            is_central = one == roles.address and not labels[one].endswith(NODE_EXPORTER_PORT)
-            if (key == _DETECTED_HOST or not is_central) and not _is_loopback(labels[one]):
+            is_place = one != roles.address or key == _DETECTED_HOST or self._is_no_central(one, key, reading)
+            if is_place and not _is_loopback(labels[one]):
                 yield one
+
+    def _is_no_central(self, address: str, key: str, reading: Reading) -> bool:
+        """A central exporter's `instance` is its own host, and no rival. But a node exporter has no other host,
+        and a scraper that puts a bare host's name there, and adds `key` too, has named two subjects."""
+        labels = reading.labels
+        if labels[address] != without_port(labels[address]):
+            return labels[address].endswith(NODE_EXPORTER_PORT)
+        is_another = reading.known_host(labels[address]) not in (None, reading.known_host(labels[key]))
+        return is_another and self._is_added(key, labels) is True
 
     def _scraped_by_collector(self, reading: Reading, of_point: tuple[str, ...]) -> str:
         """The target's address, if the resource is one that a Collector's Prometheus receiver made."""

@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.evidence.facts.doubles import REMEMBERED_S
 from galewatch.evidence.frames.variants import ENDED
-from galewatch.evidence.unlabelled import await_scopes
+from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.native.layouts import YOUNG
 from tests.evidence.facts.test_facts import state, under
 from tests.evidence.stage import Stage, edited
@@ -90,7 +90,7 @@ def test_second_exporters_that_began_under_an_earlier_release_are_found():
     stage = Stage()
     on_another_host(stage, PAIR, 60)
     stage.seen.tables.by_condition["host_faulty"].rows["flags"] &= 0xFFFF ^ YOUNG
-    await_scopes(stage.seen, stage.time)
+    look_for_second_exporters(stage.seen)
     on_another_host(stage, PAIR, 90)
     assert not is_paid_by_a_newcomer(stage, PAIR)
 
