@@ -159,7 +159,7 @@ class Referee:
                 yield one
 
     def _is_no_central(self, address: str, key: str, reading: Reading) -> bool:
-        """A central exporter's `instance` is its own host, and no rival. But a node exporter has no other host,
+        """A central exporter's `instance` is its own host, and no rival. But a node exporter has no other,
         and a scraper that puts a bare host's name there, and adds `key` too, has named two subjects."""
         labels = reading.labels
         if labels[address] != without_port(labels[address]):

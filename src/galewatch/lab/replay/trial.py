@@ -19,7 +19,7 @@ from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 SETTLE_S = 15.0
-"""After the last entry, for the slots that are still open. It is cut short if series would seem to fall silent."""
+"""After the last entry, for the slots that are still open. Less, if series would seem to fall silent."""
 
 
 class Window(msgspec.Struct, frozen=True):
