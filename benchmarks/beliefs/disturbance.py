@@ -16,8 +16,9 @@ from benchmarks.beliefs.restarts import seconds_to_ready
 from galewatch.cli.lab.bench import bench_report
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.bench.local import LocalCluster
-from galewatch.lab.bench.run import TargetMode, run_local
+from galewatch.lab.bench.run import run_local
 from galewatch.lab.bench.scenarios import Plan, Scenario, kill_for_good, make_plan
+from galewatch.lab.bench.target_process import TargetMode
 
 
 def main(folder: Path, rebuilding: bool = False, seed: int = 1, duration: float = 240) -> None:

@@ -95,6 +95,6 @@ def test_an_action_that_the_fleet_gave_no_cause_for_fails_the_run():
 
 
 def test_cost_is_summed_over_processes():
-    usage = Usage({"log": 0.5, "gate": 1.5}, peak_rss_bytes=1, disk_bytes=1_200)
+    usage = Usage({"log": 0.5, "gate": 1.5}, rss_bytes={"n1": 1}, disk_bytes=1_200)
     cost = figures([batch(1, 0, 0, 0.01)], usage=usage, events=100).cost
     assert (cost.events_per_cpu_s, cost.disk_bytes_per_event) == (50, 12)

@@ -13,10 +13,10 @@ import pytest
 from aiohttp import web
 
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.lab.bench.assignment import Share
 from galewatch.lab.bench.courier import Courier
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.producer import Producer
-from galewatch.lab.bench.sender import Share
 from galewatch.lab.check.api import batch_digest
 from galewatch.lab.check.record import Batch
 from galewatch.lab.fleet.feed import Feed
@@ -125,7 +125,7 @@ def test_the_record_describes_the_bytes_that_were_sent(tmp_path):
 def test_a_batch_that_was_never_acknowledged_is_still_recorded():
     async def give_up():
         script = Script(WORKLOAD)
-        producer = Producer(0, WORKLOAD, lambda: Feed(script, np.ones(len(script.fleet.names), bool), 0), 0)
+        producer = Producer(0, WORKLOAD, Feed(script, np.ones(len(script.fleet.names), bool), 0), 0)
         stored, refused = {}, asyncio.Event()
         tracing = aiohttp.TraceConfig()
 

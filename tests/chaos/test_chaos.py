@@ -79,6 +79,17 @@ def test_promises_hold_across_a_clean_restart_and_while_a_gate_hangs_and_names_c
     assert any(b"probe-" in line and b'"hw_errors"' in line for line in log_lines(tmp_path))
 
 
+def test_promises_hold_on_more_machines_than_hold_the_log(tmp_path):
+    faults = [word for kind in ("kill process", "isolate") for word in ("--fault", kind)]
+    run = galewatch_command(
+        "chaos", tmp_path, "--nodes", 7, "--scale", 0.02, "--duration", 15, "--json", *faults
+    )
+    assert kept(run)["faults"].keys() == {"kill process", "isolate"}
+    record = Record.load(tmp_path)
+    assert len(record.run.log_machines) == 5
+    assert {read.machine for read in record.all(LogRead) if read.count} == {f"n{n}" for n in range(1, 8)}
+
+
 def test_an_unknown_fault_is_refused_before_anything_starts(tmp_path):
     run = galewatch_command("chaos", tmp_path / "record", "--fault", "flood")
     assert run.returncode != 0

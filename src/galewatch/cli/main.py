@@ -52,8 +52,9 @@ COMMANDS = {
     "Test": {
         "bench": ("lab.bench:bench", "Drive a cluster with a simulated fleet, and time it."),
         "bench-inventory": ("lab.bench:bench_inventory", "Print the simulated fleet's inventory."),
+        "bench-usage": ("lab.bench:bench_usage", "Measure one of a benchmark's separate machines."),
         "bench-report": ("lab.bench:bench_report", "Check a benchmark's record and print its figures."),
-        "chaos": ("lab.chaos:chaos", "Run five machines under load while they fail."),
+        "chaos": ("lab.chaos:chaos", "Run a cluster under load while they fail."),
         "check": ("lab.check:check", "Judge a recorded run against every promise."),
         "simulate": ("lab.simulate:simulate", "Run the code on a simulated network, disk and clock."),
     },

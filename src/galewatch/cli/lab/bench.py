@@ -1,4 +1,4 @@
-"""`galewatch bench`, and the two commands that a benchmark on separate machines needs."""
+"""`galewatch bench`, and the commands that a benchmark on separate machines needs."""
 
 import asyncio
 import os
@@ -8,25 +8,29 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
+import psutil
 import typer
 import uvloop
 from rich.console import Console
 from typer import Argument, Option
 
 from galewatch.cli.lab.check import WORKERS
-from galewatch.cluster.config import ReasonerSettings
+from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
+from galewatch.lab.bench.assignment import Share, processes_needed
 from galewatch.lab.bench.local import other_builds_environment
-from galewatch.lab.bench.run import TargetMode, Timing, run_local, run_remote
+from galewatch.lab.bench.run import Layout, Timing, run_local, run_remote
 from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
-from galewatch.lab.bench.sender import Share
+from galewatch.lab.bench.target_process import TargetMode
+from galewatch.lab.bench.usage import gauge, measure_processes, of_machines
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import Record
 from galewatch.lab.check.report import render
@@ -60,6 +64,10 @@ Program = Annotated[
     Path | None,
     Option(exists=True, dir_okay=False, help="Another build's galewatch, whose cluster and checker are run."),
 ]
+Nodes = Annotated[
+    int,
+    Option(min=ZONES, max=100, help="Machines, dealt to five zones in turn. The first five hold the log."),
+]
 Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
 CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 _REASONING, _REMOTE = "The reasoner", "A cluster that is already running"
@@ -69,6 +77,8 @@ def bench(
     scenario: Annotated[Scenario, Argument()] = Scenario.ORDINARY,
     seed: Seed = 1,
     scale: Scale = 1.0,
+    nodes: Nodes = ZONES,
+    tls: Annotated[bool, Option("--tls", help="Use TLS on loopback, as separate machines do.")] = False,
     duration: Annotated[
         float | None, Option(min=1, help="Seconds. Default: 120, or 20 for throughput.")
     ] = None,
@@ -119,15 +129,17 @@ def bench(
 ) -> None:
     """Drive a cluster with a simulated fleet, check every answer, and print the figures."""
     reasoner = ReasonerSettings(reasoner_median, reasoner_p99, reasoner_error, reasoner_correlation)
-    share = _parse_shard(shard)
+    share, layout = _parse_shard(shard), Layout(nodes, tls, program)
     if columns and avoid_members:
         raise InvalidInput("with --columns the Python client chooses the machines: leave out --avoid-members")
     if client is None and (share.count > 1 or start_at or target or avoid_members):
         raise InvalidInput("--target, --shard, --start-at and --avoid-members need --client")
     if client is not None and reasoner != REASONER:
         raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
-    if client is not None and program:
-        raise InvalidInput("--program starts a cluster of its own: leave out --client")
+    if client is not None and layout != Layout():
+        raise InvalidInput("--program, --nodes and --tls shape a new cluster: leave out --client")
+    if tls and program:
+        raise InvalidInput("--tls rewrites the cluster's settings, which another build may not read")
     if client is not None and scenario.has_faults:
         raise InvalidInput(f"{scenario} stops machines, which needs a local cluster: leave out --client")
     if share.count > 1 and not (start_at and keep):
@@ -150,12 +162,12 @@ def bench(
         fleet_outage=fleet_outage,
         rare_shapes=rare_shapes,
     )
-    processes = processes or min(CORES, plan.load_processes(share.count))
+    processes = processes or min(CORES, processes_needed(plan.workload, plan.flood_per_s, share.count))
     mode = TargetMode(*parse_address(target or "127.0.0.1:0"), settle, accept_early)
     # Not the system's temporary folder: that may be in memory, where a sync costs nothing.
     with workspace(keep, Path.cwd()) as folder:
         if client is None:
-            run_until_signalled(run_local(plan, folder, mode, processes, _say, program))
+            run_until_signalled(run_local(plan, folder, mode, processes, _say, layout))
         else:
             served = mode if target else None
             run_until_signalled(
@@ -208,6 +220,23 @@ def bench_inventory(
         scale, seed, ROLLOUTS if rollouts is None else rollouts, named, dependencies=outages is not None
     )
     typer.echo(msgspec.json.encode(fleet.inventory()))
+
+
+def bench_usage(
+    name: Annotated[str, Argument(help="This machine's name in the cluster.")],
+    pid: Annotated[int, Argument(min=1, help="The process id of its `galewatch node`.")],
+    start_at: Annotated[float, Option(help="The Unix time at which the benchmark starts.")],
+    duration: Annotated[float, Option(min=1, help="The benchmark's, in seconds.")] = 120.0,
+) -> None:
+    """Measure one of a benchmark's separate machines, and print that for `bench-report`."""
+    if not psutil.pid_exists(pid):
+        raise InvalidInput(f"there is no process {pid}")
+    gauge_s = gauge()
+    if start_at < time.time():
+        raise InvalidInput(f"the start time passed {time.time() - start_at:.0f} s ago")
+    usage = uvloop.run(measure_processes(lambda: of_machines({name: pid}), start_at, start_at + duration))
+    usage.gauge_s = gauge_s
+    typer.echo(msgspec.json.encode(usage))
 
 
 def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figures.Figures]:

@@ -7,8 +7,9 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from galewatch.cli.lab.bench import Churn, Rollouts, Scale, Spikes, parse_address, run_until_signalled
+from galewatch.cli.lab.bench import Churn, Nodes, Rollouts, Scale, Spikes, parse_address, run_until_signalled
 from galewatch.cli.lab.check import WORKERS, AsJson, conclude
+from galewatch.cluster.config import ZONES
 from galewatch.errors import InvalidInput
 from galewatch.lab.chaos import nemesis
 from galewatch.lab.chaos.changes import CHANGES
@@ -28,6 +29,7 @@ def chaos(
     record: Annotated[Path, Argument(help="A new folder, for the record and the machines' data.")],
     seed: Annotated[int, Option(min=0, help="Chooses the fleet, its incidents and the faults.")] = 1,
     scale: Scale = 1.0,
+    nodes: Nodes = ZONES,
     duration: Annotated[float, Option(min=15, help="Seconds of load.")] = 300.0,
     overload: Annotated[float, Option(min=1, help="How many times the usual load a storm brings.")] = 3.0,
     settle: Annotated[bool, Option(help="Whether the mock target can settle an attempt.")] = True,
@@ -51,7 +53,7 @@ def chaos(
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Run five machines under load while they fail, and judge the record."""
+    """Run a cluster under load while its machines fail, and judge the record."""
     if churn is None:  # Orders replace the whole inventory, which only a still fleet allows.
         churn = 0 if orders else CHANGES_PER_S * scale
     if rollouts is None:
@@ -62,6 +64,8 @@ def chaos(
     if client or target:
         if not (client and target) or fault or changes or repairs or as_json:
             raise InvalidInput("--client and --target go together, and take no faults and no --json")
+        if nodes != ZONES:
+            raise InvalidInput("--nodes shapes a new cluster: leave out --client")
         run_until_signalled(run_remote(plan, client, *parse_address(target)))
         typer.echo(f"Recorded. Judge it with: galewatch check {record} --faults FILE")
         return
@@ -70,7 +74,7 @@ def chaos(
     names = [] if orders and not churn else list(NAMES)  # A new inventory would drop the hosts that it adds.
     kinds = fault or [*INJECTORS, *names, *list(CHANGES) * changes, *[*REPAIRS, *DISASTERS] * repairs]
     try:
-        run_until_signalled(run_local(plan, kinds, _announce))
+        run_until_signalled(run_local(plan, kinds, _announce, nodes))
     except NoRecovery as error:
         typer.echo(f"The cluster failed, so no more faults were injected: {error}", err=True)
         conclude(judge(Record.load(record), WORKERS), as_json)

@@ -1,6 +1,7 @@
 """Makes one lane's changes to the inventory, each at its time or as soon as the one before is answered."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections import deque
@@ -11,8 +12,8 @@ from galewatch.lab.bench.courier import Courier
 from galewatch.lab.check.record import Patched
 from galewatch.lab.fleet.churn import Change
 
-LOOK_EVERY_S = 0.1
-"""For a rollback's change, which comes unannounced."""
+TIMER_STEP_S = 0.001
+"""The event loop rounds a shorter wait down to none, and this would then spin."""
 
 
 class Changer:
@@ -21,18 +22,23 @@ class Changer:
         self.name = f"churn-{number}-{secrets.token_hex(3)}"
         self._changes, self._end_s = deque(changes), end_s
         self._sent: list[Patched] = []
+        self._overruled = asyncio.Event()
 
     def overrule(self, change: Change) -> None:
         """This is the last change to its services."""
         names = {service.id for service in change.patch.services}
         kept = [each for each in self._changes if not names & {service.id for service in each.patch.services}]
         self._changes = deque(sorted([*kept, change], key=lambda each: each.time_s))
+        self._overruled.set()
 
     async def run(self, courier: Courier, start: float) -> None:
         while self._changes or time.time() < start + self._end_s:
-            wait_s = start + self._changes[0].time_s - time.time() if self._changes else LOOK_EVERY_S
-            if wait_s > 0:
-                await asyncio.sleep(min(wait_s, LOOK_EVERY_S))
+            next_s = self._changes[0].time_s if self._changes else self._end_s
+            if (wait_s := start + next_s - time.time()) > 0 or not self._changes:
+                self._overruled.clear()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(max(wait_s, TIMER_STEP_S)):
+                        await self._overruled.wait()
                 continue
             time_s, patch = self._changes.popleft()
             self._sent.append(

@@ -5,12 +5,13 @@ Rates and times cover the run proper, not the tail of traffic after it. Promises
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 import msgspec
 import numpy as np
 
+from galewatch.cluster.config import ZONES
 from galewatch.lab.bench.causes import Score, score
 from galewatch.lab.bench.producer import TICK_S, Flooder
 from galewatch.lab.bench.run import Timing
@@ -93,8 +94,10 @@ class Cost(msgspec.Struct, frozen=True):
     busiest_thread_share: float
     busiest_thread: str
     gauge_s: float | None
-    load_average: float | None
+    load_average: float
     peaks: dict[str, Peak]
+    zone_rss_bytes: int
+    """The largest sum of the peaks of one zone's machines."""
 
 
 class Figures(msgspec.Struct, frozen=True):
@@ -113,6 +116,12 @@ class Figures(msgspec.Struct, frozen=True):
     """From each change's scheduled send to its acknowledgement. One that got none is infinite."""
     causes: Score | None = None
     """In a fleet with dependencies."""
+    change_lateness: Spread | None = None
+    """How long after a change was due, and its lane free, it was sent."""
+    watcher_lateness: Spread | None = None
+    harness: Usage | None = None
+    """The benchmark's own processes, which no other figure counts."""
+    start_up_s: float | None = None
 
     @property
     def passed(self) -> bool:
@@ -121,9 +130,9 @@ class Figures(msgspec.Struct, frozen=True):
 
 def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
     start, end = timing.start, timing.start + timing.plan.workload.duration_s
-    script = Script(timing.plan.workload)
+    script = Script.of(timing.plan.workload)
     decided = _decided(timing, script, record, verdict)
-    ingested = _ingested(record.all(Batch), start, end)
+    ingested = ingestion(record.all(Batch), start, end)
     views: dict[str, list[Status]] = defaultdict(list)
     for read in sorted(record.all(StatusRead), key=lambda read: read.returned):
         if read.view is not None and start <= read.returned <= end:
@@ -141,28 +150,45 @@ def compute(timing: Timing, record: Record, verdict: Verdict) -> Figures:
         reasoner_calls_per_required=_share(calls, decided.required),
         leader_changes=max(0, len(reigns) - 1),
         ready_share=_share(sum(view.ready for view in every_view), len(every_view)),
-        cost=_cost(timing.usage, ingested.events, verdict.events, end - start) if timing.usage else None,
+        cost=_cost(timing, ingested.events, verdict.events),
         change_ack=spread(
             _acked(sent.answers) - sent.scheduled for sent in record.all(Patched) if sent.scheduled <= end
         ),
         causes=_causes(timing, script, record, verdict) if script.workload.dependencies else None,
+        change_lateness=spread(change_lateness(record.all(Patched), end)),
+        watcher_lateness=spread(timing.harness.watcher_delays_s) if timing.harness else None,
+        harness=timing.harness.usage if timing.harness else None,
+        start_up_s=timing.start_up_s,
     )
 
 
-def _cost(usage: Usage, events: int, events_stored: int, duration_s: float) -> Cost:
+def change_lateness(changes: list[Patched], end: float) -> Iterator[float]:
+    free_since: dict[str, float] = defaultdict(float)
+    for change in sorted(changes, key=lambda change: change.seq):
+        if change.answers and change.scheduled <= end:
+            sent = min(answer.invoked for answer in change.answers)
+            yield max(0, sent - max(change.scheduled, free_since[change.producer]))
+        free_since[change.producer] = _acked(change.answers)
+
+
+def _cost(timing: Timing, events: int, events_stored: int) -> Cost | None:
+    if (usage := timing.usage) is None:
+        return None
+    zones = (timing.machines[zone::ZONES] for zone in range(ZONES))
     cpu_s = sum(usage.cpu_s.values())
     share, role = max(((peak.thread_share, role) for role, peak in usage.peaks.items()), default=(0, ""))
     return Cost(
         events_per_cpu_s=events / cpu_s,
         cpu_s_by_process=usage.cpu_s,
         peak_rss_bytes=usage.peak_rss_bytes,
-        disk_bytes_per_event=_share(usage.disk_bytes, events_stored),
-        cores=cpu_s / duration_s,
+        disk_bytes_per_event=None if usage.disk_bytes is None else _share(usage.disk_bytes, events_stored),
+        cores=cpu_s / timing.plan.workload.duration_s,
         busiest_thread_share=share,
         busiest_thread=role,
         gauge_s=usage.gauge_s,
         load_average=usage.load_average,
         peaks=usage.peaks,
+        zone_rss_bytes=max(sum(usage.rss_bytes.get(name, 0) for name in zone) for zone in zones),
     )
 
 
@@ -214,7 +240,7 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
         wait_s = knowable.get(need.target, 0) - need.since
         return need.time_to_decision - (wait_s if 0 < wait_s <= QUIET_PERIOD_S else 0)
 
-    newcomers = Churn(script).failing_hosts
+    newcomers = Churn.of(script).failing_hosts
     acted_on = {
         decision.number: decision.action
         for read in record.all(DecisionsRead)
@@ -265,7 +291,7 @@ def _decided(timing: Timing, script: Script, record: Record, verdict: Verdict) -
     )
 
 
-def _ingested(batches: list[Batch], start: float, end: float) -> Ingested:
+def ingestion(batches: list[Batch], start: float, end: float) -> Ingested:
     by_producer: dict[str, list[Batch]] = defaultdict(list)
     for batch in sorted(batches, key=lambda batch: batch.seq):
         by_producer[batch.producer].append(batch)

@@ -1,7 +1,10 @@
 """A workload's traffic, sent by several processes and written to a record."""
 
 import asyncio
+import contextlib
+import gc
 import os
+import pickle
 import sys
 import time
 from asyncio.subprocess import PIPE, Process
@@ -11,12 +14,20 @@ from typing import Self
 import msgspec
 
 from galewatch.errors import Unavailable
-from galewatch.lab.bench.sender import Job, Rollback, Share
+from galewatch.lab.bench.assignment import Assignment, Share
+from galewatch.lab.bench.sender import Job, Rollback
+from galewatch.lab.check.record import uncollected
 from galewatch.lab.fleet.workload import Workload
 
 WHOLE = Share()
 REPLACED_AFTER_S = 1.0
 """From the start of a rollback, which takes two."""
+_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    # Without these, glibc maps and unmaps fresh pages for each large batch.
+    "MALLOC_MMAP_THRESHOLD_": str(16 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+}
 
 
 class Load:
@@ -39,35 +50,36 @@ class Load:
 
         A backlog is given up `drain_s` after the workload's end. No JSON is sent to `avoided` machines.
         """
-        self._jobs = [
-            Job(
-                workload,
-                flood_per_s,
-                columns,
-                drain_s,
-                str(client),
-                str(record),
-                shard,
-                Share(index, processes),
-                avoided,
-            )
-            for index in range(processes)
-        ]
+        with uncollected():
+            self._assignment = Assignment(workload, shard, flood_per_s, columns)
+        self._job = Job([], [], workload.end_s + drain_s, columns, client, record, avoided)
+        self._count, self._start = processes, 0.0
+        script = self._assignment.script
+        self._rolling = {script.fleet.names[service]: service for service in script.rollouts}
+        """The services that a rollback would change, and that have had none."""
         self._processes: list[Process] = []
+
+    @property
+    def pids(self) -> list[int]:
+        return [process.pid for process in self._processes]
 
     async def __aenter__(self) -> Self:
         try:
-            for job in self._jobs:
+            for _ in range(self._count):
                 process = await asyncio.create_subprocess_exec(
                     *(sys.executable, "-m", "galewatch.lab.bench.sender"),
                     stdin=PIPE,
                     stdout=PIPE,
                     stderr=PIPE,
-                    env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+                    env=os.environ | _ENVIRONMENT,
                     start_new_session=True,
                 )
                 self._processes.append(process)
-                _tell(process, job)
+            for index, process in enumerate(self._processes):
+                assert process.stdin is not None
+                process.stdin.write(await asyncio.to_thread(self._pickled_job, Share(index, self._count)))
+                with contextlib.suppress(ConnectionError):  # Its output says why it ended.
+                    await process.stdin.drain()
             for process in self._processes:
                 assert process.stdout is not None
                 if not await process.stdout.readline():
@@ -78,6 +90,7 @@ class Load:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        gc.unfreeze()
         for process in self._processes:
             if process.returncode is None:
                 process.kill()
@@ -85,20 +98,32 @@ class Load:
 
     async def run(self, start: float) -> None:
         """Send from that Unix time until the workload's end, and return when the record is written."""
-        for process in self._processes:
-            _tell(process, start)
+        # This process also times decisions. Collecting a large fleet's objects would stop it for seconds.
+        gc.freeze()
+        self._start = start
+        self._tell(start)
         await asyncio.gather(*map(_finish, self._processes))
 
-    def roll_back(self, service: str, version: str) -> None:
-        """For `MockTarget.on_rollback`, while it runs."""
-        rollback = Rollback(service, version, time.time() + REPLACED_AFTER_S)
+    def roll_back(self, service: str, version: str, began: float | None = None) -> None:
+        """Call this as a rollback begins at the target, while the load runs."""
+        if (number := self._rolling.pop(service, None)) is not None:
+            time_s = (began or time.time()) + REPLACED_AFTER_S - self._start
+            producer = int(self._assignment.owner[number])
+            self._tell(Rollback(number, time_s, producer, *self._assignment.churn.rollback(number, version)))
+
+    def _pickled_job(self, share: Share) -> bytes:
+        with uncollected():
+            producers, changers = (
+                list(self._assignment.producers(share)),
+                list(self._assignment.changers(share)),
+            )
+            return pickle.dumps(msgspec.structs.replace(self._job, producers=producers, changers=changers))
+
+    def _tell(self, message: float | Rollback) -> None:
+        line = msgspec.json.encode(message) + b"\n"
         for process in self._processes:
-            _tell(process, rollback)
-
-
-def _tell(process: Process, message: Job | float | Rollback) -> None:
-    if process.stdin and not process.stdin.is_closing():
-        process.stdin.write(msgspec.json.encode(message) + b"\n")
+            if process.stdin and not process.stdin.is_closing():
+                process.stdin.write(line)
 
 
 async def _finish(process: Process) -> None:

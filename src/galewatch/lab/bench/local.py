@@ -1,4 +1,4 @@
-"""Five machines on this one, run through the public commands, and the means to kill or freeze each."""
+"""Several machines on this one, run through the public commands, and the means to kill or freeze each."""
 
 import asyncio
 import contextlib
@@ -16,7 +16,8 @@ import aiohttp
 import msgspec
 
 from galewatch.client.access import Access
-from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings
+from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, ReasonerSettings, load_cluster
+from galewatch.cluster.folder import write_cluster
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.lab.bench.ports import free_ports
 from galewatch.lab.check.api import Inventory, Status
@@ -35,13 +36,16 @@ def other_builds_environment() -> dict[str, str]:
 class LocalCluster:
     """Leaving the context kills every machine. Each machine's output goes to `NAME.log` beside `folder`."""
 
-    def __init__(self, folder: Path, program: Path | None = None) -> None:
-        """`program` is another build's `galewatch`, to run in place of this one."""
+    def __init__(self, folder: Path, program: Path | None = None, nodes: int = ZONES) -> None:
+        """`program` is another build's `galewatch`, to run in place of this one.
+
+        Machines are dealt to the zones in turn, and the first five hold the log.
+        """
         self._galewatch = (str(program),) if program else _GALEWATCH
         self._environment = other_builds_environment() if program else None
         self.folder = folder
         self.client = folder / "client.json"
-        self.names = [f"n{number + 1}" for number in range(ZONES)]
+        self.names = [f"n{number + 1}" for number in range(nodes)]
         self._running: dict[str, subprocess.Popen[bytes]] = {}
 
     async def __aenter__(self) -> Self:
@@ -76,7 +80,8 @@ class LocalCluster:
             "--seed": reasoner.seed,
         }
         if "--node" not in extra:
-            options |= {"--nodes": ZONES, "--base-port": free_ports(ZONES * PORTS_PER_MACHINE)}
+            nodes = len(self.names)
+            options |= {"--nodes": nodes, "--base-port": free_ports(nodes * PORTS_PER_MACHINE)}
         arguments = [str(word) for option in options.items() if option[1] is not None for word in option]
         process = await asyncio.create_subprocess_exec(
             *self._galewatch,
@@ -91,6 +96,13 @@ class LocalCluster:
         output, _ = await process.communicate()
         if process.returncode:
             raise InvalidInput(f"galewatch init failed: {output.decode().strip()}")
+
+    def use_tls(self) -> None:
+        """As on separate machines, though `init` gives a cluster on loopback none."""
+        write_cluster(self.folder, msgspec.structs.replace(load_cluster(self.folder), tls=True))
+
+    def zone_of(self, name: str) -> list[str]:
+        return self.names[self.names.index(name) % ZONES :: ZONES]
 
     def start(self, name: str, folder: Path | None = None) -> None:
         """Start a machine, from the cluster's folder or from its own copy."""

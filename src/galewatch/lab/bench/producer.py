@@ -9,7 +9,7 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -39,15 +39,14 @@ class Producer:
 
     kind = "fleet"
 
-    def __init__(self, number: int, workload: Workload, make_feed: Callable[[], Feed], offset: float) -> None:
+    def __init__(self, number: int, workload: Workload, feed: Feed, offset: float) -> None:
         self.number = number
         # A new name each time, because a cluster remembers the producers of earlier runs.
         self.name = f"{self.kind}-{number}-{secrets.token_hex(3)}"
         self._workload = workload
-        self._make_feed = make_feed
         self._offset = offset
         self._pace = Pace(workload)
-        self.feed = make_feed()
+        self.feed, self._unsent = feed, feed.fork()
         self._start = 0.0
         self._cuts: list[tuple[Cut, Batch | None]] = []
         self._rollbacks: dict[int, list[tuple[int, float, float]]] = defaultdict(list)
@@ -73,7 +72,7 @@ class Producer:
 
     def batches(self) -> Iterator[Batch]:
         """Digests cost more than rendering, so they are taken after the run, from a second rendering."""
-        feed = self._make_feed()
+        feed = self._unsent.fork()
         for number, (cut, batch) in enumerate(self._cuts):
             for rollback in self._rollbacks.get(number, ()):
                 feed.roll_back(*rollback)
@@ -103,14 +102,9 @@ class Flooder(Producer):
     kind = "flood"
 
     def __init__(
-        self,
-        number: int,
-        workload: Workload,
-        make_feed: Callable[[], Feed],
-        offset: float,
-        events_per_s: float,
+        self, number: int, workload: Workload, feed: Feed, offset: float, events_per_s: float
     ) -> None:
-        super().__init__(number, workload, make_feed, offset)
+        super().__init__(number, workload, feed, offset)
         self._interval_s = FLOOD_BATCH_EVENTS / events_per_s
         self._beats_per_batch = FLOOD_BATCH_EVENTS / self.feed.events_per_beat
 

@@ -3,6 +3,7 @@
 from rich.table import Table
 
 from galewatch.lab.bench.figures import Figures, Spread
+from galewatch.lab.bench.usage import Peak
 
 
 def table(figures: Figures) -> Table:
@@ -73,16 +74,17 @@ def table(figures: Figures) -> Table:
 
 def processes(figures: Figures) -> list[str]:
     """A line for each kind of process, under a heading. Short, so that the end of a log holds them all."""
-    if (cost := figures.cost) is None:
-        return []
-    lines = ["process    count  cores  at peak  busiest thread  largest MB"]
-    for role, cpu_s in sorted(cost.cpu_s_by_process.items(), key=lambda item: -item[1]):
-        peak, cores = cost.peaks[role], cpu_s / figures.plan.workload.duration_s
-        lines.append(
-            f"{role:<10}{peak.processes:>6}{cores:>7.2f}{peak.cores:>9.2f}"
-            f"{peak.thread_share:>16.2f}{peak.rss_bytes / 1e6:>12.0f}"
-        )
-    return lines
+    kinds: list[tuple[str, float, Peak]] = []
+    if cost := figures.cost:
+        kinds += [(role, cpu_s, cost.peaks[role]) for role, cpu_s in cost.cpu_s_by_process.items()]
+        kinds.sort(key=lambda kind: -kind[1])
+    if harness := figures.harness:
+        kinds += [(f"({role})", cpu_s, harness.peaks[role]) for role, cpu_s in harness.cpu_s.items()]
+    return ["process    count  cores  at peak  busiest thread  largest MB"] * bool(kinds) + [
+        f"{role:<10}{peak.processes:>6}{cpu_s / figures.plan.workload.duration_s:>7.2f}{peak.cores:>9.2f}"
+        f"{peak.thread_share:>16.2f}{peak.rss_bytes / 1e6:>12.0f}"
+        for role, cpu_s, peak in kinds
+    ]
 
 
 def summary_line(figures: Figures) -> str:
@@ -101,26 +103,29 @@ def summary_line(figures: Figures) -> str:
             decided.time_on_fast_series.p99 if decided.time_on_fast_series else None, ".3f"
         ),
         "calls_per_action": _number(figures.reasoner_calls_per_required, ".2f"),
-        "ack_p99_ms": _number(ingested.ack.p99 * 1000 if ingested.ack else None, ".1f"),
+        "ack_p99_ms": _p99_ms(ingested.ack),
         "gap_s": _number(ingested.longest_gap_s, ".2f"),
         "events_per_s": _number(ingested.events_per_s, ".0f"),
         "ready": _number(figures.ready_share, ".3f"),
         "events_per_cpu_s": _number(cost.events_per_cpu_s if cost else None, ".0f"),
         "rss_mb": _number(cost.peak_rss_bytes / 1e6 if cost else None, ".0f"),
         "leader_changes": figures.leader_changes,
-        "change_ack_p99_ms": _number(figures.change_ack.p99 * 1000 if figures.change_ack else None, ".1f"),
+        "change_ack_p99_ms": _p99_ms(figures.change_ack),
         "late": _number(decided.late_share, ".4f"),
         "unscripted": decided.unscripted,
         "cores": _number(cost.cores if cost else None, ".2f"),
         "busiest_thread": _number(cost.busiest_thread_share if cost else None, ".2f"),
         "gauge_ms": _number(cost.gauge_s * 1000 if cost and cost.gauge_s else None, ".0f"),
     }
-    lateness = ingested.generator_lateness
     pairs |= {
         "excused": sum(decided.excused.values()),
         "required_at_peak": decided.time_at_peak.count if decided.time_at_peak else 0,
         "cpu_s_per_m": _number(1e6 / cost.events_per_cpu_s if cost and ingested.events else None, ".1f"),
-        "load_late_p99_ms": _number(lateness.p99 * 1000 if lateness else None, ".1f"),
+        "load_late_p99_ms": _p99_ms(ingested.generator_lateness),
+        "change_late_p99_ms": _p99_ms(figures.change_lateness),
+        "watcher_late_p99_ms": _p99_ms(figures.watcher_lateness),
+        "zone_rss_mb": _number(cost.zone_rss_bytes / 1e6 if cost else None, ".0f"),
+        "start_up_s": _number(figures.start_up_s, ".1f"),
         "load_average": _number(cost.load_average if cost else None, ".0f"),
     }
     if (causes := figures.causes) is not None:
@@ -139,6 +144,10 @@ def _spread(spread: Spread | None, unit: str = "s") -> str:
     factor, form = (1000, ".1f") if unit == "ms" else (1, ".2f")
     p50, p99, most = (f"{value * factor:{form}} {unit}" for value in (spread.p50, spread.p99, spread.max))
     return f"p50 {p50}, p99 {p99}, max {most} (of {spread.count:,})"
+
+
+def _p99_ms(spread: Spread | None) -> str:
+    return _number(spread.p99 * 1000 if spread else None, ".1f")
 
 
 def _number(value: float | None, form: str) -> str:

@@ -2,7 +2,6 @@
 
 import asyncio
 import enum
-import math
 import time
 from pathlib import Path
 
@@ -17,7 +16,6 @@ from galewatch.lab.fleet.workload import CHANGES_PER_S, ROLLOUTS, SPIKES, Burst,
 REASONER = ReasonerSettings(error=0.05)
 """The one behind every reported figure."""
 FLOOD_PER_S = 6_000_000
-EVENTS_PER_PROCESS_S = 1_500_000
 PEAK_S = 4.0
 """How far into a storm the leader is struck. Hundreds of decisions are in flight by then."""
 FROZEN_S = 10.0
@@ -31,6 +29,7 @@ class Scenario(enum.StrEnum):
     LEADER_KILLED = "leader-killed"
     HARD_LEADER_KILLED = "hard-leader-killed"
     LEADER_FROZEN = "leader-frozen"
+    ZONE_KILLED = "zone-killed"
     TWO_DOWN = "two-down"
     THROUGHPUT = "throughput"
 
@@ -54,12 +53,6 @@ class Plan(msgspec.Struct, frozen=True):
     """None for a cluster that someone else set up."""
     flood_per_s: float = 0.0
     columns: bool = False
-
-    def load_processes(self, shards: int) -> int:
-        """Enough for one shard of the top rate."""
-        factor = max((burst.factor for burst in self.workload.bursts), default=1)
-        top_per_s = self.workload.event_rate * factor + self.flood_per_s
-        return math.ceil(top_per_s / shards / EVENTS_PER_PROCESS_S)
 
 
 def make_plan(
@@ -131,9 +124,10 @@ async def inject_faults(plan: Plan, cluster: LocalCluster, record: Path, start: 
         cluster.resume(leader)
         write_seen(record, "faults", [Fault("freeze", began, time.time(), [leader])])
         return
-    kill_for_good(cluster, record, leader)
+    for name in cluster.zone_of(leader) if plan.scenario is Scenario.ZONE_KILLED else [leader]:
+        kill_for_good(cluster, record, name)
     if plan.scenario is Scenario.TWO_DOWN:
-        kill_for_good(cluster, record, cluster.running[0])
+        kill_for_good(cluster, record, next(name for name in cluster.names if name != leader))
 
 
 def kill_for_good(cluster: LocalCluster, record: Path, name: str) -> None:

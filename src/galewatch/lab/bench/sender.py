@@ -1,20 +1,20 @@
 """One load process. It reads its `Job`, says that it is ready, reads the start time, and sends.
 
-Each further line of its input is a `Rollback`.
+The job is pickled, and holds only this process's share of the fleet. Each line after the start time is a
+`Rollback`.
 """
 
 import asyncio
 import contextlib
 import gc
+import io
+import pickle
 import random
 import sys
 import time
-from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import uvloop
 
 from galewatch.client import Client
@@ -23,106 +23,60 @@ from galewatch.errors import InvalidInput
 from galewatch.lab.bench.changer import Changer
 from galewatch.lab.bench.courier import ColumnCourier, Courier, PatchCourier
 from galewatch.lab.bench.producer import Flooder, Producer
+from galewatch.lab.check.api import Patch
 from galewatch.lab.check.client import listings
 from galewatch.lab.check.record import write_seen
-from galewatch.lab.fleet.churn import Change, Churn
-from galewatch.lab.fleet.feed import Feed
-from galewatch.lab.fleet.script import Script
-from galewatch.lab.fleet.workload import Workload
+from galewatch.lab.fleet.churn import Change
 
-PRODUCERS = 10
-"""For each unit of scale."""
-PRODUCERS_MIN = 5
-FLOODERS = 40
 REQUEST_TIMEOUT_S = 5.0
 
 
-class Share(msgspec.Struct, frozen=True):
-    """One of `count` equal shares, from 0."""
-
-    index: int = 0
-    count: int = 1
-
-    def of(self, items: list[int]) -> list[int]:
-        return items[self.index :: self.count]
-
-
 class Job(msgspec.Struct, frozen=True):
-    workload: Workload
-    flood_per_s: float
+    producers: list[Producer]
+    changers: list[Changer]
+    give_up_s: float
+    """Seconds into the run. What is still unanswered then stays so in the record."""
     columns: bool
-    drain_s: float
-    client: str
-    record: str
-    shard: Share
-    process: Share
-    avoided: tuple[str, ...] = ()
+    client: Path
+    record: Path
+    avoided: tuple[str, ...]
 
 
 class Rollback(msgspec.Struct, frozen=True):
-    service: str
-    version: str
-    time: float
-    """When its instances are replaced."""
+    """A service's instances are replaced. One producer sends their samples, and one lane the patch."""
+
+    service: int
+    time_s: float
+    producer: int
+    lane: int
+    patch: Patch
 
 
-def producers(job: Job, script: Script, churn: Churn) -> Iterator[Producer | Changer]:
-    """This process's producers. A subject belongs to one producer, whatever the shards and processes."""
-    for lane in job.process.of(job.shard.of(list(range(len(churn.lanes))))):
-        yield Changer(lane, churn.lanes[lane], job.workload.end_s)
-    paced = max(PRODUCERS_MIN, round(PRODUCERS * job.workload.scale))
-    flooders = FLOODERS * job.shard.count if job.flood_per_s else 0
-    # Dealt out like cards, busiest first. The flood gets the subjects to which nothing happens.
-    rank = script.series.subject_rate.argsort(kind="stable")[::-1].argsort()
-    owner = rank % paced
-    if flooders:
-        idle = np.ones(len(owner), np.bool_)
-        idle[script.series.subject[list(script.bad)]] = False
-        idle[[mark.subject for mark in script.marks]] = False
-        idle[script.fleet.hosts] = False  # Their zeros would repeat, and leave three spikes in a row.
-        owner[idle] = paced + rank[idle] % flooders
-    for number in job.process.of(job.shard.of(np.unique(owner).tolist())):
-        make_feed = partial(
-            Feed, script, owner == number, number, churn, text=number < paced or not job.columns
-        )
-        if number < paced:
-            yield Producer(number, job.workload, make_feed, number / paced)
-        else:
-            offset = (number - paced) / flooders
-            yield Flooder(number, job.workload, make_feed, offset, job.flood_per_s / flooders)
-
-
-async def _follow_rollbacks(
-    script: Script, churn: Churn, mine: list[Producer | Changer], start: float
-) -> None:
-    """A service is rolled back once, and only one that has a rollout takes any notice."""
-    rolling = {script.fleet.names[service]: service for service in script.rollouts}
-    lines = asyncio.StreamReader()
+async def _follow_rollbacks(job: Job) -> None:
+    producers = {producer.number: producer for producer in job.producers}
+    changers = {changer.number: changer for changer in job.changers}
+    lines = asyncio.StreamReader(limit=1 << 24)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
     async for line in lines:
         rollback = msgspec.json.decode(line, type=Rollback)
-        if (service := rolling.pop(rollback.service, None)) is None:
-            continue
-        lane, patch = churn.rollback(service, rollback.version)
-        for producer in mine:
-            if isinstance(producer, Producer):
-                producer.roll_back(service, rollback.time - start)
-            elif producer.number == lane:
-                producer.overrule(Change(rollback.time - start, patch))
+        if producer := producers.get(rollback.producer):
+            producer.roll_back(rollback.service, rollback.time_s)
+        if changer := changers.get(rollback.lane):
+            changer.overrule(Change(rollback.time_s, rollback.patch))
 
 
-async def send(job: Job, script: Script, churn: Churn, mine: list[Producer | Changer], start: float) -> None:
-    access = Access.load(Path(job.client))
+async def send(job: Job, start: float) -> None:
+    access = Access.load(job.client)
     couriers: list[tuple[int, Courier]] = []
     following = asyncio.create_task(_follow_machines(job, access.urls, couriers))
-    reacting = asyncio.create_task(_follow_rollbacks(script, churn, mine, start))
-    with contextlib.suppress(TimeoutError):  # What is still unanswered then stays so in the record.
+    reacting = asyncio.create_task(_follow_rollbacks(job))
+    with contextlib.suppress(TimeoutError):
         async with (
             access.session(REQUEST_TIMEOUT_S) as session,
-            asyncio.timeout(start + job.workload.end_s + job.drain_s - time.time()),
+            asyncio.timeout(start + job.give_up_s - time.time()),
             asyncio.TaskGroup() as tasks,
         ):
-            for producer in mine:
+            for producer in _senders(job):
                 if job.columns and isinstance(producer, Flooder):
                     tasks.create_task(_send_columns(job, producer, start))
                 else:
@@ -134,8 +88,12 @@ async def send(job: Job, script: Script, churn: Churn, mine: list[Producer | Cha
     reacting.cancel()
 
 
+def _senders(job: Job) -> list[Producer | Changer]:
+    return [*job.changers, *job.producers]
+
+
 async def _follow_machines(job: Job, known: dict[str, str], couriers: list[tuple[int, Courier]]) -> None:
-    async for urls in listings(Path(job.client)):
+    async for urls in listings(job.client):
         if urls != known:
             known = urls
             for number, courier in couriers:
@@ -157,18 +115,16 @@ def _preference(job: Job, urls: dict[str, str], number: int) -> dict[str, str]:
 
 
 def main() -> None:
-    job = msgspec.json.decode(input(), type=Job)
-    script = Script(job.workload)
-    churn = Churn(script)
-    mine = list(producers(job, script, churn))
+    job: Job = pickle.load(sys.stdin.buffer)
     gc.freeze()
     print("ready", flush=True)
     try:
-        uvloop.run(send(job, script, churn, mine, float(input())))
+        # Unbuffered, so that no rollback is read along with it.
+        uvloop.run(send(job, float(io.FileIO(sys.stdin.fileno(), closefd=False).readline())))
     except* InvalidInput as errors:
         sys.exit(str(errors.exceptions[0]))
-    for producer in mine:
-        write_seen(Path(job.record), producer.name, producer.batches())
+    for producer in _senders(job):
+        write_seen(job.record, producer.name, producer.batches())
 
 
 if __name__ == "__main__":

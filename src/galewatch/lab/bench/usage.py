@@ -1,4 +1,4 @@
-"""What a local cluster's processes cost: CPU time, memory and disk."""
+"""What a cluster's processes cost: CPU time, memory and disk."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ import statistics
 import time
 import timeit
 from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 import psutil
@@ -20,6 +21,9 @@ ROLES = ("log", "gate", "replicas", "executor", "gateway")
 """Each of a machine's processes has one of these words on its command line."""
 _CHILD = "galewatch.node"
 """The module that a machine's processes run. Its first argument is their role."""
+
+Processes = Callable[[], Iterator[tuple[str, str, psutil.Process]]]
+"""Lists those to be measured, each with its machine's name and its role."""
 
 
 class Peak(msgspec.Struct):
@@ -37,15 +41,39 @@ class Peak(msgspec.Struct):
 class Usage(msgspec.Struct):
     cpu_s: dict[str, float] = {}
     """User and system time over all machines, by role."""
-    peak_rss_bytes: int = 0
-    """The most that one machine's processes held at once."""
-    disk_bytes: int = 0
+    rss_bytes: dict[str, int] = {}
+    """The most that each machine's processes held at once."""
+    disk_bytes: int | None = None
     """The largest data folder, at the end."""
     peaks: dict[str, Peak] = {}
     """By role."""
     gauge_s: float | None = None
-    load_average: float | None = None
+    load_average: float = 0.0
     """The host's highest, over a minute."""
+
+    @property
+    def peak_rss_bytes(self) -> int:
+        return max(self.rss_bytes.values(), default=0)
+
+
+def combined(parts: Sequence[Usage]) -> Usage:
+    """Of machines that were measured apart. It has the worst gauge and load average."""
+    whole = Usage(
+        gauge_s=max((part.gauge_s for part in parts if part.gauge_s), default=None),
+        load_average=max(part.load_average for part in parts),
+    )
+    for part in parts:
+        whole.rss_bytes |= part.rss_bytes
+        for role, peak in part.peaks.items():
+            whole.cpu_s[role] = whole.cpu_s.get(role, 0) + part.cpu_s[role]
+            rest = whole.peaks.get(role, Peak())
+            whole.peaks[role] = Peak(
+                rest.processes + peak.processes,
+                rest.cores + peak.cores,
+                max(rest.thread_share, peak.thread_share),
+                max(rest.rss_bytes, peak.rss_bytes),
+            )
+    return whole
 
 
 def gauge() -> float:
@@ -71,33 +99,29 @@ class _Rate:
 
 
 class _Meter:
-    """Samples the processes of some machines. One that is killed keeps what its last sample showed."""
+    """Samples processes. One that is killed keeps what its last sample showed."""
 
-    def __init__(self, window_s: float) -> None:
+    def __init__(self, processes: Processes, window_s: float) -> None:
         self.usage = Usage()
+        self._processes = processes
         self._spent: dict[psutil.Process, float] = {}
-        self._roles: dict[psutil.Process, str] = {}
         self._rates: dict[int | str, _Rate] = defaultdict(lambda: _Rate(window_s))
         """By thread, and by role."""
         self._is_first = True
         """The first sample counts no CPU time, since start-up is not part of the run."""
 
-    def sample(self, machines: list[int]) -> None:
-        usage, counts = self.usage, Counter[str]()
-        for pid in machines:
-            rss = 0
-            for process in _family(pid):
-                with contextlib.suppress(psutil.Error):
-                    if process not in self._roles:
-                        self._roles[process] = "node" if process.pid == pid else role_of(process)
-                    rss += self._sample(process, self._roles[process])
-                    counts[self._roles[process]] += 1
-            usage.peak_rss_bytes = max(usage.peak_rss_bytes, rss)
+    def sample(self) -> None:
+        usage, counts, rss = self.usage, Counter[str](), Counter[str]()
+        for machine, role, process in self._processes():
+            with contextlib.suppress(psutil.Error):
+                rss[machine] += self._sample(process, role)
+                counts[role] += 1
+        usage.rss_bytes = dict(Counter(usage.rss_bytes) | rss)
         for role, count in counts.items():
             peak = usage.peaks[role]
             peak.processes = max(peak.processes, count)
             peak.cores = max(peak.cores, self._rates[role].read(usage.cpu_s[role]))
-        usage.load_average = max(usage.load_average or 0, os.getloadavg()[0])
+        usage.load_average = max(usage.load_average, os.getloadavg()[0])
         self._is_first = False
 
     def _sample(self, process: psutil.Process, role: str) -> int:
@@ -114,15 +138,37 @@ class _Meter:
         return rss
 
 
-async def measure(cluster: LocalCluster, start: float, end: float) -> Usage:
+async def measure_processes(processes: Processes, start: float, end: float) -> Usage:
     """Sample between two Unix times."""
-    meter = _Meter(min(BUSY_WINDOW_S, (end - start) / 2))
+    meter = _Meter(processes, min(BUSY_WINDOW_S, (end - start) / 2))
     await asyncio.sleep(start - time.time())
     while True:
-        await asyncio.to_thread(meter.sample, [cluster.pid(name) for name in cluster.running])
+        await asyncio.to_thread(meter.sample)
         if (left_s := end - time.time()) <= 0:
             return meter.usage
         await asyncio.sleep(min(SAMPLE_S, left_s))
+
+
+async def measure(cluster: LocalCluster, start: float, end: float) -> Usage:
+    return await measure_processes(
+        lambda: of_machines({name: cluster.pid(name) for name in cluster.running}), start, end
+    )
+
+
+def of_machines(pids: Mapping[str, int]) -> Iterator[tuple[str, str, psutil.Process]]:
+    """Each machine's first process, and all that descend from it. The host's processes are listed once."""
+    children: dict[int, list[psutil.Process]] = defaultdict(list)
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.Error):
+            children[process.ppid()].append(process)
+    for machine, pid in pids.items():
+        family: list[psutil.Process] = []
+        with contextlib.suppress(psutil.Error):
+            family.append(psutil.Process(pid))
+        for process in family:
+            family += children[process.pid]
+            with contextlib.suppress(psutil.Error):
+                yield machine, "node" if process.pid == pid else role_of(process), process
 
 
 def disk_bytes(cluster: LocalCluster) -> int:
@@ -134,12 +180,6 @@ def disk_bytes(cluster: LocalCluster) -> int:
 
 
 def role_of(process: psutil.Process) -> str:
-    words = process.cmdline()
+    if not (words := process.cmdline()):  # It is exiting.
+        raise psutil.NoSuchProcess(process.pid)
     return words[words.index(_CHILD) + 1] if _CHILD in words else "other"
-
-
-def _family(pid: int) -> list[psutil.Process]:
-    with contextlib.suppress(psutil.Error):
-        root = psutil.Process(pid)
-        return [root, *root.children(recursive=True)]
-    return []

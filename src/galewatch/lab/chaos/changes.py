@@ -28,6 +28,7 @@ from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.live import REJOIN_S
 
 WORKERS_MAX = 3
+"""Beyond those that the cluster began with."""
 COMMAND_S = 120.0
 REQUESTS_S = 0.15
 """About how long `add` and `remove` talk to the cluster."""
@@ -39,7 +40,7 @@ _CRASHES = ("kill", "kill", "kill process", "pause")
 
 
 async def add_machine(blow: Blow) -> None:
-    if len(blow.stage.workers) == WORKERS_MAX:
+    if len(blow.stage.workers) == blow.stage.founding_workers + WORKERS_MAX:
         await remove_machine(blow)
     stage, random = blow.stage, blow.random
     name, address = await stage.new_machine()

@@ -10,11 +10,11 @@ from pathlib import Path
 from random import Random
 
 import msgspec
+import psutil
 
 from galewatch.client import Client
 from galewatch.client.client import Rejected
 from galewatch.errors import Unavailable
-from galewatch.lab.bench.usage import ROLES
 from galewatch.lab.chaos.network import Direction
 from galewatch.lab.chaos.stage import IN_FLIGHT_S, Stage
 from galewatch.lab.check.observe import Observer
@@ -44,6 +44,10 @@ class Blow:
     def as_kind(self, kind: str) -> "Blow":
         return replace(self, kind=kind)
 
+    def process(self, role: str) -> psutil.Process | None:
+        """Any of the machine's that has this role."""
+        return self.random.choice(self.stage.processes(self.machine).get(role) or [None])
+
     def with_others(self, count: int) -> list[str]:
         return [self.machine, *self.random.sample(self.stage.other_members([self.machine]), count)]
 
@@ -67,7 +71,8 @@ async def pause(blow: Blow) -> None:
 
 
 async def pause_process(blow: Blow) -> None:
-    await _pause_role(blow, blow.random.choice([role for role in ROLES if role != "executor"]), blow.hold_s)
+    roles = [role for role in blow.stage.roles(blow.machine) if role != "executor"]
+    await _pause_role(blow, blow.random.choice(roles), blow.hold_s)
 
 
 async def pause_executor(blow: Blow) -> None:
@@ -76,15 +81,15 @@ async def pause_executor(blow: Blow) -> None:
 
 
 async def kill_process(blow: Blow) -> None:
-    stage, role = blow.stage, blow.random.choice(ROLES)
-    if process := stage.process(blow.machine, role):
+    role = blow.random.choice(blow.stage.roles(blow.machine))
+    if process := blow.process(role):
         with blow.recorded(detail=role):
             process.kill()
             await asyncio.sleep(blow.hold_s)
 
 
 async def _pause_role(blow: Blow, role: str, hold_s: float) -> None:
-    if process := blow.stage.process(blow.machine, role):
+    if process := blow.process(role):
         with blow.recorded(detail=role):
             process.suspend()
             await asyncio.sleep(hold_s)

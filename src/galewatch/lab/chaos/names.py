@@ -76,7 +76,7 @@ class _Probe:
 
 @contextlib.contextmanager
 def _gate_hangs(blow: Blow) -> Iterator[None]:
-    gate = blow.stage.process(blow.machine, "gate")
+    gate = blow.process("gate")
     with blow.recorded(detail="gate"):
         if gate:
             gate.suspend()

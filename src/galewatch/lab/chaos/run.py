@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES
 from galewatch.errors import Unavailable
+from galewatch.lab.bench.assignment import processes_needed
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.scenarios import REASONER
@@ -26,7 +27,6 @@ from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Fault, Run, start_record, write_seen
 from galewatch.lab.fleet.intent import scripted
-from galewatch.lab.fleet.inventory import Fleet
 from galewatch.lab.fleet.pager import MockPager
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.target import MockTarget, Quirk
@@ -86,17 +86,19 @@ class Plan:
         )
 
     def begin(self, machines: list[str], pager: bool) -> Inventory:
-        inventory = Fleet.of(self.workload).inventory()
+        inventory = Script.of(self.workload).fleet.inventory()
         start_record(
             self.record,
             Run(1, inventory, "settles" if self.settles else "cannot_settle", machines, pager=pager),
         )
         if not self.orders:  # Those move the thresholds and the instances that the script was written for.
-            write_seen(self.record, "script", [scripted(Script(self.workload))])
+            write_seen(self.record, "script", [scripted(Script.of(self.workload))])
         return inventory
 
 
-async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None]) -> None:
+async def run_local(
+    plan: Plan, kinds: Sequence[str], announce: Callable[[Fault], None], nodes: int = ZONES
+) -> None:
     """Hurts a new cluster in the record's folder. Raises `NoRecovery` with the record complete."""
     failures: list[BaseException] = []
     cluster = LocalCluster(plan.record / "machines" / "init")
@@ -130,7 +132,7 @@ async def run_local(plan: Plan, kinds: Sequence[str], announce: Callable[[Fault]
         with contextlib.closing(stage.disks), contextlib.ExitStack() as afterwards:
             async with cluster:
                 await stage.found(
-                    inventory, [target.url, spare.url], pager.url, replace(REASONER, seed=plan.seed)
+                    inventory, [target.url, spare.url], pager.url, replace(REASONER, seed=plan.seed), nodes
                 )
                 await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
                 if not failures and not DISASTERS.keys().isdisjoint(kinds):
@@ -180,7 +182,7 @@ async def _record(
     edited: Callable[[Inventory], None],
 ) -> None:
     async with (
-        Load(plan.workload, client, plan.record, processes=2) as load,
+        Load(plan.workload, client, plan.record, processes=max(2, processes_needed(plan.workload))) as load,
         Observer(client, plan.record, PROBE_EVERY_S) as observer,
     ):
         start, target.on_rollback = time.time() + 1, load.roll_back

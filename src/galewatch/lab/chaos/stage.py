@@ -6,6 +6,7 @@ import shutil
 import sys
 import time
 from asyncio.subprocess import PIPE, STDOUT
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from pathlib import Path
 
@@ -18,11 +19,13 @@ from galewatch.cluster.config import Cluster, ReasonerSettings, Site, load_clust
 from galewatch.cluster.folder import write_cluster, write_json
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.local import LocalCluster
+from galewatch.lab.bench.usage import ROLES, of_machines
 from galewatch.lab.chaos.disks import Disks
 from galewatch.lab.chaos.network import Network
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.record import Fault, write_seen
 
+MEMBERS_ROLES = "log", "gate"
 IN_FLIGHT_S = 0.1
 """Time for a fault to take hold: signals to be delivered, and bytes already past a proxy to arrive."""
 
@@ -43,6 +46,8 @@ class Stage:
         self.network = network
         self.machines: list[str] = []
         """All that are installed, running or not."""
+        self.founding_workers = 0
+        """How many machines the cluster began with besides the log's members."""
         self.groups = 0
         self.record = record
         self.disks, self._own_disks = Disks(), own_disks
@@ -52,13 +57,15 @@ class Stage:
         cluster.client = cluster.folder.with_name("client.json")
 
     async def found(
-        self, inventory: Inventory, actuators: list[str], pager: str, reasoner: ReasonerSettings
+        self, inventory: Inventory, actuators: list[str], pager: str, reasoner: ReasonerSettings, nodes: int
     ) -> None:
         self.adopt(inventory)
         self.actuators = actuators
-        nodes = [word for _ in self.cluster.names for word in ("--node", (await self.new_machine())[1])]
-        await self.cluster.init(inventory, actuators[0], reasoner, [*nodes, "--pager", pager])
-        for name in self.cluster.names:
+        self.founding_workers = nodes - len(self.cluster.names)
+        addresses = dict([await self.new_machine() for _ in range(nodes)])
+        options = [word for address in addresses.values() for word in ("--node", address)]
+        await self.cluster.init(inventory, actuators[0], reasoner, [*options, "--pager", pager])
+        for name in addresses:
             self.install(name)
         await self.cluster.ready()
 
@@ -143,12 +150,17 @@ class Stage:
     def data(self, name: str) -> Path:
         return self.site(name).data
 
-    def process(self, name: str, role: str) -> psutil.Process | None:
-        with contextlib.suppress(psutil.Error):
-            for child in psutil.Process(self.cluster.pid(name)).children():
-                if role in child.cmdline():
-                    return child
-        return None
+    def processes(self, name: str) -> dict[str, list[psutil.Process]]:
+        """By role."""
+        found = defaultdict(list)
+        for _, role, process in of_machines({name: self.cluster.pid(name)}):
+            found[role].append(process)
+        return found
+
+    def roles(self, name: str) -> list[str]:
+        """Those that such a machine always has, and any other that it runs now."""
+        usual = [role for role in ROLES if name in self.cluster.names or role not in MEMBERS_ROLES]
+        return usual + sorted(self.processes(name).keys() - {*usual, "node", "other"})
 
     @contextlib.contextmanager
     def fault(

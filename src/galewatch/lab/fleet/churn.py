@@ -13,8 +13,11 @@ import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cached_property, lru_cache
 from random import Random
 from typing import NamedTuple
+
+import numpy as np
 
 from galewatch.lab.check.api import Host, Instance, Patch, Service, Tenant
 from galewatch.lab.check.fleet import instances_of
@@ -22,6 +25,7 @@ from galewatch.lab.check.policy import Target
 from galewatch.lab.fleet.rollouts import Pod
 from galewatch.lab.fleet.script import FIRST_SAMPLE_AFTER_S, Script
 from galewatch.lab.fleet.series import QUIET_PERIOD_S, Signal
+from galewatch.lab.fleet.workload import Ints
 
 CHANGES_PER_LANE_S = 4
 """A lane waits for each answer, so it must be slow enough that a change seldom waits for the one before."""
@@ -86,6 +90,15 @@ class Churn:
             self._add_changes()
         self._add_rollouts()
 
+    @staticmethod
+    @lru_cache(maxsize=1)
+    def of(script: Script) -> "Churn":
+        return Churn(script)
+
+    @cached_property
+    def stint_owners(self) -> Ints:
+        return np.array([stint.owner for stint in self.stints], np.int64)
+
     def rollback(self, service: int, version: str) -> tuple[int, Patch]:
         """The lane and the patch that put a service which has a rollout back on that version."""
         restored = self._script.rollouts[service].rolled_back(self._rolling[service], version)
@@ -136,11 +149,15 @@ class Churn:
                     (incident.start_s + self._random.uniform(0, 20), incident.subject, each)
                     for each in instances
                 ]
-        self.lanes = [list(self._lane(lane, count, sorted(rollouts[lane]))) for lane in range(count)]
+        services: list[list[int]] = [[] for _ in range(count)]
+        for service in self._services:
+            services[service % count].append(service)
+        self.lanes = [list(self._lane(own, count, sorted(rollouts[at]))) for at, own in enumerate(services)]
 
-    def _lane(self, lane: int, count: int, rollouts: list[tuple[float, int, int]]) -> Iterator[Change]:
+    def _lane(
+        self, services: list[int], count: int, rollouts: list[tuple[float, int, int]]
+    ) -> Iterator[Change]:
         workload, random = self._script.workload, self._random
-        services = [service for service in self._services if service % count == lane]
         if not services:
             return
         leaving: list[tuple[float, Target, str]] = []

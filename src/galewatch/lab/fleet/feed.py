@@ -1,10 +1,13 @@
 """Renders a script as JSON Lines, with no Python step for each event.
 
-Every line is first a fixed-width record padded with NUL bytes: a timestamp, the text that its series
-always sends, and a value from a table. Dropping the padding leaves compact JSON.
+Every line is joined from three pieces, which are looked up in tables: a timestamp, the text that its series
+always sends, and an ending with the value.
 """
 
+import copy
 import math
+from functools import lru_cache
+from typing import Self
 
 import msgspec
 import numpy as np
@@ -15,6 +18,17 @@ from galewatch.lab.fleet.noise import BUSY_PERIOD_S, COARSE_CLOCK_MS, TEXT_SHARE
 from galewatch.lab.fleet.script import Mark, Script
 from galewatch.lab.fleet.series import Signal
 from galewatch.lab.fleet.workload import Floats, Ints
+
+
+def _pieces(texts: list[str]) -> NDArray[np.object_]:
+    return np.array([text.encode() for text in texts], object)
+
+
+@lru_cache(maxsize=16)
+def _line_starts(second: int) -> NDArray[np.object_]:
+    """For each of its milliseconds."""
+    return _pieces([f'{{"ts":{second}.{millisecond:03}' for millisecond in range(1000)])
+
 
 _VALUES = {  # The values of each `Level`, as whole numbers, and how many digits follow the point.
     Signal.HW_ERRORS: (range(1), range(1, 11), range(11, 400), 0),
@@ -36,14 +50,13 @@ _MESSAGES = [
     "I/O error on device sdb, sector {}",
     "deadline exceeded in call {}",
 ]
-_ENDINGS = np.array(
+_ENDINGS = _pieces(
     [f"{value}}}\n" for value in _VALUE_TEXTS]
     + [f'{value},"text":"retrying"}}\n' for value in _VALUE_TEXTS]
     + [
         f'{value},"text":"{_MESSAGES[number % len(_MESSAGES)].format(number)}"}}\n'
         for number, value in enumerate(_VALUE_TEXTS)
-    ],
-    "S",
+    ]
 )
 """The ends of lines: every value alone, then with a remark, and then with an error's message of its own."""
 _REMARK, _MESSAGE = 1, 2
@@ -58,7 +71,6 @@ _FORMS = {
     Signal.ERROR_RATE: ',"service":"{}","host":"{}",{}"signal":"error_rate","value":',
     Signal.LATENCY_MS: ',"service":"{}","host":"{}",{}"signal":"latency_ms","value":',
 }
-_MILLISECONDS = np.array([f".{milliseconds:03}" for milliseconds in range(1000)], "S4")
 _ONCE = 1e12
 """The period of a mark, which is rendered as a series that sends one sample."""
 
@@ -96,7 +108,7 @@ class Feed:
         """
         series, pace = script.series, script.series.pace
         mine = np.flatnonzero(subjects[series.subject])
-        stints = [stint for stint in churn.stints if subjects[stint.owner]] if churn else []
+        stints = [churn.stints[at] for at in np.flatnonzero(subjects[churn.stint_owners])] if churn else []
         marks = [mark for mark in script.marks if subjects[mark.subject]]
         self.events_per_beat = float((1 / series.period[mine]).sum())
         self._random = np.random.default_rng([script.workload.seed, 2, seed])
@@ -128,23 +140,27 @@ class Feed:
             [*series.subject[mine], *owners, *(mark.subject for mark in marks)], np.int64
         )
 
-        texts = np.array(
+        self._texts = _pieces(
             _series_texts(script, mine)
             + [_opening(stint.signal, stint.subject, stint.host, stint.instance) for stint in stints]
-            + [_mark_text(script, mark) for mark in marks],
-            "S",
+            + [_mark_text(script, mark) for mark in marks]
         )
-        self._lines = np.zeros(
-            len(texts), [("s", "S16"), ("ms", "S4"), ("text", texts.dtype), ("end", _ENDINGS.dtype)]
-        )
-        self._lines["text"] = texts
 
         likes, outages = mine.tolist() + [stint.like for stint in stints], script.outages
         own = [script.bad.get(number, []) for number in mine.tolist()] + [stint.bad for stint in stints]
         bad = [spans + outages.bad.get(like, []) for spans, like in zip(own, likes, strict=True)]
         self._bad, self._weak = _Spans(bad), _Spans([outages.weak.get(like, []) for like in likes])
-        self._scripted = np.zeros(len(texts), np.bool_)
+        self._scripted = np.zeros(len(signal), np.bool_)
         self._scripted[self._bad.rows] = self._scripted[self._weak.rows] = True
+
+    def fork(self) -> Self:
+        """A feed that goes on from here by itself."""
+        fork = copy.copy(self)
+        fork._random = copy.deepcopy(self._random)
+        fork._sent, fork._end_beat, fork._next_beat = map(
+            np.copy, (self._sent, self._end_beat, self._next_beat)
+        )
+        return fork
 
     def _samples_before(self, beats: Floats, rows: Ints | slice) -> Ints:
         return np.asarray(np.ceil((beats - self._phase[rows]) / self._period[rows]), np.int64)
@@ -202,13 +218,14 @@ class Feed:
         """Taken events as JSON Lines. `unix_times` must not fall."""
         if not len(rows):
             return b""
-        seconds, milliseconds = np.divmod(self._stamps_ms(rows, unix_times), 1000)
-        openings = np.array([f'{{"ts":{second}' for second in range(seconds[0], seconds[-1] + 1)], "S16")
-        lines = self._lines.take(rows)
-        lines["s"] = openings.take(seconds - seconds[0])
-        lines["ms"] = _MILLISECONDS.take(milliseconds)
-        lines["end"] = _ENDINGS.take(endings)
-        return lines.tobytes().translate(None, b"\0")
+        stamps_ms = self._stamps_ms(rows, unix_times)
+        seconds = range(stamps_ms[0] // 1000, stamps_ms[-1] // 1000 + 1)
+        starts = np.concatenate([*map(_line_starts, seconds)]) if seconds[1:] else _line_starts(seconds[0])
+        pieces = [b""] * (3 * len(rows))
+        pieces[0::3] = starts.take(stamps_ms - seconds[0] * 1000).tolist()
+        pieces[1::3] = self._texts.take(rows).tolist()
+        pieces[2::3] = _ENDINGS.take(endings).tolist()
+        return b"".join(pieces)
 
     def columns(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
         """The events that `render` gives, as rows, times and values, all doubles. Not for marks."""
@@ -216,7 +233,7 @@ class Feed:
 
     def names(self) -> list[dict[str, str]]:
         """Each row's series, for a feed without marks."""
-        texts = [b"{%s}" % text[1:].removesuffix(b',"value":') for text in self._lines["text"].tolist()]
+        texts = [b"{%s}" % text[1:].removesuffix(b',"value":') for text in self._texts]
         return msgspec.json.Decoder(dict[str, str]).decode_lines(b"\n".join(texts))
 
 

@@ -14,6 +14,6 @@ def scripted(script: Script) -> Scripted:
     }
     rollbacks = {names[service]: rollout.right for service, rollout in script.rollouts.items()}
     return Scripted(
-        targets=frozenset((struck | {*Churn(script).failing_hosts}) - rollbacks.keys() | exposed),
+        targets=frozenset((struck | {*Churn.of(script).failing_hosts}) - rollbacks.keys() | exposed),
         rollbacks={service: right for service, right in rollbacks.items() if right},
     )

@@ -9,7 +9,7 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from itertools import accumulate
 from typing import Literal, NamedTuple
 
@@ -133,6 +133,12 @@ class Script:
             for start_s in self._arrivals(BLIPS_PER_INCIDENT / 3):
                 signal = self._random.choice([Signal.ERROR_RATE, Signal.LATENCY_MS])
                 self._blip(self._random.choice(self.series.of(self._draw(subjects), signal)), start_s)
+
+    @staticmethod
+    @lru_cache(maxsize=1)
+    def of(workload: Workload) -> "Script":
+        """A run asks for its script several times, and a large fleet's takes seconds to write."""
+        return Script(workload)
 
     def action(self, subject: int) -> str:
         """The action that this subject's symptom calls for."""

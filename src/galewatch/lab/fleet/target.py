@@ -9,7 +9,7 @@ import random
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Literal, Self, TypeVar
+from typing import Any, Literal, NamedTuple, Self, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -28,6 +28,12 @@ class Quirk(enum.Enum):
     REFUSES = enum.auto()
     DROPS_REQUEST = enum.auto()
     DROPS_ANSWER = enum.auto()
+
+
+class RollbackBegun(NamedTuple):
+    service: str
+    version: str
+    time: float
 
 
 class _Attempt(msgspec.Struct):
@@ -63,6 +69,8 @@ class MockTarget:
         self.executes: list[Execute] = []
         self.on_rollback: Callable[[str, str], None] = lambda service, version: None
         """Called as each rollback starts, so that the fleet can replace the service's instances."""
+        self._rollbacks: list[RollbackBegun] = []
+        """`GET /rollbacks?after=N` gives these to a fleet in another process."""
         self._record = record
         self._host, self._port = host, port
         self._settles = settles
@@ -75,6 +83,7 @@ class MockTarget:
         """A number is the time at which the attempt is done."""
         app = web.Application()
         app.add_routes([web.post("/execute", self._execute), web.post("/settle", self._settle)])
+        app.add_routes([web.get("/rollbacks", self._list_rollbacks)])
         self._runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
 
     @property
@@ -106,7 +115,8 @@ class MockTarget:
         self.executes.append(seen)
         write_seen(self._record, "target", [seen])
         if runs_until is not None and "to" in order.params:
-            self.on_rollback(order.target, str(order.params["to"]))
+            self._rollbacks.append(begun := RollbackBegun(order.target, str(order.params["to"]), now))
+            self.on_rollback(begun.service, begun.version)
         if runs_until is not None and status == 200:
             await asyncio.sleep(runs_until - now)
         if status == 0 and request.transport is not None:
@@ -123,6 +133,12 @@ class MockTarget:
         self._fences[order.target] = order.fence, order.id
         self._fates[key] = runs_until = now + (SLOW_ACTION_S if quirk is Quirk.SLOW else self._action_s)
         return 202 if self._accepts_early else 200, runs_until
+
+    async def _list_rollbacks(self, request: web.Request) -> web.Response:
+        try:
+            return web.json_response(self._rollbacks[int(request.query["after"]) :])
+        except (KeyError, ValueError):
+            raise web.HTTPBadRequest(text="give after=N, the number of rollbacks to leave out") from None
 
     async def _settle(self, request: web.Request) -> web.Response:
         asked = await _read(request, _Attempt)
