@@ -120,12 +120,13 @@ def test_a_call_that_outlives_its_cancellation_concludes_nothing(when_cancelled,
         async with asyncio.TaskGroup() as one._tasks:
             for asked in first, second:
                 stances.calls = {first.seat: asked}
-                one._start_calls(stances)
+                one._end_pass()
                 await asyncio.sleep(0)
 
     monkeypatch.setattr(worker, "AFTER_FAILURE_S", 0)
     first, second, concluded = question(), question("later") if is_asked_again else None, []
     stances = SimpleNamespace(sampled_at=lambda _: [], conclude=lambda asked, _: concluded.append(asked))
+    stances.beliefs = SimpleNamespace(surroundings=SimpleNamespace(wants_summaries=False))
     asyncio.run(scene())
     assert concluded == [second] * is_asked_again
 

@@ -1,11 +1,14 @@
-"""A worker goes on joining, whatever ended its last session."""
+"""A worker goes on joining, whatever ended its last session, and reports in step with the rounds."""
 
 import asyncio
 from types import SimpleNamespace
 
 import pytest
 
+from galewatch.bell import Bell
 from galewatch.errors import Unavailable
+from galewatch.gate.api import Session
+from galewatch.replica.server import worker as serving
 from galewatch.replica.server.worker import Worker
 
 
@@ -42,3 +45,32 @@ def test_a_failed_session_leaves_no_cancellation_for_the_next_timeout_to_take_as
     with pytest.raises(EOFError):
         asyncio.run(worker._keep_in_session())
     assert worker.cancellations_at_join == [0, 0, 0]
+
+
+class Eager(Worker):
+    """It always has something urgent to say, and the log takes each report at once."""
+
+    def __init__(self):
+        self._waiting_for, self._bell, self._report_gap_s, self.reported = None, Bell(), 0, []
+        self._stances = SimpleNamespace(urgent=True, index=0, report_every_s=3600, report=lambda *_: None)
+        self._gates = SimpleNamespace(append=self._append)
+
+    async def _append(self, _):
+        self.reported.append(self._stances.index)
+        await asyncio.sleep(0)
+        return SimpleNamespace(index=self._stances.index + 1)
+
+
+def test_it_reports_once_in_each_round_however_much_is_urgent(monkeypatch):
+    monkeypatch.setattr(serving, "BEHIND_AFTER_S", 3600)
+
+    async def run(worker):
+        reporting = asyncio.create_task(worker._keep_reporting(Session("n1", "s")))
+        for worker._stances.index in 10, 20, 30:
+            for _ in range(20):
+                worker._bell.ring()
+                await asyncio.sleep(0)
+        reporting.cancel()
+
+    asyncio.run(run(worker := Eager()))
+    assert worker.reported == [10, 20, 30]

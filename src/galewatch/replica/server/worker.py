@@ -3,6 +3,9 @@
 A session joins, takes the gate's world and its fold of the evidence, and then follows the gate's feed and
 reports. Edits come in that feed. Any gap in it ends the session, and the next one starts afresh. On a machine
 without a log member, the feed's events come from a member's feeder.
+
+The log's rounds drive it. Each update from the gate gets one pass, and at most one report follows before the
+next. Otherwise it wakes only when a call ends, when a peer asks, to compare, or to say that it is alive.
 """
 
 import asyncio
@@ -68,7 +71,7 @@ class Worker:
         self._gates = GateClient(site, self._log)
         self._peers = Peers(site, self._log, self._gates)
         self._tasks = asyncio.TaskGroup()
-        self._bell = Bell()
+        self._bell, self._wants_summaries = Bell(), asyncio.Event()
         self._feeder = Feeder(self._log)
         self._stances = Stances(site.machine.zone)
         self._stances.on_edit = self._feeder.follow
@@ -139,8 +142,7 @@ class Worker:
         self._waiting_for = None
         while True:
             self._feeder.reached(stances.index)
-            self._start_calls(stances)
-            self._bell.ring()
+            self._end_pass()
             update = await self._gates.ask(
                 gate_api.PULL_FEED, replace(session, index=stances.index), TRANSFER_S
             )
@@ -148,7 +150,9 @@ class Worker:
 
     # Reasoning and reporting
 
-    def _start_calls(self, stances: Stances) -> None:
+    def _end_pass(self) -> None:
+        """Takes up whatever the stances now ask for: calls, other workers' summaries, and a report."""
+        stances = self._stances
         calls, stances.calls = stances.calls, {}
         for seat, question in calls.items():
             if seat in self._calls:
@@ -156,6 +160,9 @@ class Worker:
             if question is not None:
                 self._calls_made += 1
                 self._calls[seat] = self._tasks.create_task(self._reason(stances, question))
+        if stances.beliefs.surroundings.wants_summaries:
+            self._wants_summaries.set()
+        self._bell.ring()
 
     async def _reason(self, stances: Stances, question: Question) -> None:
         """A call that fails, or outlasts any vote that it could give, is an abstention."""
@@ -175,7 +182,7 @@ class Worker:
         if self._calls.get(question.seat) is asyncio.current_task():
             del self._calls[question.seat]
             stances.conclude(question, conclusion)
-            self._bell.ring()
+            self._end_pass()
 
     async def _with_texts(self, question: Question) -> Question:
         if not (positions := self._stances.sampled_at(question)):
@@ -192,12 +199,16 @@ class Worker:
             is_behind = unseen and time.monotonic() - unseen[0][1] > BEHIND_AFTER_S
             return None if self._waiting_for or is_behind else self._stances
 
+        def is_due() -> bool:
+            """A report opens a round of its own, so the next never waits for more than that."""
+            return self._stances.urgent and self._stances.index > reported_in and voting() is not None
+
+        reported_in = -1
         for seq in itertools.count(1):
             stances = voting()
-            await self._bell.wait(
-                lambda: (now := voting()) and now.urgent, stances.report_every_s if stances else REPORT_IDLE_S
-            )
-            stances = voting()
+            await self._bell.wait(is_due, stances.report_every_s if stances else REPORT_IDLE_S)
+            stances, began = voting(), time.monotonic()
+            reported_in = stances.index if stances else reported_in
             # While it catches up, or its gate hangs, a worker says only that it is alive.
             heading = session.worker, session.session, seq
             report = stances.report(*heading) if stances else Report(*heading, prefix=0)
@@ -207,7 +218,8 @@ class Worker:
                     break
                 except Unavailable:
                     await asyncio.sleep(RESEND_GAP_S)
-            await asyncio.sleep(self._report_gap_s)
+            if (early_s := began + self._report_gap_s - time.monotonic()) > 0:
+                await asyncio.sleep(early_s)
 
     # Comparing
 
@@ -219,22 +231,19 @@ class Worker:
             await self._bell.wait(is_new, COMPARE_EVERY_S)
             if is_new():
                 await self._peers.catch_up(self._stances)
-                self._start_calls(self._stances)
-                self._bell.ring()
+                self._end_pass()
                 await asyncio.sleep(CATCH_UP_EVERY_S)
             elif self._waiting_for is None and self._stances.groups:
                 await self._peers.compare_with_next(self._stances)
                 await self._peers.compare_summaries(self._stances)
 
     async def _keep_fetching(self) -> NoReturn:
-        def is_wanted() -> bool:
-            return self._waiting_for is None and self._stances.beliefs.surroundings.wants_summaries
-
         while True:
-            if await self._bell.wait(is_wanted, COMPARE_EVERY_S):
+            await self._wants_summaries.wait()
+            self._wants_summaries.clear()
+            if self._waiting_for is None and self._stances.beliefs.surroundings.wants_summaries:
                 await self._peers.fetch_wanted(self._stances)
-                self._start_calls(self._stances)
-                self._bell.ring()
+                self._end_pass()
 
     async def _offer(self, series: bytes) -> exchange.Offer | None:
         """A worker that is starting may have summaries that a retraction has yet to reach."""
