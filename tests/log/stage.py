@@ -122,12 +122,11 @@ class _Clock:
 
 
 class Stage:
-    """Messages and disk work take no time, unless a test holds them back."""
+    """Messages and disk work take no time, and no write waits for a round, unless a test says so."""
 
     def __init__(self, size=5, **settings):
-        self.settings = Settings(
-            **{"segment_entries": 50, "reserve_bytes": 64 << 10, "margin_bytes": 64 << 10} | settings
-        )
+        small = {"segment_entries": 50, "reserve_bytes": 64 << 10, "margin_bytes": 64 << 10}
+        self.settings = Settings(**small | {"rounds_saved_max": 1 << 30} | settings)
         self.names = list("abcde"[:size])
         self.now = 0.0
         self.skew = {}
@@ -220,10 +219,10 @@ class Stage:
             assert self.now < deadline, {name: member.status() for name, member in self.members.items()}
             self.run(self.settings.beat_s)
 
-    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD, basis=None, is_modest=False):
+    def submit(self, payload=b"x", batches=(), at=None, kind=Kind.RECORD, **options):
         request = next(self._requests)
         self.members[at or self.leader].append(
-            request, Kind.EVENTS if batches else kind, payload, batches, basis, is_modest
+            request, Kind.EVENTS if batches else kind, payload, batches, **options
         )
         self.settle()
         return request

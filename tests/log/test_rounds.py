@@ -1,21 +1,19 @@
 """What shares a round, what may wait, and that nothing is acknowledged or read any earlier for it."""
 
-import asyncio
-import functools
 import math
-import time
 
+import msgspec
 import pytest
 
 from galewatch.log.entries import Appended, Batch, Head, Kind
-from galewatch.log.messages import Accepted, Heartbeat
-from galewatch.log.server.batching import Door
-from galewatch.log.settings import Settings
+from galewatch.log.ledger.orders import FORMAT
+from galewatch.log.messages import Accepted, Append, Heartbeat, HeartbeatReply
+from galewatch.log.requests import Declined
+from galewatch.log.segment import Span
 from tests.log.stage import Stage
 
-
-def on_a_loop(test):
-    return functools.wraps(test)(lambda: asyncio.run(test()))
+REPORT = FORMAT + msgspec.msgpack.encode({"type": "report"})
+EVENTS = b"events", [Batch(1)]
 
 
 def flowing():
@@ -23,10 +21,30 @@ def flowing():
     stage = Stage.running()
     stage.run(1)
     for _ in range(3):
-        index = stage.write(b"events", [Batch(1)]).index
+        index = stage.write(*EVENTS).index
     quick = [name for name in stage.cast[1:] if stage.members[name].store.durable_index >= index]
     assert len(quick) == 2
     return stage, quick, [name for name in stage.cast[1:] if name not in quick]
+
+
+def paced(**settings):
+    """A round has just ended, and none is saved. Returns the stage and its leader."""
+    stage = Stage.running(rounds_saved_max=0, **settings)
+    stage.run(1)
+    stage.write(*EVENTS)
+    return stage, stage.members[stage.leader]
+
+
+def rest(stage, seconds=None):
+    """Lets time pass with no beat, by default for as long as the leader asks."""
+    leader = stage.members[stage.leader]
+    stage.now += leader.take_work().rest_s if seconds is None else seconds
+    leader.wake()
+    stage.settle()
+
+
+def kinds_after(member, index):
+    return [entry.kind for entry in member.store.tail.between(index, member.store.tail.last.index)]
 
 
 def overhear(stage):
@@ -35,25 +53,142 @@ def overhear(stage):
     return heard
 
 
-def test_a_record_in_a_flow_of_events_goes_at_once_only_to_a_majority():
-    stage, quick, _ = flowing()
+def test_writes_wait_for_the_round_and_leave_in_order_with_its_tick_in_one_message():
+    stage, leader = paced()
+    start, began, heard = leader.store.commit_index, stage.now, overhear(stage)
+    requests = [
+        stage.submit(*EVENTS),
+        stage.submit(REPORT),
+        stage.submit(kind=Kind.MARK),
+        stage.submit(*EVENTS),
+    ]
+    assert not heard and not kinds_after(leader, start)
+    rest(stage)
+    assert stage.now - began == pytest.approx(stage.settings.round_s)
+    assert [stage.answers[request].index - start for request in requests] == [1, 2, 3, 4]
+    assert kinds_after(leader, start + 4) == [Kind.TICK]
+    assert [len(message.entries) for _, message in heard if isinstance(message, Append)] == [5] * 4
+    assert leader.take_work().rest_s == math.inf
+
+
+def test_a_steady_load_makes_forty_rounds_a_second():
+    stage = Stage.running(rounds_saved_max=8, segment_entries=10_000, beat_s=0.001)
+    leader = stage.members[stage.leader]
+    start = leader.store.commit_index
+    for _ in range(1000):
+        stage.submit(*EVENTS)
+        stage.run(0.002)
+    assert 80 <= kinds_after(leader, start).count(Kind.TICK) <= 80 + 9
+
+
+def test_a_quiet_cluster_makes_a_short_chain_of_writes_wait_for_nothing():
+    stage = Stage.running(rounds_saved_max=8)
+    stage.run(1)
+    assert [stage.submit(REPORT) in stage.answers for _ in range(10)] == [True] * 9 + [False]
+
+
+@pytest.mark.parametrize("kind", [Kind.RECORD, Kind.STOP])
+def test_an_order_takes_what_waits_with_it_at_once_and_needs_no_tick(kind):
+    stage, leader = paced()
+    start = leader.store.commit_index
+    stage.submit(*EVENTS)
+    stage.submit(b"an order", kind=kind)
+    assert kinds_after(leader, start) == [Kind.EVENTS, kind]
+    assert {member.store.commit_index for member in stage.members.values()} == {start + 2}
+
+
+def test_a_hurried_record_ends_its_round_at_once_and_its_marks_do_not_wait_either():
+    stage, leader = paced()
+    start = leader.store.commit_index
+    stage.submit(REPORT, is_hurried=True)
+    rest(stage, stage.settings.hurried_gap_s)
+    stage.submit(kind=Kind.MARK)
+    assert kinds_after(leader, start) == [Kind.RECORD, Kind.TICK, Kind.MARK]
+
+
+def test_hurried_writes_are_paced_too():
+    stage, _ = paced()
+    assert stage.submit(*EVENTS, is_hurried=True) in stage.answers
+    second, began = stage.submit(*EVENTS, is_hurried=True), stage.now
+    assert second not in stage.answers
+    rest(stage)
+    assert second in stage.answers and stage.now - began == pytest.approx(stage.settings.hurried_gap_s)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_hurried_or_large_events_are_stored_at_once_and_reach_readers_when_the_round_ends(is_large):
+    stage, leader = paced(message_bytes=4096)
+    request = stage.submit(bytes(4096 if is_large else 1), [Batch(1)], is_hurried=not is_large)
+    span = Span(stage.answers[request].index, None, 1 << 20)
+    assert not any(member.has_news(span) for member in stage.members.values())
+    rest(stage)
+    assert kinds_after(leader, span.start) == [Kind.TICK]
+    assert all(member.has_news(span) for member in stage.members.values())
+
+
+def test_a_read_inside_a_round_ends_it():
+    stage, leader = paced()
+    index = stage.answers[stage.submit(*EVENTS, is_hurried=True)].index
+    rest(stage, stage.settings.hurried_gap_s)
+    assert stage.answers[stage.barrier()].index == index
+    assert kinds_after(leader, index) == [Kind.TICK]
+
+
+def test_a_read_does_not_wait_for_the_next_round_but_many_reads_share_heartbeats():
+    stage, _ = paced()
+    write = stage.submit(*EVENTS)
+    rest(stage, stage.settings.read_gap_s + 0.001)
+    first, second, third = stage.barrier(), stage.barrier(), stage.barrier()
+    assert first in stage.answers and second not in stage.answers
+    rest(stage)
+    assert second in stage.answers and third in stage.answers and write not in stage.answers
+
+
+@pytest.mark.parametrize("trouble", ["handing over", "overloaded", "short of room"])
+def test_a_round_is_ended_whatever_befalls_the_leader_after_it_opens(trouble):
+    stage, leader = paced(uncommitted_bytes_max=4096)
+    start = leader.store.commit_index
+    stage.hold = lambda to, message: isinstance(message, Accepted)
+    stage.submit(bytes(8192 if trouble == "overloaded" else 1), [Batch(1)], is_hurried=True)
+    if trouble == "handing over":
+        leader.hand_over()
+    leader.store.reserve.short = trouble == "short of room"
+    refused = stage.submit(REPORT)
+    rest(stage)
+    assert isinstance(stage.answers[refused], Declined)
+    assert kinds_after(leader, start) == [Kind.EVENTS, Kind.TICK]
+
+
+def test_a_leader_that_steps_down_declines_the_writes_that_wait():
+    stage, leader = paced()
+    request = stage.submit(*EVENTS)
+    leader.receive(Heartbeat(stage.cast[1], leader.state.term + 1, 0, 1, True))
+    stage.settle()
+    assert isinstance(stage.answers[request], Declined)
+
+
+def test_a_busy_leader_sends_a_round_to_a_majority_first_and_to_the_rest_once_it_has_committed():
+    stage, quick, others = flowing()
     heard = overhear(stage)
-    assert isinstance(stage.answers[stage.submit(b"record")], Appended)
-    assert sorted(to for to, _ in heard if to != stage.leader) == quick
+    end = stage.answers[stage.submit(REPORT)].index + 1
+    appends = [(to, message.commit == end) for to, message in heard if isinstance(message, Append)]
+    assert sorted(appends) == sorted([(name, name in others) for name in quick + others])
+    assert sorted(to for to, message in heard if isinstance(message, Heartbeat)) == quick
+    assert {member.store.commit_index for member in stage.members.values()} == {end}
 
 
-def test_a_record_in_a_lull_is_known_to_all_at_once():
+def test_a_record_in_a_lull_is_synced_by_all_at_once():
     stage, _, _ = flowing()
-    stage.run(0.02)
-    index = stage.answers[stage.submit(b"record")].index
-    assert {member.store.commit_index for member in stage.members.values()} == {index}
+    stage.run(0.06)
+    index = stage.answers[stage.submit(REPORT)].index + 1
+    stores = [member.store for member in stage.members.values()]
+    assert {(store.commit_index, store.durable_index) for store in stores} == {(index, index)}
 
 
-def test_the_other_followers_serve_entries_soon_and_sync_them_a_little_later():
+def test_the_other_followers_serve_entries_at_once_and_sync_them_a_little_later():
     stage, _, others = flowing()
-    index = stage.write(b"record").index
+    index = stage.write(REPORT).index + 1
     stores = [stage.members[name].store for name in others]
-    stage.run(0.02)
     assert all(store.commit_index == index for store in stores)
     stage.run(stage.settings.lazy_sync_s + 0.02)
     assert all(store.durable_index >= index for store in stores)
@@ -62,7 +197,7 @@ def test_the_other_followers_serve_entries_soon_and_sync_them_a_little_later():
 def test_entries_whose_sync_is_put_off_are_not_acknowledged():
     stage, _, others = flowing()
     stage.run(0.04)
-    stage.write(b"record")
+    stage.write(REPORT)
     heard = overhear(stage)
     index = stage.write(b"events", [Batch(1)]).index
     stage.barrier()
@@ -92,7 +227,7 @@ def test_the_commit_of_a_later_entry_confirms_a_read_with_no_heartbeat():
     leader.barrier(-1)
     stage.submit(b"events", [Batch(1)])
     assert stage.answers[-1] == Head(last.index, last.last)
-    assert not any(isinstance(message, Heartbeat) for _, message in heard)
+    assert not any(isinstance(message, HeartbeatReply) for _, message in heard)
     assert all(member.store.commit_index >= last.index for member in stage.members.values())
 
 
@@ -111,42 +246,3 @@ def test_the_commit_of_an_earlier_entry_does_not_confirm_a_read():
     stage.release()
     assert isinstance(stage.answers[write], Appended)
     assert not isinstance(stage.answers.get(read), Head)
-
-
-@on_a_loop
-async def test_the_door_holds_what_can_wait_until_events_come_and_keeps_the_order():
-    door, entered = Door(Settings()), []
-    later = time.monotonic() + 3600
-    door.write(lambda: entered.append("record"), later)
-    door.read(lambda: entered.append("read"), later)
-    assert not entered
-    door.write(lambda: entered.append("events"))
-    assert entered == ["record", "read", "events"]
-
-
-@on_a_loop
-async def test_the_door_opens_by_itself_when_no_events_come():
-    door, entered = Door(Settings()), asyncio.Event()
-    door.write(entered.set, time.monotonic() + 0.01)
-    await asyncio.wait_for(entered.wait(), 60)
-
-
-@on_a_loop
-async def test_the_door_paces_writes_once_the_saved_rounds_are_spent_but_not_reads():
-    door, entered = Door(Settings(round_gap_s=3600, rounds_saved_max=2)), []
-    for number in range(5):
-        door.write(lambda number=number: entered.append(number))
-    door.read(lambda: entered.append("read"), -math.inf)
-    assert entered == [0, 1, 2, "read"]
-
-
-@pytest.mark.parametrize("trouble", ["handing over", "overloaded", "short of room"])
-def test_a_round_is_ended_whatever_befalls_the_leader_after_it_opens(trouble):
-    stage = Stage.running(uncommitted_bytes_max=4096)
-    leader = stage.members[stage.leader]
-    leader.append(-1, Kind.EVENTS, bytes(8192 if trouble == "overloaded" else 1), [Batch(1)])
-    if trouble == "handing over":
-        leader.hand_over()
-    leader.store.reserve.short = trouble == "short of room"
-    stage.settle()
-    assert leader.store.tail.at(stage.answers[-1].index + 1).kind == Kind.TICK

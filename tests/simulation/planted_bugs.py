@@ -50,6 +50,15 @@ BUGS = [
         {"_FROM_RESERVE = Kind.STOP, Kind.MARK, Kind.ARCHIVE": "_FROM_RESERVE = tuple(Kind)"},
     ),
     Bug(
+        "leave a round open while nothing else may be appended",
+        "log",
+        "a round stayed open",
+        "log/raft/leader.py",
+        {
+            "if is_last and self._round_is_open": "if is_last and not self._obstacle(Kind.TICK) and self._round_is_open"
+        },
+    ),
+    Bug(
         "acknowledge before fsync",
         "log",
         "a commit is not durable",

@@ -18,12 +18,14 @@ RARE_IN_THE_LOG = [
     "fault: every disk wiped in turn",
     "fault: whole machine rolled back",
     "log: a peer exposed a rollback",
+    "log: a read came inside a round",
     "log: a rejoin started over",
     "log: a replacement finished",
     "log: a sealed segment was found damaged",
     "log: a snapshot was installed",
     "log: entries came through a peer",
     "log: uncommitted entries were overwritten",
+    "log: writes shared a round",
     "network: duplicated",
 ]
 

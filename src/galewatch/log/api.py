@@ -27,6 +27,8 @@ class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     basis: Basis | None = None
     is_modest: bool = False
     """See `admission.py`."""
+    is_hurried: bool = False
+    """Its sender sends nothing more until it is answered. See `door.py`."""
 
 
 class Book(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -55,15 +55,14 @@ class LogClient:
         resend: bool,
         basis: Basis | None = None,
         is_modest: bool = False,
+        is_hurried: bool = False,
     ) -> Appended:
         """With `resend`, the entry may be appended twice.
 
         Without, it is sent again only if it certainly was not. With a `basis`, it may raise `Outdated`.
         """
-        reply = await self._router.call(
-            api.Write(kind, payload, list(batches), basis, is_modest), resend, _now() + api.PATIENCE_S
-        )
-        return _present(reply.appended)
+        write = api.Write(kind, payload, list(batches), basis, is_modest, is_hurried)
+        return _present((await self._router.call(write, resend, _now() + api.PATIENCE_S)).appended)
 
     async def book(self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None) -> float:
         """Returns how long to wait before appending events that are so much work. See `ration.py`."""

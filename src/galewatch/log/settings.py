@@ -13,19 +13,21 @@ class Settings:
     """How often the driver calls `Member.tick`."""
     calm_beat_s: float = 0.1
     """The same, for a follower that has just heard its leader, and so has no election to be punctual for."""
-    round_gap_s: float = 0.004
-    """The server lets writes in at most this often, on average."""
+    round_s: float = 0.025
+    """Writes are let in, and a round ends, this often under a steady load. See `door.py`."""
+    hurried_gap_s: float = 0.004
+    """Writes that cannot wait for a round are let in at most this often, on average."""
     rounds_saved_max: int = 8
-    """Turns that went unused can be taken later without a wait, up to this many."""
-    lull_s: float = 0.008
-    """Events flow while they come this close together. Whatever can wait for the next of them then does."""
-    unhurried_s: float = 0.025
-    """How long entries may be held back from followers that the next commit does not need."""
+    """Rounds that went unused can be taken later without a wait, up to this many."""
+    read_gap_s: float = 0.008
+    """Between the heartbeats that confirm reads, while writes wait whose commit would do so too."""
+    lull_s: float = 0.05
+    """The leader is busy until it has let nothing in for this long. It then spares the slower followers."""
     hedge_s: float = 0.006
-    """If nothing commits for this long, they are needed after all."""
+    """If nothing commits for this long, those followers are needed after all."""
     heartbeat_s: float = 0.05
-    flowing_heartbeat_s: float = 0.1
-    """While events flow, every follower hears appends too."""
+    busy_heartbeat_s: float = 0.1
+    """While the leader is busy, every follower hears appends too."""
     leader_silence_s: float = 0.25
     """A member that has heard its leader this recently helps nobody to replace it."""
     election_s: float = 0.3

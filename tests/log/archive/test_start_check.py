@@ -32,7 +32,7 @@ class Scene:
 
     def holds(self, record):
         server = mock.Mock(_start_check=self.check)
-        _Process._let_write(server, 1, api.Write(Kind.RECORD, pack_record(record), []))
+        _Process._write(server, 1, api.Write(Kind.RECORD, pack_record(record), []))
         return not server._member.append.called
 
     async def sighting(self):

@@ -8,6 +8,7 @@ from galewatch.lab.simulation.timeline import Broken
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.ledger import ORIGIN, Members, members_in, numbered_batches
+from galewatch.log.ledger.rounds import ends_round
 from galewatch.log.messages import LogEnd
 from galewatch.log.raft.member import Member
 
@@ -17,6 +18,17 @@ _COPIES_MIN = 3
 def _holds(host: Host, entry: Entry) -> bool:
     record = records.encode(entry)
     return any(record in file.durable for file in reversed(host.disk.durable_files.values()))
+
+
+def _check_round(host: Host, leader: Member) -> None:
+    """Whenever a leader acts, it ends a round that has had its time. The log's own times say how long."""
+    state, tail = leader.state, leader.store.tail
+    steady = tail.last.steady + state.now - state.appended_at
+    for index in range(tail.last.index, tail.base_index, -1):
+        if ends_round(entry := tail.at(index)):
+            return
+        if entry.count and steady - entry.steady > state.settings.round_s:
+            raise Broken(f"a round stayed open: {host} has appended no tick after entry {index}")
 
 
 class Audit:
@@ -49,6 +61,7 @@ class Audit:
     def inspect(self, host: Host, member: Member) -> None:
         if member.leads:
             self._check_leader(host, member)
+            _check_round(host, member)
         self._check_synced(host, member)
         seen, checked = self._checked.get(host.name, (None, 0))
         checked, store = checked if seen is member else 0, member.store

@@ -7,6 +7,7 @@ from unittest import mock
 
 from galewatch.gate.history.repair import Repair
 from galewatch.lab.simulation.timeline import Timeline
+from galewatch.log.raft.door import Door
 from galewatch.log.raft.follower import Relay
 from galewatch.log.raft.leader import Leader
 from galewatch.log.raft.rejoin import Rejoin
@@ -27,7 +28,8 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Rejoin, "_start_over", "log: a rejoin started over", None),
     (Rejoin, "_admit", "log: members in doubt voted", lambda rejoin, *_: rejoin._votes_in_doubt),
     (Relay, "on_relayed", "log: entries came through a peer", lambda _, sender, advanced, __: advanced),
-    (Leader, "_replicate", "log: a read came while events flowed", lambda _, flowing, read: flowing and read),
+    (Door, "open", "log: writes shared a round", lambda door: len(door.waiting) > 1),
+    (Leader, "read", "log: a read came inside a round", lambda leader, _: leader._round_is_open),
     (
         Store,
         "_queue_records",

@@ -5,9 +5,12 @@ This is the cheap kind of run. Its driver does what `log.server` does, without t
 
 import asyncio
 import itertools
+import math
 import random
 from collections.abc import Callable
 from typing import Any
+
+import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.lab.simulation.disk import SyncFailed
@@ -16,6 +19,7 @@ from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.entries import Appended, Batch, Head, Kind, Stored
+from galewatch.log.ledger.orders import FORMAT
 from galewatch.log.messages import Message
 from galewatch.log.raft.member import Member
 from galewatch.log.requests import Answer, Declined
@@ -23,6 +27,8 @@ from galewatch.log.storage.disk import DiskFull
 from galewatch.log.storage.store import Job
 
 _FULL_DISK_RETRY_S = 0.25
+_ROUTINE = FORMAT + msgspec.msgpack.encode({"type": "report"})
+"""A record that starts so leaves its round open."""
 
 Request = Callable[[Member, int], object]
 Reply = Callable[[Answer], object]
@@ -39,7 +45,7 @@ class Driver:
         )
         self._replies: dict[int, Reply] = {}
         self._numbers = itertools.count()
-        self._stirred = False
+        self._stirred, self._works = False, 0
         stage.drivers[host.name] = self
         self._beat()
 
@@ -53,14 +59,19 @@ class Driver:
         self._process.call_later(self._member.tick(), self._beat)
         self._stir()
 
+    def _wake(self, after_work: int) -> None:
+        if after_work == self._works:
+            self._member.wake()
+            self._stir()
+
     def _receive(self, message: Message) -> None:
         self._member.receive(message)
         self._stir()
 
     def _start(self, request: Request, reply: Reply) -> None:
         self._replies[number := next(self._numbers)] = reply
-        request(self._member, number)
-        self._stir()
+        if request(self._member, number) is not False:
+            self._stir()
 
     def _stir(self) -> None:
         if not self._stirred:
@@ -68,7 +79,7 @@ class Driver:
             self._process.call_soon(self._work)
 
     def _work(self) -> None:
-        self._stirred = False
+        self._stirred, self._works = False, self._works + 1
         stage, network = self._stage, self._stage.network
         work = self._member.take_work()
         stage.audit.inspect(self._host, self._member)
@@ -80,6 +91,8 @@ class Driver:
             self._run(work.job)
         if work.chore is not None:
             self._process.in_thread(work.chore, self._chore_ended)
+        if work.rest_s < math.inf:
+            self._process.call_later(work.rest_s, self._wake, self._works)
 
     def _run(self, job: Job) -> None:
         def ended(_: None, error: Exception | None) -> None:
@@ -209,7 +222,11 @@ class LogStage(Stage):
         self, kind: Kind, payload: bytes, batches: list[Batch], guides: Guides = None
     ) -> Answer | None:
         await self._rest()
-        answer = await self._ask(lambda member, number: member.append(number, kind, payload, batches), guides)
+        is_hurried = self.timeline.chance(0.3)
+        answer = await self._ask(
+            lambda member, number: member.append(number, kind, payload, batches, is_hurried=is_hurried),
+            guides,
+        )
         if isinstance(answer, Appended):
             entry = self.audit.entries[min(answer.index, self.audit.head.index)]
             if (entry.index, entry.batches) != (answer.index, batches) or (
@@ -239,7 +256,7 @@ class LogStage(Stage):
             await self._write_record()
 
     async def _write_record(self, guides: Guides = None) -> Answer | None:
-        payload = self._payload()
+        payload = self.timeline.rng.choice([_ROUTINE, b""]) + self._payload()
         answer = await self._append(Kind.RECORD, payload, [], guides)
         if isinstance(answer, Declined):
             self._declined.add(payload)

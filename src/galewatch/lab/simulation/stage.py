@@ -47,10 +47,12 @@ class Stage(abc.ABC):
         self.lost: Ranges = []
         """The entries that no backup held."""
         rng = timeline.rng
-        # Small limits make a short run seal segments, send snapshots and fill windows.
+        # Small limits make a short run seal segments, send snapshots, fill windows and share rounds.
         self.settings = Settings(
             beat_s=0.05,
-            lull_s=0.05,
+            round_s=rng.choice([Settings.round_s, 0.08]),
+            rounds_saved_max=rng.choice([0, Settings.rounds_saved_max]),
+            lull_s=0.1,
             segment_entries=rng.choice([8, 24, 64, 400]),
             message_bytes=rng.choice([2048, 1 << 20]),
             window_bytes=rng.choice([16 << 10, 16 << 20]),

@@ -67,6 +67,8 @@ class Admission:
 
     def admitted(self) -> Iterator[Write]:
         """The caller appends each before it takes the next."""
+        if not self._waiting:
+            return
         state, waiting, producers_waiting, large_waits = self._state, self._waiting, set[str](), False
         self._waiting = []
         for write in waiting:

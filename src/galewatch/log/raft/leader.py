@@ -3,7 +3,8 @@
 Invariants:
 - An entry commits when a majority of voters have it on disk and it is of this term. The leader's own disk is
   one among them: it writes while it replicates, and need not be in that majority.
-- Entries that open a round leave in the same sync and messages as the tick that ends it.
+- An open round is ended by a tick within `round_s`, whatever would hold up another entry, because gates
+  answer no read inside a round. Its end is then pushed to every member.
 - A read is answered only after this term has committed an entry, and a majority has answered something that
   was made after the read arrived: a heartbeat, or an entry. No lease is involved.
 - Membership changes by one voter at a time, each change after the last has committed and after this term has
@@ -15,7 +16,7 @@ Invariants:
 
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -25,11 +26,11 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
 from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
 from galewatch.log.ledger import generation
-from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
-from galewatch.log.ledger.rounds import ends_round
-from galewatch.log.messages import Accepted, Heartbeat, HeartbeatReply, Rejected, TakeOver, Won
+from galewatch.log.ledger.rounds import ends_round, is_routine
+from galewatch.log.messages import Accepted, HeartbeatReply, Rejected, TakeOver, Won
 from galewatch.log.raft.admission import OVERLOADED, Admission, Write
+from galewatch.log.raft.door import EARLY_S, Door, Haste
 from galewatch.log.raft.ration import Ration
 from galewatch.log.raft.replication import Stream
 from galewatch.log.raft.sequencer import Sequencer
@@ -47,6 +48,11 @@ _DATED = Kind.RECORD, Kind.TICK, Kind.MEMBERS
 """These are not appended while the time is unknown. A stop is, since nothing may hold one up."""
 
 
+def is_news(entry: Entry) -> bool:
+    """Whether its commit is pushed to members and readers. Events go with the tick that follows them."""
+    return entry.kind != Kind.EVENTS or not entry.count
+
+
 class _Read(NamedTuple):
     """Either its round of heartbeats or the commit of the next entry confirms it."""
 
@@ -60,27 +66,33 @@ class Leader:
     def __init__(self, state: State, restored: bool) -> None:
         self._state = state
         self._sequencer = Sequencer(state)
+        self._door = Door(state)
         self._admission = Admission(state)
         self.ration = Ration()
         self._sluggishness = Sluggishness(state)
         self._streams: dict[str, Stream] = {}
         self._by_speed: list[Stream] = []
         self._open_streams(state.members)
-        self._hurry = False
+        self._sends_to_all = True
+        """Whether the next entries go at once to more followers than their commit needs."""
+        self._let_in_at = -math.inf
+        self._hurried_index = 0
+        """Where the last round began that a record hurried. Its sender waits for the gates' marks too."""
         self._waiting_since = state.now
         """Since when the uncommitted entries have seen no commit."""
-        self.flows_until = -math.inf
-        """Until then more events are expected, and with them appends that other things can ride on."""
         self._reads: deque[_Read] = deque()
         self._round = 0
+        """Of heartbeats. These are numbered apart from the log's rounds."""
         self._rounds_at = deque([-math.inf])
         """When each began, back to the oldest whose replies could tell the time."""
-        self._has_news = False
+        self._all_asked_at = -math.inf
+        self._announced = state.store.commit_index
+        """Every follower is sent the entries, and the news of their commit, as far as this."""
         self._handing_over_until = -math.inf
         self._heir_asked_at = -math.inf
         self._marked_at = state.now
         """When the last record or tick was appended."""
-        self._round_is_open = False
+        self._round_is_open, self._round_began = False, 0
         store = state.store
         for kind, payload in generation.opening_entries(
             state.members, state.configured, store.tail.last, restored, state.clock.time()
@@ -107,21 +119,45 @@ class Leader:
         uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
         return waited_s - uncommitted / SLOWEST_BYTES_PER_S
 
-    def append(
-        self,
-        request: int,
-        kind: Kind,
-        payload: bytes,
-        batches: Sequence[Batch],
-        basis: Basis | None,
-        is_modest: bool,
-    ) -> None:
-        write = Write(request, kind, payload, batches, basis, self._state.now, is_modest)
-        if kind == Kind.EVENTS and not self._obstacle(kind):
-            self._admission.add(write)
-            self._take_admitted()
+    def append(self, write: Write, is_hurried: bool) -> bool:
+        """Returns whether `advance` has anything new to act on."""
+        return self._door.add(write, self._haste(write, is_hurried))
+
+    def _haste(self, write: Write, is_hurried: bool) -> Haste:
+        if write.kind == Kind.EVENTS:
+            return Haste.SYNC if is_hurried else Haste.NONE
+        if write.kind.takes_positions:
+            is_hurried |= not is_routine(write.kind, write.payload)
+            if is_hurried:
+                self._hurried_index = self._state.store.tail.last.index + 1
         else:
-            self._take(write)
+            is_hurried = self._state.store.ledger.attested.confirmed < self._hurried_index
+        return Haste.ROUND if is_hurried else Haste.NONE
+
+    @property
+    def rest_s(self) -> float:
+        """How soon `advance` has something to do, if there are no more inputs."""
+        door_s = self._door.wait_s(self._round_is_open)
+        if door_s < math.inf and self._has_unasked_read():
+            return min(door_s, self._read_wait_s())
+        return door_s
+
+    def _let_in(self) -> None:
+        writes, is_last = self._door.open()
+        for write in writes:
+            if write.kind == Kind.EVENTS and not self._obstacle(write.kind):
+                self._admission.add(write)
+            else:
+                self._take_admitted()
+                self._take(write)
+        self._take_admitted()
+        if is_last and self._round_is_open:
+            self._append(Kind.TICK, b"")
+        self._let_in_at = self._state.now
+
+    @property
+    def _is_busy(self) -> bool:
+        return self._state.now - self._let_in_at < self._state.settings.lull_s
 
     def _take_admitted(self) -> None:
         for write in self._admission.admitted():
@@ -141,6 +177,8 @@ class Leader:
         store = self._state.store
         head = store.ledger.head if store.commit_index > self._opening.index else self._opening
         self._reads.append(_Read(request, head, self._round + 1, store.tail.last.index + 1))
+        if self._round_is_open and head.index >= self._round_began:
+            self._door.hurry(Haste.ROUND)
 
     def replace(self, old: str, new: Machine) -> bool:
         """Starts the replacement unless it is under way. Returns whether it is complete."""
@@ -180,8 +218,8 @@ class Leader:
     def resign(self) -> None:
         declined = Declined(f"{self._state.name} no longer leads")
         self._admission.decline_all(declined)
-        for read in self._reads:
-            self._state.requests.answer(read.request, declined)
+        for request in [one.request for one in self._door.clear()] + [one.request for one in self._reads]:
+            self._state.requests.answer(request, declined)
 
     def on_reply(self, reply: Accepted | Rejected | HeartbeatReply | Won) -> None:
         stream = self._streams.get(reply.sender)
@@ -236,15 +274,13 @@ class Leader:
     def advance(self) -> None:
         """Acts on all the inputs since the last call at once, so that they share messages."""
         state, store = self._state, self._state.store
-        flowing = state.now < self.flows_until
         if store.commit_index < store.tail.last.index:
             self._commit()
         self._take_admitted()
-        if self._round_is_open:  # No obstacle holds this up: gates answer no read inside a round.
-            self._append(Kind.TICK, b"")
-        awaited = self._reads[-1].head.index if self._reads else 0
-        self._replicate(flowing, awaited)
-        self._send_heartbeats(flowing)
+        if not self._door.wait_s(self._round_is_open):
+            self._let_in()
+        self._replicate()
+        self._send_heartbeats()
         if self._reads and store.commit_index >= self._opening.index:
             confirmed = self._reached(self._round, _ROUND)
             while self._reads and (
@@ -263,27 +299,23 @@ class Leader:
             self._admission.committed(committed)
             self._sluggishness.committed(committed, self._sequencer.times()[1])
             self._waiting_since = state.answered_at = state.now
-            # Readers act on records and ticks. News of mere events can always ride on the next append.
-            self._has_news |= any(entry.kind != Kind.EVENTS for entry in committed)
+            if any(map(is_news, reversed(committed))):
+                self._announced = index
 
-    def _replicate(self, flowing: bool, awaited: int) -> None:
-        """Entries go at once only to the quickest followers that make a majority. The rest get them in
-        batches, already committed, and so need not sync each. A reader is about to look for `awaited`."""
+    def _replicate(self) -> None:
+        """Entries go at once only to the quickest followers that make a majority. The rest get each round
+        once it has committed, and so need not sync each."""
         state, settings = self._state, self._state.settings
         commit, last = state.store.commit_index, state.store.tail.last.index
         late = commit < last and state.now - self._waiting_since > settings.hedge_s
-        everyone, self._hurry = self._hurry or late, False
+        everyone, self._sends_to_all = self._sends_to_all or late, False
         self._by_speed.sort(key=_DURABLE, reverse=True)
         quickest = self._by_speed[: state.members.majority - 1]
-        news = self._has_news and not flowing
         needs_reserves = self._needs_reserves()
         for stream in self._streams.values():
             if stream.short_of_room and not needs_reserves:
                 continue
-            if everyone or stream in quickest:
-                stream.pump(last)
-            elif news or stream.sent < awaited or state.now - stream.sent_at >= settings.unhurried_s:
-                stream.pump(commit)
+            stream.pump(last if everyone or stream in quickest else self._announced)
 
     def _open_streams(self, members: Members) -> None:
         state = self._state
@@ -334,33 +366,48 @@ class Leader:
         state = self._state
         if state.store.commit_index == state.store.tail.last.index:
             self._waiting_since = state.now
-        if kind == Kind.EVENTS:
-            self.flows_until = state.now + state.settings.lull_s
-        else:
-            if kind.takes_positions:
-                self._marked_at = state.now
-            self._hurry |= state.now >= self.flows_until
+        if kind != Kind.EVENTS and kind.takes_positions:
+            self._marked_at = state.now
         entry, verdicts = self._sequencer.append(kind, payload, batches)
-        if entry.count:
-            self._round_is_open = not ends_round(entry)
+        is_order = ends_round(entry) and kind != Kind.TICK
+        self._sends_to_all |= is_order or not self._is_busy
+        if ends_round(entry):
+            self._round_is_open = False
+        elif entry.count and not self._round_is_open:
+            self._round_is_open, self._round_began = True, entry.index
         return entry, verdicts
 
-    def _send_heartbeats(self, flowing: bool) -> None:
+    def _has_unasked_read(self) -> bool:
+        """Whether a read waits that no heartbeat or entry on its way can confirm."""
+        read, last = self._reads[-1] if self._reads else None, self._state.store.tail.last.index
+        return read is not None and read.round > self._round and read.next_index > last
+
+    def _read_wait_s(self) -> float:
+        """While writes wait, their commit will confirm reads, so heartbeats for reads are kept apart."""
+        state = self._state
+        since_s = state.now - self._rounds_at[-1]
+        wait_s = state.settings.read_gap_s - since_s
+        return wait_s if self._door.waiting and since_s >= 0 and wait_s > EARLY_S else 0.0
+
+    def _send_heartbeats(self) -> None:
         """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
-        state, store, commit = self._state, self._state.store, self._state.store.commit_index
-        read = self._reads[-1] if self._reads else None
-        wanted = read is not None and read.round > self._round and read.next_index > store.tail.last.index
-        gap_s = state.settings.flowing_heartbeat_s if flowing else state.settings.heartbeat_s
-        if wanted or state.now - self._rounds_at[-1] >= gap_s:
+        state, settings = self._state, self._state.settings
+        gap_s = settings.busy_heartbeat_s if self._is_busy else settings.heartbeat_s
+        is_for_read = self._has_unasked_read() and not self._read_wait_s()
+        is_for_all = state.now - self._all_asked_at >= gap_s or (is_for_read and not self._door.waiting)
+        asked: Collection[Stream] = ()
+        if is_for_all:
+            asked, self._all_asked_at = self._streams.values(), state.now
+        elif is_for_read:
+            asked = self._by_speed[: state.members.majority - 1]
+        if is_for_all or is_for_read:
             self._round += 1
             self._rounds_at.append(state.now)
             while state.now - self._rounds_at[0] > READING_LASTS_S:
                 self._rounds_at.popleft()
-        elif flowing or not self._has_news:
-            return
-        self._has_news = False
-        for name, stream in self._streams.items():
-            state.send(name, Heartbeat(state.name, state.term, commit, self._round, stream.answers))
+        for stream in self._streams.values():
+            if stream in asked or stream.told_commit < self._announced:
+                stream.send_heartbeat(self._round)
 
     def _heirs(self) -> list[str]:
         """While the reserves are needed, only a member that could do without them is any better."""

@@ -20,11 +20,12 @@ from galewatch.log.entries import Batch, Entry, Kind, LogStatus
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.messages import LogEnd, Message
+from galewatch.log.raft.admission import Write
 from galewatch.log.raft.census import Census
 from galewatch.log.raft.election import Election
 from galewatch.log.raft.follower import Follower, Relay
 from galewatch.log.raft.health import Health, describe
-from galewatch.log.raft.leader import Leader
+from galewatch.log.raft.leader import Leader, is_news
 from galewatch.log.raft.link_race import Race
 from galewatch.log.raft.rejoin import Rejoin
 from galewatch.log.raft.state import Clock, State
@@ -45,6 +46,8 @@ class Work(NamedTuple):
     """Run it, then call `job_done`."""
     chore: Chore | None
     """Call it, then pass what it returns to `chore_done`."""
+    rest_s: float
+    """Unless other inputs come first, call `wake` after this time, which may be infinite."""
 
 
 class Member:
@@ -76,11 +79,6 @@ class Member:
     @property
     def leads(self) -> bool:
         return isinstance(self._role, Leader)
-
-    @property
-    def flows_until(self) -> float:
-        """Until then it leads a flow of events, whose next round can carry other requests too."""
-        return self._role.flows_until if isinstance(self._role, Leader) else -math.inf
 
     @property
     def commit_overdue_s(self) -> float:
@@ -117,6 +115,17 @@ class Member:
         entries = self.store.tail.read(span, self.store.commit_index)
         return self.store.shelf.starting(span) if entries is None else entries
 
+    def has_news(self, span: Span) -> bool:
+        """Whether `read` is worth a reader's while. One that follows the log has no use for the first events
+        of a round until the rest has come, unless they are as much as it asked for."""
+        tail, commit = self.store.tail, self.store.commit_index
+        if span.count is not None or span.start <= tail.base_index:
+            return self.read(span) != []
+        if span.start > commit:
+            return False
+        ready = tail.take(span.start - 1, commit, span.max_bytes)
+        return ready[-1].index < commit or any(map(is_news, reversed(ready)))
+
     def append(
         self,
         request: int,
@@ -125,10 +134,13 @@ class Member:
         batches: Sequence[Batch] = (),
         basis: Basis | None = None,
         is_modest: bool = False,
-    ) -> None:
+        is_hurried: bool = False,
+    ) -> bool:
+        """Returns False if it only joins others that wait for a round, so that there is no work to take."""
         check_append(kind, payload, batches)
-        if leader := self._leader_for(request):
-            leader.append(request, kind, payload, batches, basis, is_modest)
+        leader = self._leader_for(request)
+        write = Write(request, kind, payload, batches, basis, self.state.now, is_modest)
+        return leader is None or leader.append(write, is_hurried)
 
     def book(
         self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None
@@ -190,6 +202,10 @@ class Member:
         self._tick_due_at = state.now + rest_s
         return rest_s
 
+    def wake(self) -> None:
+        """The time that the last work allowed for rest has passed."""
+        self._read_clock()
+
     def receive(self, message: Message) -> None:
         self._read_clock()
         match message:
@@ -234,12 +250,13 @@ class Member:
         self._upkeep.discard(segment, reason)
 
     def take_work(self) -> Work:
-        state = self.state
+        state, rest_s = self.state, math.inf
         if isinstance(self._role, Leader):
             self._role.advance()
+            rest_s = self._role.rest_s
         self._relay.advance()
         job, chore = self.store.take_job(state.now), self._upkeep.take_chore()
-        return Work(state.take_messages(), state.requests.take_answers(), job, chore)
+        return Work(state.take_messages(), state.requests.take_answers(), job, chore, rest_s)
 
     def _on_inquiry(self, inquiry: messages.Inquiry) -> messages.Report:
         if self._rejoin.starts.witness(inquiry.incarnation) and isinstance(self._role, Leader):

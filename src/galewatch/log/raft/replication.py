@@ -7,7 +7,7 @@ follower that has no room for the entries that the snapshot sums up.
 
 import math
 
-from galewatch.log.messages import Accepted, Append, Install, Rejected
+from galewatch.log.messages import Accepted, Append, Heartbeat, Install, Rejected
 from galewatch.log.raft.state import State
 
 
@@ -18,6 +18,7 @@ class Stream:
         self.round = 0
         self.heard_at = state.now
         self.sent_at = -math.inf
+        self.told_commit = 0
         self.stalled = False
         self.slow_disk = False
         self.fit = False
@@ -50,6 +51,11 @@ class Stream:
             self._send(through)
         if self.durable < through and state.now - self.sent_at >= settings.resend_s:
             self._send(through=self.sent)  # An empty append finds out whether anything was lost.
+
+    def send_heartbeat(self, number: int) -> None:
+        state = self._state
+        self.told_commit = state.store.commit_index
+        state.send(self._to, Heartbeat(state.name, state.term, self.told_commit, number, self.answers))
 
     def on_accepted(self, accepted: Accepted) -> None:
         self.durable = max(self.durable, accepted.durable)
@@ -89,4 +95,4 @@ class Stream:
             Append(state.name, state.term, tail.end_at(self.sent), entries, state.store.commit_index),
         )
         self.sent += len(entries)
-        self.sent_at = state.now
+        self.sent_at, self.told_commit = state.now, state.store.commit_index

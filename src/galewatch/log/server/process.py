@@ -6,6 +6,7 @@ import fcntl
 import gc
 import itertools
 import logging
+import math
 import os
 import random
 import signal
@@ -31,7 +32,6 @@ from galewatch.log.raft.upkeep import Outcome
 from galewatch.log.requests import Answer, Declined, Unknown
 from galewatch.log.segment import Segment, Span
 from galewatch.log.server.bad_sectors import despite_bad_sectors
-from galewatch.log.server.batching import Door
 from galewatch.log.server.history import History
 from galewatch.log.server.start_check import StartCheck
 from galewatch.log.server.thread import DiskThread
@@ -47,6 +47,7 @@ _HAND_OVER_PATIENCE_S = 1.5
 _INTRODUCTION_S = 1.0
 _PEER_READ_S = 1.5
 _HOLDINGS_S = 0.5
+_TIMER_STEP_S = 0.001
 _LANES = {
     messages.Append: "entries",
     messages.Install: "entries",
@@ -98,7 +99,8 @@ class _Process:
         self._links: dict[tuple[str, str], Link] = {}
         self._bulky: deque[tuple[str, messages.Message]] = deque()
         self._introduced: dict[str, Machine] = {}
-        self._door = Door(settings)
+        self._alarm: asyncio.TimerHandle | None = None
+        self._alarm_at = math.inf
         self._numbers = itertools.count()
         self._callers: dict[int, _Caller] = {}
         self._stirred = False
@@ -185,6 +187,16 @@ class _Process:
         if self._commit_index != member.store.commit_index:
             self._commit_index = member.store.commit_index
             self._commits.ring()
+        if (wake_at := member.state.now + work.rest_s) < self._alarm_at - _TIMER_STEP_S:
+            if self._alarm is not None:
+                self._alarm.cancel()
+            wait_s = max(wake_at - time.monotonic(), _TIMER_STEP_S)
+            self._alarm, self._alarm_at = self._loop.call_later(wait_s, self._guarded, self._wake), wake_at
+
+    def _wake(self) -> None:
+        self._alarm, self._alarm_at = None, math.inf
+        self._member.wake()
+        self._work()
 
     def _send_bulky(self) -> None:
         """Copying one huge entry for every follower could take longer than they wait for a heartbeat."""
@@ -300,28 +312,22 @@ class _Process:
             check_append(request.kind, request.payload, request.batches)
         number, reply = next(self._numbers), self._loop.create_future()
         self._callers[number] = _Caller(reply, self._loop.time(), isinstance(request, api.ListMembers))
-        if not isinstance(request, api.Write):
-            self._door.read(partial(self._guarded, self._let_read, number), member.flows_until)
-        elif request.kind == Kind.EVENTS:
-            self._door.write(partial(self._guarded, self._let_write, number, request))
+        if isinstance(request, api.Write):
+            self._write(number, request)
         else:
-            self._door.write(partial(self._guarded, self._let_write, number, request), member.flows_until)
+            member.barrier(number)
+            self._stir()
         return reply
 
-    def _let_write(self, number: int, write: api.Write) -> None:
+    def _write(self, number: int, write: api.Write) -> None:
         member = self._member
         if member.leads and (declined := self._start_check.objection(write)):
             self._reply(number, declined)
-            return
-        member.append(number, write.kind, write.payload, write.batches, write.basis, write.is_modest)
-        self._stir()
+        elif member.append(number, *msgspec.structs.astuple(write)):
+            self._stir()
 
     def _propose_archive(self, change: bytes) -> None:
-        self._let_write(next(self._numbers), api.Write(Kind.ARCHIVE, change, []))
-
-    def _let_read(self, number: int) -> None:
-        self._member.barrier(number)
-        self._stir()
+        self._write(next(self._numbers), api.Write(Kind.ARCHIVE, change, []))
 
     def _reply(self, number: int, answer: Answer) -> None:
         caller, member = self._callers.pop(number, None), self._member
@@ -356,10 +362,9 @@ class _Process:
         member, span = self._member, read.span
         if span.start < 1 or (span.count is not None and span.count < 1):
             raise InvalidInput("indexes and positions start at 1, and a count must be at least 1")
+        if read.wait_s and member.state.keeping_up:
+            await self._commits.wait(partial(member.has_news, span), read.wait_s)
         found = member.read(span)
-        if found == [] and member.state.keeping_up:
-            await self._commits.wait(lambda: member.read(span) != [], read.wait_s)
-            found = member.read(span)
         if found is None:
             raise Unavailable(
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"

@@ -1,0 +1,83 @@
+"""When writes are let in to the log, and when a round ends.
+
+A sync, its messages and every gate's pass cost much the same however little they carry. So writes wait here
+and go in together, once a round, in the order that they came.
+
+- A quiet cluster saves the rounds that it does not use, so a short chain of writes waits for none.
+- An order, or a record whose sender can do nothing until it is answered, starts a round at once.
+- Events from such a sender, or enough bytes to fill a message, are let in at once. Their round still ends at
+  its usual time, because their senders wait only for the sync.
+"""
+
+import enum
+import math
+
+from galewatch.log.raft.admission import Write
+from galewatch.log.raft.state import State
+
+EARLY_S = 0.001
+"""A driver's timer may be this early."""
+
+
+class Haste(enum.IntEnum):
+    NONE = 0
+    SYNC = 1
+    ROUND = 2
+
+
+class _Turns:
+    """One every `gap_s` on average, and a few saved ones at any time."""
+
+    def __init__(self, state: State, gap_s: float) -> None:
+        self._state, self._gap_s = state, gap_s
+        self._next_at = -math.inf
+
+    @property
+    def wait_s(self) -> float:
+        now = self._state.now
+        self._next_at = min(self._next_at, now + self._gap_s)  # A faulty clock may have leapt back.
+        return self._next_at - now if self._next_at - now > EARLY_S else 0.0
+
+    def take(self) -> None:
+        saved_since = self._state.now - self._state.settings.rounds_saved_max * self._gap_s
+        self._next_at = max(self._next_at, saved_since) + self._gap_s
+
+
+class Door:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._rounds = _Turns(state, state.settings.round_s)
+        self._hurried = _Turns(state, state.settings.hurried_gap_s)
+        self.waiting: list[Write] = []
+        self._bytes = 0
+        self._haste = Haste.NONE
+
+    def add(self, write: Write, haste: Haste) -> bool:
+        """Returns whether that may have changed when the door opens."""
+        self.waiting.append(write)
+        self._bytes += len(write.payload)
+        is_full = self._bytes >= self._state.settings.message_bytes
+        return self.hurry(max(haste, Haste.SYNC) if is_full else haste) or len(self.waiting) == 1
+
+    def hurry(self, haste: Haste) -> bool:
+        before, self._haste = self._haste, max(self._haste, haste)
+        return self._haste != before
+
+    def wait_s(self, round_is_open: bool) -> float:
+        """Until it next opens, if nothing more comes."""
+        if self._haste:
+            return min(self._rounds.wait_s, self._hurried.wait_s)
+        return self._rounds.wait_s if self.waiting or round_is_open else math.inf
+
+    def open(self) -> tuple[list[Write], bool]:
+        """Returns the writes, and whether the round ends after them."""
+        ends_round = self._haste is Haste.ROUND or not self._rounds.wait_s
+        if self._rounds.wait_s:
+            self._hurried.take()
+        if ends_round:
+            self._rounds.take()
+        return self.clear(), ends_round
+
+    def clear(self) -> list[Write]:
+        writes, self.waiting, self._bytes, self._haste = self.waiting, [], 0, Haste.NONE
+        return writes
