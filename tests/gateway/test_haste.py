@@ -1,29 +1,57 @@
-"""Which changes are hurried, and which ride on what happens anyway."""
+"""Which requests are hurried, and which wait for the log's next round."""
 
+import random
 from types import SimpleNamespace
 
 import pytest
 
-from galewatch.gateway.intake.haste import Haste
+from galewatch.gateway.intake.haste import SENDERS_MAX, Haste
+
+ROUND_S, SYNC_S = 0.025, 0.003
 
 
-@pytest.mark.parametrize(("pause_s", "hurried"), [(0.001, True), (0.05, False), (2, True)])
-def test_only_a_steady_stream_that_awaits_no_answers_is_left_to_wait(pause_s, hurried):
-    clock = SimpleNamespace(now=0.0)
-    haste, verdicts = Haste(lambda: clock.now), []
-    for _ in range(4):
-        with haste.change() as is_hurried:
-            verdicts.append(is_hurried)
-            clock.now += 0.03
-        clock.now += pause_s
-    assert verdicts == [True, hurried, hurried, hurried]
-
-
-def test_changes_that_overlap_wait_however_long_that_goes_on():
+def sending():
+    """Returns a clock, a `Haste`, and a way to send one request and wait for its answer."""
     clock = SimpleNamespace(now=0.0)
     haste = Haste(lambda: clock.now)
-    with haste.change():
-        for _ in range(3):
-            with haste.change() as is_hurried:
-                assert not is_hurried
-                clock.now += 1
+
+    def send(sender="a"):
+        with haste.request(sender) as is_hurried:
+            clock.now += SYNC_S + (0 if is_hurried else -clock.now % ROUND_S)
+        return is_hurried
+
+    return clock, haste, send
+
+
+@pytest.mark.parametrize(("pause_s", "hurried"), [(0.001, 98), (0.05, 0)])
+def test_a_sender_is_hurried_if_it_sends_as_soon_as_it_is_answered(pause_s, hurried):
+    clock, haste, send = sending()
+    count = 0
+    with haste.request("another, whose request is slow"):
+        for _ in range(100):
+            count += send()
+            clock.now += pause_s
+    assert count == hurried
+
+
+@pytest.mark.parametrize("phase_ms", range(25))
+def test_a_sender_that_keeps_its_own_time_is_seldom_hurried_however_that_falls_in_the_round(phase_ms):
+    clock, _, send = sending()
+    count, rng = 0, random.Random(phase_ms)
+    for number in range(1000):
+        clock.now = max(clock.now, number * ROUND_S + (phase_ms + rng.random()) / 1000)
+        count += send()
+    assert count < 120
+
+
+def test_requests_that_overlap_wait_however_long_that_goes_on():
+    _, haste, send = sending()
+    with haste.request("a"):
+        assert not any(send() for _ in range(10))
+
+
+def test_only_the_latest_senders_are_remembered():
+    _, haste, send = sending()
+    for sender in range(SENDERS_MAX + 10):
+        send(sender)
+    assert len(haste._senders) == SENDERS_MAX

@@ -76,7 +76,7 @@ class StuckGates:
         self.log = SimpleNamespace(append=self._append, book=self._book)
         self.gates = SimpleNamespace(await_majority=self._wait, ask_any=self._wait)
 
-    async def _append(self, kind, payload, batches, resend, basis, is_modest):
+    async def _append(self, kind, payload, batches, resend, basis, is_modest, is_hurried):
         return Appended(1, [Stored(1, batch.count) for batch in batches])
 
     async def _book(self, work_s, is_spent=False, key=None):
@@ -166,7 +166,7 @@ def test_bulky_requests_that_the_leader_holds_back_keep_nobody_else_waiting(one_
     async def scene():
         backend, appended = StuckGates(), []
 
-        async def append(kind, payload, batches, resend, basis, is_modest):
+        async def append(kind, payload, batches, resend, basis, is_modest, is_hurried):
             appended.extend(batch.seq for batch in batches if batch.producer == "bulky")
             if any(batch.count == 2 for batch in batches):
                 await backend.let_go.wait()
@@ -195,7 +195,7 @@ def test_the_leader_is_told_which_frames_are_of_modest_senders(one_period):
     async def scene():
         backend, flags = StuckGates(), []
 
-        async def append(kind, payload, batches, resend, basis, is_modest):
+        async def append(kind, payload, batches, resend, basis, is_modest, is_hurried):
             flags.append(is_modest)
             return Appended(1, [Stored(1, batch.count) for batch in batches])
 

@@ -83,11 +83,6 @@ class Scene(Rig):
             self.wait(0.01)
 
 
-@pytest.fixture(autouse=True)
-def no_lingering(monkeypatch):
-    monkeypatch.setattr("galewatch.log.passes.LINGER_S", 0)
-
-
 def rows(runs):
     return [
         (*row, run.versions.get(row[0]))

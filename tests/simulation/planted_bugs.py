@@ -54,9 +54,7 @@ BUGS = [
         "log",
         "a round stayed open",
         "log/raft/leader.py",
-        {
-            "if is_last and self._round_is_open": "if is_last and not self._obstacle(Kind.TICK) and self._round_is_open"
-        },
+        {"if is_last and": "if is_last and not self._obstacle(Kind.TICK) and"},
     ),
     Bug(
         "acknowledge before fsync",

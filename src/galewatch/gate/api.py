@@ -207,8 +207,6 @@ class Lookup(msgspec.Struct, frozen=True):
     index: int
     number: int
     """The position of an operator's record."""
-    hurry: bool = True
-    """If not, the answer may wait for the gate's next pass."""
 
 
 class ActionLookup(msgspec.Struct, frozen=True):

@@ -46,9 +46,15 @@ class GateClient:
         self._watches: dict[str, asyncio.Task[None]] = {}
 
     async def append(
-        self, record: records.Record, *, resend: bool = True, basis: Basis | None = None
+        self,
+        record: records.Record,
+        *,
+        resend: bool = True,
+        basis: Basis | None = None,
+        is_hurried: bool = False,
     ) -> Appended:
-        return await self._log.append(Kind.RECORD, records.pack_record(record), resend=resend, basis=basis)
+        payload = records.pack_record(record)
+        return await self._log.append(Kind.RECORD, payload, resend=resend, basis=basis, is_hurried=is_hurried)
 
     async def order(
         self,
@@ -56,17 +62,15 @@ class GateClient:
         *,
         resend: bool = False,
         patience_s: float = 2,
-        hurry: bool = True,
+        is_hurried: bool = False,
         basis: Basis | None = None,
     ) -> Answer:
         """Logs an operator's record, and returns the gate's answer to it."""
-        appended = await self.append(order, resend=resend, basis=basis)
+        appended = await self.append(order, resend=resend, basis=basis, is_hurried=is_hurried)
         (stored,) = appended.verdicts
         assert isinstance(stored, Stored)
-        lookup, deadline = (
-            api.Lookup(appended.index, stored.first, hurry),
-            asyncio.get_running_loop().time() + patience_s,
-        )
+        lookup = api.Lookup(appended.index, stored.first)
+        deadline = asyncio.get_running_loop().time() + patience_s
         answer = None
         while answer is None and asyncio.get_running_loop().time() < deadline:
             with contextlib.suppress(Unavailable):

@@ -2,7 +2,6 @@
 
 import asyncio
 import ssl
-import time
 
 from aiohttp import web
 
@@ -28,7 +27,6 @@ from galewatch.gateway.http import bodies, connections
 from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.http.transfers import Room, Transfers
-from galewatch.gateway.intake.haste import Haste
 from galewatch.gateway.intake.intake import Intake
 
 ROUTES = [
@@ -67,7 +65,6 @@ async def serve(site: Site) -> None:
     intake = app[INTAKE] = Intake(backend)
     app[metrics.METERS], app[configuration.ONE_INVENTORY] = metrics.Meters(), asyncio.Lock()
     app[configuration.WAITING] = Room(configuration.WAITING_BYTES_MAX, "patches and policies")
-    app[configuration.HASTE] = Haste(time.monotonic)
     app[neighbours.SESSION] = neighbours.session(site)
     for routes in ROUTES:
         app.add_routes(routes)

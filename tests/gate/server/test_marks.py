@@ -13,6 +13,7 @@ from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
+from galewatch.log.ledger.orders import FORMAT
 from galewatch.log.ledger.rounds import ends_round
 
 
@@ -49,14 +50,14 @@ class ToyGate:
         self.clock, self.digest, self.outcome = SimpleNamespace(index=0), "", "folded"
 
     has_waiting, round_index = False, property(lambda gate: gate.clock.index)
-    ends_round = staticmethod(ends_round)
+    ends_round, is_awaited = staticmethod(ends_round), True
 
     def apply(self, entries, samples=None):
         output = Output()
         for one in entries:
             if one.kind is Kind.RECORD:
                 self.digest += self.outcome
-                output.steps.append(Step(one.index, self.digest, b"", True))
+                output.steps.append(Step(one.index, self.digest, b"", self.is_awaited))
             self.clock.index = one.index
         return output
 
@@ -381,6 +382,18 @@ def test_marks_under_other_rules_than_the_logs_count_for_nothing():
     log = fenced()
     log.say(*offers(seal(6, rules=6, hands_over=True), "abc"))
     assert log.say(mark("d", 9, epoch=1), mark("e", 9, epoch=1)).confirmed == 6
+
+
+@pytest.mark.parametrize(("kind", "is_marked"), [("change", True), ("report", False)])
+def test_a_gate_marks_a_patch_without_being_asked_for_its_answer(kind, is_marked):
+    log = Log()
+    log.append(Kind.RECORD, FORMAT + msgspec.msgpack.encode({"type": kind}))
+    log.tick(1)
+    fold = start("a", log)
+    fold.gate.is_awaited = False
+    for one in fold.read(log.entries):
+        fold.apply(one)
+    assert bool(fold.confirmer.mark()) == is_marked
 
 
 def test_the_first_marks_say_under_which_rules_a_log_began():

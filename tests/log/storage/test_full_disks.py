@@ -5,7 +5,7 @@ import pytest
 from galewatch.log.entries import Batch, Kind
 from galewatch.log.requests import Declined
 from galewatch.log.storage.reserve import RESERVE
-from tests.log.stage import Stage, records
+from tests.log.stage import Stage, machine, records
 
 
 def fill(stage, *names):
@@ -89,6 +89,20 @@ def test_a_leader_that_reaches_too_few_with_room_gives_way_to_a_member_that_reac
     leader, *_, d, e = cast = stage.cast
     stage.partition([leader], [d, e])
     fill(stage, cast[full])
+    stage.until(lambda: stage.leader not in (leader, None))
+    stage.run(1)
+    stage.write()
+
+
+def test_a_new_member_takes_over_with_the_room_of_two_that_have_not_heard_of_it():
+    stage = Stage.running()
+    leader, old, full, *asleep = stage.cast
+    stage.start("f")
+    stage.partition(asleep, [leader, old, full, "f"])
+    stage.until(lambda: stage.members[leader].replace(old, machine("f")) is True, 30)
+    stage.kill(old)
+    fill(stage, full)
+    stage.partition(asleep, [leader, full])
     stage.until(lambda: stage.leader not in (leader, None))
     stage.run(1)
     stage.write()

@@ -16,6 +16,7 @@ from galewatch.gate.output import Output
 from galewatch.gate.server.confirmer import Confirmer, Restart
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Seal
+from galewatch.log.ledger.orders import type_of
 from galewatch.policy.world import World
 
 SEAL_EVERY_S = 10.0
@@ -86,6 +87,7 @@ class Fold:
         self.read_index, self._period = gate.clock.index, period
         self._sealed_period, self._unsealed_work = period, 0
         self._set_aside = frozenset(attested.set_aside)
+        self._has_patch = False
         self._unreleased: deque[int] = deque()
         """The index at which each decision was made, for those that were held when last asked."""
 
@@ -150,6 +152,11 @@ class Fold:
                 made_at = next(later)
             self._unreleased.append(made_at.index)
         self.confirmer.folded(gate.round_index, output.steps)
+        # A patch's answer waits for marks. Only one gate is asked for it, and it may not be one that marks.
+        self._has_patch |= any(type_of(entry) == b"change" for entry in entries)
+        if self._has_patch and not gate.has_waiting:
+            self._has_patch = False
+            self.confirmer.ask_for(gate.round_index)
         if output.ordered or output.paged:
             self.confirmer.hold()
         return output

@@ -32,11 +32,10 @@ ROUND_GAP_S = 0.002
 UNPACKED_EVENTS_MAX = 1_000_000
 """The gate applies no more until so many have been packed for the feeds."""
 FORETELLING_S, SENDING_S = 0.25, 0.03
-MARK_GAP_S = 0.025
-"""From one of a gate's marks to its next. Output after a quiet spell is marked at once."""
-RESERVE_AFTER_S = 0.06
-"""How long a gate leaves some output to the two that marked last. It allows for their pause between reads of
-the log, and for a commit."""
+RESERVE_AFTER_S = 0.08
+"""How long a gate leaves some output to the two that marked last. Their marks may take two rounds."""
+UNREAD_S = 0.03
+"""If the entries show nothing of a mark in this time, the gate may have a backlog, and asks the ledger."""
 
 
 async def attest(log: LogClient, statement: Attestation) -> int:
@@ -54,17 +53,12 @@ class Follower:
         self.sound = True
         """False from the moment at which the gate's state may be wrong."""
         self._sealer = Sealer(fold, files, repair, self.bell, self._attest)
-        self._demand, self._demanded = Bell(), 0
         self._backlog = asyncio.Queue[tuple[Pass, asyncio.Future[Samples | None] | None]](2)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for job in self._read, self._keep_applying, self._keep_feeding, self._mark, self._sealer.run:
                 tasks.create_task(job())
-
-    def hurry_to(self, index: int) -> None:
-        self._demanded = max(self._demanded, index)
-        self._demand.ring()
 
     async def _read(self) -> NoReturn:
         fold = self.fold
@@ -78,12 +72,6 @@ class Follower:
                 alone = fold.is_alone(one.entries[0].index)
                 unpack = partial(_samples_or_none, one.entries)
                 await self._backlog.put((one, None if alone else passes.begin(unpack, _count(one.entries))))
-            if passes.reached_the_tail(entries):
-                await (asyncio.sleep(passes.LINGER_S) if passes.is_long(_count(entries)) else self._linger())
-
-    async def _linger(self) -> None:
-        """Unless a request is waiting."""
-        await self._demand.wait(lambda: self._demanded > self.fold.read_index, passes.LINGER_S)
 
     async def _keep_applying(self) -> NoReturn:
         while True:
@@ -141,30 +129,35 @@ class Follower:
             await asyncio.sleep(ROUND_GAP_S * len(feeds))
 
     async def _mark(self) -> NoReturn:
-        loop, confirmer = asyncio.get_running_loop(), self.fold.confirmer
+        """One mark is on its way at a time, so a gate writes at most one a round."""
+        confirmer = self.fold.confirmer
         while True:
             await self.bell.wait(lambda: confirmer.wanted, api.WAIT_S)
-            wanted = confirmer.wanted
-            if confirmer.is_reserve:
-                await self._await_confirmation(wanted, RESERVE_AFTER_S)
-            if wanted > confirmer.attested.confirmed:
-                began = loop.time()
-                if mark := confirmer.mark():
-                    with contextlib.suppress(Unavailable):
-                        await self._attest(mark)
-                await self._await_confirmation(wanted, MARK_GAP_S)
-                await asyncio.sleep(began + MARK_GAP_S - loop.time())
+            if wanted := confirmer.wanted:
+                with contextlib.suppress(Unavailable):
+                    await self._mark_through(wanted)
+                    continue
+                await asyncio.sleep(UNREAD_S)
 
-    async def _await_confirmation(self, index: int, timeout_s: float) -> None:
-        """Looks in the ledger half way and at the end, unless the entries that are read show it first."""
-        for _ in range(2):
-            if await self.bell.wait(lambda: self.fold.attested.confirmed >= index, timeout_s / 2):
-                return
-            with contextlib.suppress(Unavailable):
-                await self._consult_ledger(0)
+    async def _mark_through(self, wanted: int) -> None:
+        confirmer = self.fold.confirmer
+        if confirmer.is_reserve:
+            await self._await_marks(lambda: confirmer.attested.confirmed >= wanted, RESERVE_AFTER_S)
+        if wanted <= confirmer.attested.confirmed:
+            return
+        if mark := confirmer.mark():
+            await self._attest(mark)
+        else:
+            standing = confirmer.wanted
+            await self._await_marks(lambda: confirmer.wanted != standing, UNREAD_S)
 
     async def _attest(self, statement: Attestation) -> None:
-        await self._consult_ledger(await attest(self._log, statement))
+        index = await attest(self._log, statement)
+        await self._await_marks(lambda: self.fold.attested.index >= index, UNREAD_S, index)
+
+    async def _await_marks(self, condition: Callable[[], bool], timeout_s: float, min_index: int = 0) -> None:
+        if not await self.bell.wait(condition, timeout_s):
+            await self._consult_ledger(min_index)
 
     async def _consult_ledger(self, min_index: int) -> None:
         self.fold.confirmer.learn(await self._log.attested(min_index))

@@ -175,7 +175,6 @@ class GateProcess:
     async def _answer_once_current(self, follower: Follower, head: int) -> None:
         """By then it is past the start of its epoch, so a caller from an earlier epoch is told everything."""
         gate = follower.fold.gate
-        follower.hurry_to(head)
         while not await follower.bell.wait(lambda: gate.clock.index >= head, api.WAIT_S):
             pass
         self._queries = Queries(self._name, follower, Reader(follower.fold.history, self._repair))

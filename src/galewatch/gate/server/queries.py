@@ -22,7 +22,6 @@ from galewatch.gate.retractions import series_about
 from galewatch.gate.server.dispatch import Dispatcher
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
-from galewatch.log import passes
 from galewatch.wire.rpc import Method
 
 
@@ -59,7 +58,6 @@ class Queries:
         return came_true
 
     async def _reach(self, index: int) -> None:
-        self._follower.hurry_to(index)
         if not await self._wait(lambda: self._gate.clock.index >= index):
             raise Unavailable(f"{self._name}'s {api.BEHIND}")
 
@@ -115,7 +113,6 @@ class Queries:
 
     async def _work(self, wanted: work.WorkWanted) -> work.Work:
         await self._reach(wanted.after)
-        self._follower.hurry_to(wanted.through)
         await self._wait(
             lambda: (
                 self._dispatcher.newest_index > wanted.after or 0 < wanted.through <= self._gate.clock.index
@@ -168,8 +165,6 @@ class Queries:
         return answer
 
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
-        if not lookup.hurry:
-            await self._wait(lambda: self._gate.clock.index >= lookup.index, passes.LINGER_S)
         await self._reach(lookup.index)
         if lookup.index in self._fold.attested.set_aside:
             cause = "the gates failed on this order, so it was set aside and all actions were stopped"

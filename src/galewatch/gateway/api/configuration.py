@@ -34,6 +34,7 @@ from galewatch.gateway.backend.backend import SLOW_S, Backend
 from galewatch.gateway.backend.settings import check_kinds
 from galewatch.gateway.http.http import (
     BACKEND,
+    INTAKE,
     authorize,
     authorize_for_now,
     check_tokens,
@@ -45,7 +46,6 @@ from galewatch.gateway.http.http import (
     takes_turns,
 )
 from galewatch.gateway.http.transfers import Room
-from galewatch.gateway.intake.haste import Haste
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.policy.inventory import (
     INVENTORY_BYTES_MAX,
@@ -71,7 +71,6 @@ ONE_INVENTORY = web.AppKey("one_inventory", asyncio.Lock)
 """Each can take a few hundred megabytes while it is parsed."""
 WAITING = web.AppKey("waiting", Room)
 """For the bodies of patches and policies, until they are answered."""
-HASTE = web.AppKey("haste", Haste)
 
 routes = web.RouteTableDef()
 
@@ -204,12 +203,12 @@ async def _order_change(
 ) -> Answer:
     authorize(request, "operate")  # Again, by the copy that the basis speaks of.
     backend, resend = request.app[BACKEND], bool(change.producer or change.key)
-    with request.app[HASTE].change() as hurry:
+    with request.app[INTAKE].haste.request((change.author, request.remote, change.producer)) as is_hurried:
         return await backend.order(
             refused(change, fault) if fault else change,
             resend=resend,
             patience_s=patience_s,
-            hurry=hurry,
+            is_hurried=is_hurried,
             basis=backend.tokens.basis,
         )
 

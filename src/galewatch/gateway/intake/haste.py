@@ -1,34 +1,52 @@
-"""Which changes of the inventory are hurried through the gate.
+"""Tells which senders wait for each answer before they send again.
 
-A pass of the gate, and the replicas' wake-up after it, cost more than a change does. So a steady stream of
-changes waits for the passes that happen anyway, which adds at most 25 ms to each answer.
+Writes wait for the log's next round, which would hold such a sender to 40 requests a second. So its requests
+are hurried. That costs a sync each, so a sender that only happens to be prompt must not pass for one.
 """
 
 import contextlib
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
+from dataclasses import dataclass
 
-AT_ONCE_S = 0.004
-"""A change that comes so soon after the last answer was probably waiting for it."""
-QUIET_S = 0.5
-"""Changes that are further apart cost little, and may have nothing to ride on."""
+PROMPT_S = 0.01
+"""A request that comes so soon after its sender's last answer may have been waiting for it."""
+STREAK_MIN, STREAK_MAX = 2, 16
+"""So many prompt requests in a row show that. Each time that it proves wrong, it takes twice as many."""
+PROOF = 8
+"""It was right if so many more were prompt, although their answers were hurried."""
+SENDERS_MAX = 4096
+
+
+@dataclass(slots=True)
+class _Sender:
+    in_flight: int = 0
+    answered_at: float = -math.inf
+    streak: int = 0
+    needed: int = STREAK_MIN
 
 
 class Haste:
     def __init__(self, now: Callable[[], float]) -> None:
         self._now = now
-        self._in_flight = 0
-        self._all_answered_at = -math.inf
+        self._senders: dict[Hashable, _Sender] = {}
 
     @contextlib.contextmanager
-    def change(self) -> Iterator[bool]:
+    def request(self, key: Hashable) -> Iterator[bool]:
         """Says whether to hurry it. The block ends with its answer."""
-        since_s = self._now() - self._all_answered_at
-        is_hurried = since_s < AT_ONCE_S or (since_s > QUIET_S and not self._in_flight)
-        self._in_flight += 1
+        sender = self._senders[key] = self._senders.pop(key) if key in self._senders else _Sender()
+        if len(self._senders) > SENDERS_MAX:
+            del self._senders[next(iter(self._senders))]  # The one that has been silent the longest.
+        if not sender.in_flight and self._now() - sender.answered_at < PROMPT_S:
+            sender.streak += 1
+        else:
+            if sender.streak >= sender.needed:
+                was_right = sender.streak >= sender.needed + PROOF
+                sender.needed = STREAK_MIN if was_right else min(2 * sender.needed, STREAK_MAX)
+            sender.streak = 0
+        sender.in_flight += 1
         try:
-            yield is_hurried
+            yield sender.streak >= sender.needed
         finally:
-            self._in_flight -= 1
-            if not self._in_flight:
-                self._all_answered_at = self._now()
+            sender.in_flight -= 1
+            sender.answered_at = self._now()

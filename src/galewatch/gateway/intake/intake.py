@@ -22,6 +22,7 @@ from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frames.frame import Rows, pack_frame
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.intake.crowding import Crowding
+from galewatch.gateway.intake.haste import Haste
 from galewatch.gateway.intake.pace import Pace
 from galewatch.gateway.intake.shares import Shares
 from galewatch.gateway.intake.statements import Statements, service_without_version
@@ -71,6 +72,7 @@ class _Waiting(msgspec.Struct, frozen=True):
     """The bytes of its texts, labels and names."""
     is_modest: bool
     """In both respects."""
+    is_hurried: bool
     basis: Basis
     since: float
     answer: asyncio.Future[Stored | Refused | _Failure]
@@ -99,7 +101,7 @@ class Intake:
         self._held_bytes = 0
         self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
         self._statements = Statements(backend)
-        self.crowding = Crowding()
+        self.crowding, self.haste = Crowding(), Haste(time.monotonic)
         self.events_stored = 0
 
     def admit(self, sender: int, size: int = 0) -> None:
@@ -151,21 +153,13 @@ class Intake:
         now, bulk = time.monotonic(), len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
         is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
         is_light = self._shares.take(sender, weight, now)
-        waiting = _Waiting(
-            rows,
-            batch,
-            weight,
-            size,
-            bulk,
-            is_light and not is_bulky,
-            basis,
-            now,
-            asyncio.get_running_loop().create_future(),
-        )
-        with self._lane_for(waiting, is_bulky) as lane:
-            (lane.modest if is_light else lane.others).append(waiting)
-            self._bell.ring()
-            verdict = await waiting.answer
+        is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
+        with self.haste.request(sender) as is_hurried:
+            waiting = _Waiting(rows, batch, weight, size, bulk, is_modest, is_hurried, basis, now, answer)
+            with self._lane_for(waiting, is_bulky) as lane:
+                (lane.modest if is_light else lane.others).append(waiting)
+                self._bell.ring()
+                verdict = await waiting.answer
         if isinstance(verdict, _Failure):
             raise verdict.kind(verdict.message)
         if isinstance(verdict, Refused):
@@ -228,9 +222,14 @@ class Intake:
         basis = min((waiting.basis for waiting in frame), key=lambda basis: basis.names_index or 0)
         try:
             payload = pack_frame([waiting.rows for waiting in frame])
-            is_modest = all(waiting.is_modest for waiting in frame)
             appended = await self._backend.log.append(
-                Kind.EVENTS, payload, batches, resend=lane.resend, basis=basis, is_modest=is_modest
+                Kind.EVENTS,
+                payload,
+                batches,
+                resend=lane.resend,
+                basis=basis,
+                is_modest=all(waiting.is_modest for waiting in frame),
+                is_hurried=any(waiting.is_hurried for waiting in frame),
             )
         except Unavailable as error:
             # Those who queued behind this frame have waited as long, and would fail the same way.

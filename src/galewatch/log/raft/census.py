@@ -124,7 +124,9 @@ class Census:
         if ranges.difference(self.missing, self._asked_about):
             self._asked = self._stamp
         self._asked_about = self.missing
-        for name in state.peers:
+        # A member that joined while this one was cut off must learn that it has room, or may never lead.
+        since = state.now - _ROUNDS_FRESH * round_s
+        for name in dict.fromkeys([*state.peers, *(n for n, one in self._heard.items() if one.at >= since)]):
             state.send(name, self._holdings(self._last_stamp(name)))
 
     def on_holdings(self, holdings: Holdings) -> None:

@@ -92,8 +92,6 @@ class Feeder:
                 self._read_index = entries[-1].index
                 dealing = passes.begin(partial(_deal, dealer, entries), sum(e.count for e in entries))
                 await self._passes.put((entries[-1], dealer, dealing))
-            if passes.reached_the_tail(entries):
-                await asyncio.sleep(passes.LINGER_S)
 
     async def _keep_delivering(self) -> NoReturn:
         while True:
