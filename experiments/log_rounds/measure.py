@@ -2,8 +2,8 @@
 
     PYTHONPATH=src:. python experiments/log_rounds/measure.py --rate 225 --bytes 3000 --failovers 15
 
-Every member is read 40 times a second, as its gate would. To run without either way of saving rounds, add
---settings '{"round_gap_s": 0, "unhurried_s": 0}'.
+Every member is read as its gate would, and a tenth of the writes are routine records. For another length of
+round, add --settings '{"round_s": 0.01}'. The readers of 0.7.0 need --linger 0.025.
 """
 
 import argparse
@@ -16,27 +16,30 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import psutil
 import uvloop
 
 from galewatch.errors import Unavailable
 from galewatch.log.entries import Batch, Kind
+from galewatch.log.ledger.orders import FORMAT
 from tests.log.processes import Processes, Producer
 
-RECORDS_PER_S = 25
+RECORDS_SHARE = 0.1
+REPORT = FORMAT + msgspec.msgpack.encode({"type": "report", "votes": bytes(100)})
 
 
-async def read_along(client):
+async def read_along(client, linger_s):
     index = 1
     while True:
         index += len(await client.entries(index, wait_s=1))
-        await asyncio.sleep(0.025)
+        await asyncio.sleep(linger_s)
 
 
 async def load(cluster, options):
     def cpu_s():
-        return sum(sum(psutil.Process(p.pid).cpu_times()[:2]) for p in cluster.running.values())
+        return np.array([sum(psutil.Process(p.pid).cpu_times()[:2]) for p in cluster.running.values()])
 
     async def send(*entry):
         sent = time.monotonic()
@@ -47,21 +50,24 @@ async def load(cluster, options):
         else:
             latencies.append(time.monotonic() - sent)
 
-    readers = [asyncio.create_task(read_along(cluster.client(name))) for name in cluster.names]
+    readers = [
+        asyncio.create_task(read_along(cluster.client(name), options.linger)) for name in cluster.names
+    ]
     latencies, refusals, rng = [], [], random.Random(1)
-    events, record = (Kind.EVENTS, rng.randbytes(options.bytes), [Batch(1)]), (Kind.RECORD, bytes(100))
+    events, record = (Kind.EVENTS, rng.randbytes(options.bytes), [Batch(1)]), (Kind.RECORD, REPORT)
     cpu_before, start = cpu_s(), time.monotonic()
     async with asyncio.TaskGroup() as group:
         due = start
         while (due := due + rng.expovariate(options.rate)) < start + options.seconds:
             if due > time.monotonic():
                 await asyncio.sleep(due - time.monotonic())
-            group.create_task(send(*(record if rng.random() < RECORDS_PER_S / options.rate else events)))
+            group.create_task(send(*(record if rng.random() < RECORDS_SHARE else events)))
     elapsed_s = time.monotonic() - start
     p50, p99 = np.percentile(latencies, [50, 99]) * 1000
     print(f"{len(latencies) / elapsed_s:.0f} entries/s, p50 {p50:.1f} ms, p99 {p99:.1f} ms, ", end="")
     print(f"{len(refusals)} refused, ", end="")
-    print(f"{(cpu_s() - cpu_before) / elapsed_s:.2f} cores, host load {os.getloadavg()[0]:.0f}")
+    cores = np.sort(cpu_s() - cpu_before)[::-1] / elapsed_s
+    print(f"{cores.sum():.3f} cores {cores.round(3)}, host load {os.getloadavg()[0]:.0f}")
     for reader in readers:
         reader.cancel()
 
@@ -97,6 +103,7 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=float, default=225)
     parser.add_argument("--bytes", type=int, default=3000)
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--linger", type=float, default=0)
     parser.add_argument("--failovers", type=int, default=0)
     parser.add_argument("--settings", type=json.loads, default={})
     uvloop.run(main(parser.parse_args()))
