@@ -259,6 +259,24 @@ def test_a_status_stands_though_its_body_is_cut_short_unless_the_body_is_the_ans
 
 
 @pytest.mark.parametrize(
+    "answer",
+    [
+        b"HTTP/1.1 202 X\r\nTransfer-Encoding: chunked\r\n\r\nnot a chunk\r\n",
+        b"HTTP/1.1 103 X\r\n\r\nHTTP/1.1 202 X\r\nTransfer-Encoding: chunked\r\n\r\nnot a chunk\r\n",
+        b"HTTP/1.1 202 X\r\nContent-Length: 2\r\n\r\n{} and more than it announced\r\n",
+        b"HTTP/1.1 202 X\r\nContent-Encoding: br\r\nContent-Length: 2\r\n\r\n{}",
+    ],
+)
+def test_a_202_stands_though_a_garbled_body_arrives_with_its_headers(answer):
+    async def garble(request):
+        request.transport.write(answer)
+        request.transport.close()
+        return web.Response()
+
+    assert call("execute", garble)[0] is Outcome.RUNNING
+
+
+@pytest.mark.parametrize(
     ("status", "ends", "outcome"),
     [(202, True, Outcome.RUNNING), (200, True, Outcome.DONE), (200, False, Outcome.RUNNING)],
 )

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import functools
 import json
 import re
 import ssl
@@ -12,6 +13,7 @@ from email.utils import mktime_tz, parsedate_tz
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
+from aiohttp.client_proto import ResponseHandler
 from yarl import URL
 
 from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
@@ -24,6 +26,7 @@ QUOTED_MAX = 300
 SECRET_CHARS_MIN = 4
 CONNECTIONS_MAX = 256  # Further calls wait for a place, and count as unsent if none comes in time.
 
+_BLANK_LINE = b"\r\n\r\n"
 _RUN = re.compile(r"[A-Za-z0-9]+")
 
 
@@ -99,6 +102,23 @@ class _PermittedBody(aiohttp.BytesPayload):
         await super().write_with_length(writer, content_length)
 
 
+class _HeadersFirst(ResponseHandler):
+    """Parses an answer's headers apart from its body.
+
+    aiohttp drops all that it has parsed of one read if any of it is malformed. A 202 whose `Content-Length`
+    is too small would then look like no answer at all.
+    """
+
+    def data_received(self, data: bytes) -> None:
+        while self._payload in (None, aiohttp.EMPTY_PAYLOAD) and (at := data.find(_BLANK_LINE)) >= 0:
+            super().data_received(data[: at + len(_BLANK_LINE)])
+            if not (data := data[at + len(_BLANK_LINE) :]):
+                return
+        super().data_received(data)
+        if self._payload and not self._payload.is_eof() and self.exception():
+            self._payload.set_exception(aiohttp.ClientPayloadError("the body is malformed"))
+
+
 def retry_after_s(headers: Mapping[str, str]) -> float:
     """The header holds either seconds or a date. Anything else asks for no wait."""
     text = headers.get("Retry-After", "")
@@ -165,9 +185,7 @@ class Caller:
             where, tls_name = url.with_host(address), url.raw_host if url.scheme == "https" else None
             headers = {"Host": url.with_user(None).raw_authority, **(headers or {})}
         if self._session is None:
-            connector = aiohttp.TCPConnector(force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls)
-            connecting = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S)
-            self._session = aiohttp.ClientSession(connector=connector, timeout=connecting)
+            self._session = self._new_session()
         try:
             async with (
                 asyncio.timeout(self._total_s),  # aiohttp's own swallows a cancellation that comes with it.
@@ -203,6 +221,19 @@ class Caller:
     async def close(self) -> None:
         if self._session is not None:
             await self._session.close()
+
+    def _new_session(self) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(force_close=True, limit=CONNECTIONS_MAX, ssl=self._tls)
+        connecting = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S)
+        if not self._status_suffices:
+            return aiohttp.ClientSession(connector=connector, timeout=connecting)
+        # Nothing about the body may hide the status, and aiohttp fails on an encoding that it lacks.
+        protocol: type[ResponseHandler] = _HeadersFirst
+        connector._factory = functools.partial(protocol, loop=asyncio.get_running_loop())
+        plain = {"Accept-Encoding": "identity"}
+        return aiohttp.ClientSession(
+            connector=connector, timeout=connecting, headers=plain, auto_decompress=False
+        )
 
 
 async def read_bounded(response: aiohttp.ClientResponse, bytes_max: int) -> bytes:
