@@ -318,6 +318,23 @@ def test_a_deferral_from_before_a_generation_says_nothing_of_a_later_attempt():
     assert scene.rig.gate.arbiter.targets[scene.act.key].in_force["drain_host"].half_done
 
 
+@pytest.mark.parametrize(
+    ("settled", "state", "is_in_force"),
+    [
+        (Outcome.DONE, "done", True),
+        (Outcome.FAILED, "failed", True),
+        (Outcome.VOID, "failed", False),
+        (Outcome.CANNOT_SETTLE, "failed", False),
+    ],
+)
+def test_a_409_may_answer_a_proxys_second_copy_so_the_target_is_asked_about_the_first(
+    settled, state, is_in_force
+):
+    scene = Scene().run(answers(Reply(Outcome.REFUSED, "it answered 409", is_fenced=True), settled))
+    in_force = scene.rig.gate.arbiter.targets[scene.act.key].in_force
+    assert (scene.act.state, bool(in_force), scene.calls("execute")) == (state, is_in_force, [(1, OLD)])
+
+
 def test_a_call_that_is_still_open_after_its_start_allows_no_other_attempt():
     scene = Scene().run(answers(None, None), 1)
     ((zone, call),) = scene.made

@@ -85,7 +85,8 @@ def test_a_log_that_is_put_back_gives_a_lower_fence_until_a_generation_begins(ri
     assert lost < act.fence < 2**63
     assert given_at(act.fence) == int(rig.time)
     refuse(rig, act)
-    assert act.state == "failed"
+    rig.result(act, "void")
+    assert (act.state, act.ends_generation) == ("failed", None)
 
 
 def test_an_action_that_the_snapshot_shows_as_pending_gets_a_lower_fence(rig):
@@ -122,7 +123,8 @@ def test_the_refusal_of_an_attempt_that_may_be_void_begins_no_generation(rig, vo
 
 def test_a_refusal_begins_no_generation_in_a_log_that_was_never_away(rig):
     refuse(rig, act := claimed(rig))
-    assert act.state == "failed"
+    rig.result(act, "void")
+    assert (act.state, act.ends_generation) == ("failed", None)
 
 
 def test_the_fences_of_a_target_that_was_forgotten_still_rise(rig, monkeypatch):

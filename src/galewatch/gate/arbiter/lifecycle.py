@@ -378,8 +378,8 @@ class Lifecycle:
             self._learn(replace(act, settling=True), "refused")
         elif self._fences.refusal_shows_loss(act):
             self._targets.put_act(replace(act, state="unknown", ends_generation=self._controls.generation))
-        else:
-            self._learn(act, "refused")
+        else:  # A proxy may have sent the call twice, and the 409 says only that the second did not run.
+            self._learn(replace(act, settling=True, is_turned_away=True), "refused")
 
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
@@ -426,6 +426,8 @@ class Lifecycle:
                 self._targets.put_act(
                     replace(act, state="unknown", note="the target started it, and now denies that")
                 )
+            case "void" if act.is_turned_away and not act.may_hide_attempts:
+                self._fail(act, "none", act.note or "the target refused it", refused=True)
             case "void":
                 self._reopen(replace(act, attempt=act.attempt + 1))
             case "unsent" if is_certain:

@@ -60,6 +60,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     ends_generation: int | None = None
     """Its target's refusal showed that this generation has lost entries. Executors ask for a new one."""
     never_ran: Literal["refused", "unsent"] | None = None
+    is_turned_away: bool = False
+    """The target answered 409 for good. It is settled only to learn whether a copy of that call had run."""
     approve_by: float | None = None
     approved: bool = False
     waiting_since: float = 0
