@@ -5,8 +5,10 @@ import os
 import shutil
 import subprocess
 
+import msgspec
 import pytest
 
+from galewatch.log import records
 from galewatch.log.settings import Settings
 from galewatch.log.storage.disk import Folder
 from galewatch.log.storage.store import Store
@@ -84,3 +86,16 @@ def test_a_folder_from_before_brands_is_proven_and_gets_one(machine, monkeypatch
     assert start(old) is None
     mount_with_fs_group(old)
     assert start(old) is None
+
+
+def test_the_witness_of_a_branded_folder_still_proves_it_to_0_7_0(machine):
+    """An upgrade that has not finished can be taken back, and that release compares the whole text."""
+
+    class Earlier(msgspec.Struct, array_like=True):
+        serial: int
+        cluster: str
+        identity: str
+
+    testimony, _ = records.decode(msgspec.msgpack.Decoder(Earlier), (machine / "witness").read_bytes(), 0)
+    status = (machine / "log" / "identity").stat()
+    assert testimony.identity == f"{status.st_ino}:{status.st_ctime_ns}"

@@ -182,7 +182,7 @@ def _cross_examine(disk: Disk, names: list[str], found: Findings, testimony: Tes
     promises, tail = found.promises, found.tail
     if testimony is None:
         found.suspect("its witness file is missing or unreadable")
-    elif IDENTITY not in names or not is_same_file(disk.identity(IDENTITY), testimony.identity):
+    elif IDENTITY not in names or not is_same_file(disk.identity(IDENTITY), testimony.proofs):
         found.suspect("its data folder is a copy of the one that it last wrote")
     elif (promises.term, promises.vote is not None) < (testimony.term, testimony.voted):
         found.suspect(f"its disk has gone back: it had promised more in term {testimony.term}")

@@ -24,6 +24,12 @@ class Testimony(msgspec.Struct, frozen=True, array_like=True):
     term: int
     voted: bool
     end: LogEnd
+    other_proofs: str = ""
+    """The rest of the identity. An unfinished upgrade may go back to a release that knows only one proof."""
+
+    @property
+    def proofs(self) -> str:
+        return self.identity + self.other_proofs
 
 
 _TESTIMONY = msgspec.msgpack.Decoder(Testimony)
@@ -57,7 +63,10 @@ class Witness:
 
     def record(self, identity: str, term: int, voted: bool, end: LogEnd) -> None:
         self._serial += 1
-        record = records.encode(Testimony(self._serial, self._cluster, identity, term, voted, end))
+        first = identity.partition("|")[0]
+        record = records.encode(
+            Testimony(self._serial, self._cluster, first, term, voted, end, identity.removeprefix(first))
+        )
         if not self._synced:
             self._fill(record.ljust(_SLOT_BYTES, b"\0") * 2)
             self._synced = True
