@@ -127,6 +127,16 @@ def test_an_acceptance_is_refused_unless_it_can_mean_only_the_present_loss(then,
     assert guard.check_acceptance(present) == guard.held
 
 
+def test_an_acceptance_needs_a_name_if_0_7_0_may_have_paged_another_loss():
+    held(earlier := Guard(), range(28))
+    sizes, unlisted_since, _ = msgspec.msgpack.decode(earlier.notes)
+    for notes in [sizes, unlisted_since], sizes:  # As 0.7.0 and 0.6.0 wrote them.
+        present = held(guard := Guard(msgspec.msgpack.encode(notes)), range(5))
+        with pytest.raises(InvalidInput, match="nothing was removed"):
+            guard.check_acceptance(None)
+        assert guard.check_acceptance(present) == guard.held
+
+
 def test_a_loss_keeps_its_name_while_others_join_and_at_another_follower():
     assert held(Guard(), range(28)) == held(Guard(), [*range(28), 77])
 

@@ -31,6 +31,8 @@ REMEMBERED_S = 600.0
 REMEMBERED_STEP_S = 10.0
 MISSING_S = 60.0
 LOSS_NAME_CHARACTERS = 10
+_UNNAMED = "unnamed"
+"""Stands for a loss that an earlier release may have paged."""
 
 Subject = tuple[Target, str]
 
@@ -48,7 +50,8 @@ _NOTHING = Size(0, 0, 0, 0)
 class _Notes(NamedTuple):
     sizes: dict[int, Size]
     unlisted_since: dict[Subject, float]
-    losses: tuple[str, ...] = ()
+    losses: tuple[str, ...] | None = None
+    """None in the notes of 0.7.0 and earlier, which named no loss."""
 
 
 class Guard:
@@ -64,7 +67,8 @@ class Guard:
         self._unlisted_since = saved.unlisted_since if isinstance(saved, _Notes) else {}
         """The subjects whose loss has passed, and that stay only in case their targets return."""
         self._missing_since = dict(self._unlisted_since)
-        self.losses = saved.losses if isinstance(saved, _Notes) else ()
+        losses = saved.losses if isinstance(saved, _Notes) else None
+        self.losses = losses if losses is not None else (_UNNAMED,) if self._sizes else ()
         """The names of the first two losses that it has ever held back."""
 
     @property
