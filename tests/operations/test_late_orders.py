@@ -57,6 +57,7 @@ def test_a_prefix_past_the_head_is_stale_and_stays_so_when_the_log_gets_there(cl
         ("/v1/actions", {"key": "k", "kind": "drain_host", "target": "h2", "prefix": 1}),
         ("/v1/settings", {"name": "pager", "value": None}),
         ("/v1/retractions", {"signal": "hw_errors", "host": "h2", "first": 1}),
+        ("/v1/tokens", {"name": "late", "roles": ["operate"]}),
     ],
 )
 def test_an_order_of_another_generation_is_stale(cluster, path, body):
@@ -80,9 +81,18 @@ def test_the_client_names_the_generation_of_the_head_that_it_read(cluster):
 
     async def order():
         async with Recovered(cluster.client) as client:
-            for pending in client.call("POST", "/v1/resume"), client.act("drain_host", "h2"):
+            for method, path, body in [
+                ("POST", "/v1/resume", None),
+                ("POST", "/v1/actions", {"key": "own", "kind": "drain_host", "target": "h2"}),
+                ("POST", "/v1/tokens", {"name": "late", "roles": ["operate"]}),
+                ("POST", "/v1/machines", {"machine": f"w9=127.0.0.1:{free_ports(20)}", "zone": 0}),
+                ("POST", "/v1/machines/n5/successor", {"machine": "n5=127.0.0.1:1"}),
+                ("DELETE", "/v1/machines/w9", None),
+            ]:
                 with pytest.raises(Rejected, match="generation 7"):
-                    await pending
+                    await client.call(method, path, body)
+            with pytest.raises(Rejected, match="generation 7"):
+                await client.act("drain_host", "h2")
 
     asyncio.run(order())
 

@@ -30,9 +30,10 @@ GENERATION_HEADER = "Galewatch-Generation"
 _IN_DOUBT = "The request may or may not have taken effect"
 _NAME_THE_HEAD = "/v1/resume", "/v1/release", "/v1/mode", "/v1/actions"
 _OF_ONE_GENERATION = re.compile(
-    r"/v1/(resume|release|mode|settings|retractions|inventory/accept|actions(/[^/]+/(approve|resolve))?)"
+    r"/v1/(resume|release|mode|settings|retractions|inventory/accept|actions(/[^/]+/(approve|resolve))?"
+    r"|tokens|machines(/.+)?)"
 )
-"""The orders that must not outlast a recovery. A stop, a hold and a cancel are welcome at any time."""
+"""The orders that must not outlast a recovery. A stop, a hold, a cancel and a revocation always may."""
 _IDENTITY = "number", "position", "time"
 """What tells a decision from one that took its number after a restore."""
 
@@ -255,7 +256,7 @@ class Client:
         neither lift a later order nor take effect after a recovery. With your own `prefix`, give its
         `generation` too.
         """
-        order = json or {} if method == "POST" and _OF_ONE_GENERATION.fullmatch(path) else None
+        order = json or {} if method != "GET" and _OF_ONE_GENERATION.fullmatch(path) else None
         if isinstance(order, dict) and order.get("prefix") is None and order.get("mode") != "shadow":
             head = await self.call("GET", "/v1/head")
             options.setdefault("generation", head.get("generation"))

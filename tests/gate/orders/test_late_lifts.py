@@ -41,6 +41,13 @@ def test_a_different_order_on_top_of_another_needs_a_prefix_too(rig, order, reas
     assert rig.record(order(False, **bare(rig))).error == error
 
 
+def test_a_bare_live_needs_a_prefix_after_a_shadow_that_tightened_another_persons_approve(rig):
+    rig.record(records.SetMode("drain_host", "approve", author="ann", reason="trial"))
+    rig.wait(3600)
+    rig.record(records.SetMode("drain_host", "shadow", author="bob", reason="harm"))
+    assert rig.record(records.SetMode("drain_host", "live", **bare(rig))).error == "stale"
+
+
 def test_a_mode_that_lifts_nothing_needs_no_prefix(rig):
     for mode in "shadow", "live", "approve":
         assert rig.record(records.SetMode("drain_host", mode, **bare(rig))).error is None
@@ -80,6 +87,19 @@ def test_a_position_that_a_recovered_log_reached_again_counts_only_if_new_or_of_
     rig.wait(0)
     rig.wait(age_s)
     assert rig.record(order(False, prefix=prefix, saw=saw)).error == error
+
+
+@pytest.mark.parametrize(("was_resumed", "error"), [(False, "stale"), (True, None)])
+def test_a_stop_on_top_of_a_recoverys_does_not_make_an_old_position_count(rig, was_resumed, error):
+    rig.record(records.NewGeneration(7, "it was recovered"))
+    if was_resumed:
+        rig.record(records.Stop(False, prefix=rig.head))
+    rig.record(records.Stop(True, author="ann"))
+    rig.wait(1)
+    prefix = rig.head
+    rig.wait(0)
+    rig.wait(3)
+    assert rig.record(records.Stop(False, prefix=prefix, saw="prefix")).error == error
 
 
 def test_a_persons_action_on_a_prefix_from_before_a_recovery_is_stale(rig):

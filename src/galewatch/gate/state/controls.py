@@ -48,6 +48,8 @@ class Controls(msgspec.Struct):
     """How many decisions there were when the generation began."""
     generation_at: int = 0
     """The position at which it began. Whoever saw only an earlier one does not know of the recovery."""
+    resumed_at: int = 0
+    """The position at which a stop was last lifted."""
     untagged_generation: int = 0
     """The one whose series numbers carry no tag: the first, or that in which 0.5.0 gave them out."""
     inherited_series: tuple[int, ...] | None = None
@@ -118,6 +120,8 @@ class Controls(msgspec.Struct):
     def set_stop(self, order: Stop, position: int) -> None:
         self._switch("stop", self.stop, order if order.stopped else None, position)
         self.stop = order if order.stopped else None
+        if not order.stopped:
+            self.resumed_at = position
 
     def hold(self, order: Hold, position: int) -> None:
         self._switch(order.name, self.holds.get(order.name), order if order.held else None, position)
@@ -171,7 +175,7 @@ class Controls(msgspec.Struct):
         if order.saw == "nothing" and is_reused and self._restraint(order):
             return "with no prefix, this may have been meant for an earlier order"
         # A recovered log grows past the positions that it lost, so a number alone may be of either history.
-        awaits_resume = self.stop is not None and self.prefix_of("stop") == self.generation_at
+        awaits_resume = self.resumed_at < self.generation_at
         is_old = prefix != self.prefix_of(name) and clock.age_s(prefix) > LAG_S_MAX
         if order.saw == "prefix" and awaits_resume and is_old:
             return f"the cluster was recovered or restored, and prefix {prefix} may be from before that"

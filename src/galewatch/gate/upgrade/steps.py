@@ -11,6 +11,7 @@ from typing import Any
 from galewatch.actuators import kubernetes
 from galewatch.actuators.credentials import address_of
 from galewatch.errors import Malformed
+from galewatch.evidence.premises import AGENT
 from galewatch.gate import checkpoint
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER
@@ -73,6 +74,13 @@ def _from_0_7_0(state: Plain) -> None:
     drop_working_state(state)
     controls = state["memory"]["controls"]
     controls["reused"] = dict.fromkeys([*controls.pop("renewed", ()), *controls.pop("lifted", ())])
+    # Where a generation began was not noted. A stop of the agent's own may be the one that it began with.
+    generation = controls.get("generation", 0)
+    if generation and (controls.get("stop") or {}).get("author") == AGENT:
+        controls["generation_at"] = controls.get("set_at", {}).get("stop", 0)
+    # Nor were absences, and snapshots from before an upgrade are the likeliest to be put back. So the log
+    # counts as having been away since its generation began, and a refused fence is heeded.
+    state["memory"]["totals"]["away_from"] = generation + 0.5
 
 
 def name_actuators(state: Plain) -> None:

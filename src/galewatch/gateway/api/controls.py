@@ -24,7 +24,15 @@ from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gateway.api.decisions import read_action
-from galewatch.gateway.api.orders import KEY_MAX, check_sender_waits, key_of, obey, refuse, report
+from galewatch.gateway.api.orders import (
+    KEY_MAX,
+    check_generation,
+    check_sender_waits,
+    key_of,
+    obey,
+    refuse,
+    report,
+)
 from galewatch.gateway.api.scan import entry_at
 from galewatch.gateway.api.stopped import stopped_at
 from galewatch.gateway.backend import settings
@@ -346,6 +354,7 @@ async def post_token(request: web.Request) -> web.Response:
     if content_hash(grant) not in tokens.table.receipts:
         # Another request, or the same one after a recovery, must not bring a revoked token back.
         token, grant = made_from(str(tokens.basis.generation), signed["author"], given.reason, *roles)
+    check_generation(request, grant)
     await _obey_in_log(request, grant)
     return json_response(Token(given.name, roles, signed["author"], token))
 

@@ -94,7 +94,13 @@ def _only_restrains(order: records.GateOrder) -> bool:
     return False
 
 
-def _from_another_history(request: web.Request, order: records.GateOrder) -> Refusal | None:
+def check_generation(request: web.Request, order: records.Grant) -> None:
+    """For an order that no gate answers. Every copy names the same generation, so none can pass later."""
+    if error := _from_another_history(request, order):
+        raise error
+
+
+def _from_another_history(request: web.Request, order: records.Order) -> Refusal | None:
     """Whether its sender looked at a log that this one does not continue, as from before a recovery."""
     head, named = head_of(request), request.headers.get(GENERATION_HEADER)
     if named is not None and not (named.isascii() and named.isdecimal() and len(named) < 20):

@@ -89,6 +89,8 @@ class Orders:
         """The switches that have borne more than one restriction. A lift must then say which it means."""
         self.generation_at = 0
         """Where the last generation began."""
+        self._awaits_resume = False
+        """Nobody has resumed since then, though some may have stopped again."""
         self._edits, self._time_at = edits, time_at
         keys: set[str] = set()
         generation = 0
@@ -106,6 +108,7 @@ class Orders:
                     self._switch(position, SetMode(kind, "shadow"))
             elif isinstance(note, NewGeneration) and note.generation > generation:
                 generation, self.generation_at = note.generation, position
+                self._awaits_resume = True
                 self._switch(position, Stop(True))
             elif isinstance(note, Stop | Hold | SetMode):
                 self._switch(position, note)
@@ -151,6 +154,7 @@ class Orders:
         self._in_force[switch] = self.all[-1]
         if ends:
             del self._in_force[switch]
+            self._awaits_resume &= switch != "stop"
 
     def _is_stale(self, position: int, lift: Stop | Hold | SetMode, switch: object) -> bool:
         """Whether its sender may not have seen what it would lift."""
@@ -162,11 +166,10 @@ class Orders:
         if lift.saw == "nothing":
             return before is not None and _restricts(before.order) and switch in self._reused
         # An earlier generation's position can pass for one of this, but hardly for a recent one.
-        stop = self._in_force.get("stop")
         return (
             lift.saw == "prefix"
-            and stop is not None
-            and stop.position == self.generation_at != lift.prefix
+            and self._awaits_resume
+            and lift.prefix != max(self.generation_at, before.position if before else 0)
             and self._time_at(position) - self._time_at(lift.prefix + 1) >= FRESH_S
         )
 
