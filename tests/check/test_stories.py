@@ -182,3 +182,19 @@ def test_a_new_host_that_reports_well_after_the_errors_began_holds_a_rollback_ba
     story.errors(0.0, 2, ["h5"])
     story.order(records.Stop(stopped=False))
     assert story.taken() == []
+
+
+@pytest.mark.parametrize("healthy_samples", [1, 2, 3])
+def test_a_version_that_only_the_inventory_told_of_is_not_blamed_for_the_one_before(healthy_samples):
+    story = Story()
+    story.errors(0.0)
+    story.order(records.Stop(stopped=True))
+    story.deploy("v2")
+    story.errors(0.1)
+    story.wait(0.4)
+    story.change(api.Patch(services=[replace(INVENTORY.services[0], version="v3")]))
+    story.errors(0.0, healthy_samples)
+    story.deploy("v4")
+    story.order(records.Stop(stopped=False))
+    story.errors(0.1)
+    assert story.taken() == [("rollback_deploy", "v3")]

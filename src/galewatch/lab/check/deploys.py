@@ -356,6 +356,8 @@ class Deploys:
                     yield from EITHER
                     return
                 possible, fired = history[condition].before(*min(dated, member.left))
+                if self._was_well_on_undated(service, condition, member, old, dated):
+                    possible = State.CLEAR
                 on_version = self._runs(service, old, member, possible, fired)
                 witnesses.append(Witness(history[condition], possible, on_version))
             # Whether one instance alone is too few may go by the version's instances, or by the service's.
@@ -363,6 +365,18 @@ class Deploys:
             for among, surely in product((witnesses, own), (True, False)):
                 backers, too_few = backing(premise, among, surely)
                 yield len(backers) > too_few
+
+    def _was_well_on_undated(
+        self, service: str, condition: Condition, member: Member, old: Release, end: Moment
+    ) -> bool:
+        """Whether a version that only the inventory told of has samples, and none but healthy ones. The
+        condition may still fire, since no notice reset it, but then for the version before."""
+        if old.by != "inventory" or not old.position or member.is_named or not condition.reset_by_deploy:
+            return False
+        low, high = condition.clears.interval
+        samples = self._kept(service, condition.signal, member)
+        are_well = [low < each.value < high for each in samples if _moment(old) < each[:2] < end]
+        return bool(are_well) and all(are_well)
 
     def _with_stand_ins(
         self, service: str, condition: Condition, old: Release, dated: Moment
