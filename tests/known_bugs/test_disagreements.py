@@ -13,9 +13,7 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
     assert judge(rehearse(108, rivals=True).record()).violations == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 622: not traced to the gate or the checker"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 622: see its entry in the journal")
 @pytest.mark.parametrize(
     ("seed", "option"), [(302, "instances"), (305, "instances"), (304, "blinks"), (205, "rivals")]
 )
