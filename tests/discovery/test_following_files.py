@@ -145,6 +145,28 @@ def test_a_loss_that_has_grown_since_its_page_is_not_accepted(cluster, file):
     assert "55 of 100 hosts" in ok(cluster, "inventory", "accept", second)
 
 
+def test_a_late_copy_of_an_acceptance_removes_nothing_at_a_later_follower(cluster, file):
+    whole, order = small_inventory(), {"headers": {"Idempotency-Key": "once"}}
+    whole["hosts"] += [{"id": f"spare{n}", "rack": "r0"} for n in range(60)]
+
+    def lose_the_spares():
+        write(file, whole)
+        eventually(lambda: len(listed(cluster, "hosts")) == 100, "the hosts")
+        eventually(lambda: "inventory_held" not in troubles(cluster), "nothing to be held back")
+        write(file, small_inventory())
+        page = eventually(lambda: troubles(cluster).get("inventory_held"), "a page")
+        return {"loss": re.search(r"accept (\w+)`", page)[1]}
+
+    body = lose_the_spares()
+    assert (first := cluster.ask("POST", "/v1/inventory/accept", body, **order))[0] == 200
+    ok(cluster, "settings", "unset", "inventory")
+    eventually(lambda: not discovering(cluster), "the follower to end")
+    ok(cluster, "settings", "set", "inventory", file)
+    assert lose_the_spares() == body
+    assert cluster.ask("POST", "/v1/inventory/accept", body, **order) == first
+    assert len(listed(cluster, "hosts")) == 100
+
+
 def test_a_drained_host_that_misses_a_listing_stays(cluster, file):
     with webhook() as target:
         ok(cluster, "settings", "set", "actuator", target.url)

@@ -342,9 +342,11 @@ class NewGeneration(Order, frozen=True, tag="generation"):
 
 
 class Intent(Order, frozen=True):
-    """An order that a gateway is about to carry out itself. The gate says only whether a copy was refused."""
+    """An order that a gateway carries out itself. The gate says if a copy was refused, or had an outcome."""
 
     what: str
+    outcome: str = ""
+    """Empty beforehand. Once it has been carried out, the answer that every later copy is to get."""
 
 
 _Plain = Stop | Hold | SetMode | Approve | Resolve | Setting | Intent

@@ -3,12 +3,13 @@
 from tests.log.stage import MemoryDisk, Stage
 
 
-def test_copies_during_which_no_segment_is_sealed_leave_no_hole():
+def restored_from_copies(entries_meanwhile):
+    """`cp` lists each folder, and later misses the files that have since been renamed."""
     stage = Stage.running()
     for _ in range(60):
         stage.write()
     listed = {member: disk.names() for member, disk in stage.disks.items()}
-    for _ in range(5):
+    for _ in range(entries_meanwhile):
         stage.write()
     stage.converge()
     stage.kill(*stage.names)
@@ -18,5 +19,15 @@ def test_copies_during_which_no_segment_is_sealed_leave_no_hole():
             backup.remove(unlisted)
     stage.start(*stage.names)
     stage.run(20)
+    return stage
+
+
+def test_copies_during_which_no_segment_is_sealed_leave_no_hole():
+    stage = restored_from_copies(5)
     assert [member.census.lost for member in stage.members.values()] == [[]] * 5
     assert stage.leader
+
+
+def test_a_hole_that_a_sealing_leaves_in_every_copy_is_never_passed_over_in_silence():
+    stage = restored_from_copies(60)
+    assert all(member.census.lost for member in stage.members.values())

@@ -70,7 +70,9 @@ class Answers:
         if answer.error:
             name, content = refused_as or fingerprint, 0
         elif isinstance(order, records.Intent):
-            return answer  # The gateway may yet refuse it.
+            if not order.outcome:
+                return answer  # The gateway may yet refuse it.
+            answer = replace(answer, message=order.outcome)
         elif producer is not None:
             self._count(producer, seq)
         remember(receipts, name, Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX)
@@ -134,6 +136,8 @@ def _as_sent(order: records.Order) -> object:
             return replace(order, prefix=None, saw="generation")
         case records.Setting() if order.digest:
             return replace(order, value=None)
+        case records.Intent():
+            return replace(order, outcome="")
         case records.Configure() | records.Retract():
             return type(order).__name__, order.author, order.key  # The key ends in a hash of the request.
     return order

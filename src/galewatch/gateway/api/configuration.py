@@ -22,7 +22,7 @@ from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.orders import (
     IDEMPOTENCY_KEY,
-    carried_out_here,
+    carry_out_once,
     key_of,
     key_with_content,
     obey,
@@ -217,9 +217,13 @@ async def _order_change(
 async def accept_loss(request: web.Request) -> web.Response:
     author, backend = authorize(request, "operate"), request.app[BACKEND]
     given = await read_json(request, Acceptance) if request.body_exists else Acceptance()
-    async with carried_out_here(request, author, f"accept the loss {given.loss or 'that is held back'}"):
-        wanted = discovery.Acceptance(author, key_of(request), given.loss)
-        return json_response(Accepted(await _ask_follower_to_accept(backend, wanted)))
+    removed = await carry_out_once(
+        request,
+        author,
+        f"accept the loss {given.loss or 'that is held back'}",
+        lambda key: _ask_follower_to_accept(backend, discovery.Acceptance(author, key, given.loss)),
+    )
+    return json_response(Accepted(removed))
 
 
 async def _ask_follower_to_accept(backend: Backend, wanted: discovery.Acceptance) -> str:

@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 import xxhash
@@ -84,6 +84,20 @@ async def carried_out_here(request: web.Request, author: str, what: str) -> Asyn
         await refuse(request, intent, Refusal(NOT_FOUND, error.text or ""))
     except InvalidInput as error:
         await refuse(request, intent, error)
+
+
+async def carry_out_once(
+    request: web.Request, author: str, what: str, carry_out: Callable[[str], Awaitable[str]]
+) -> str:
+    """The same for an order that ends in one step. `carry_out` is given its key, and returns the outcome."""
+    intent = records.Intent(what, author=author, key=key_of(request))
+    if earlier := (await obey(request, intent)).message:
+        return earlier
+    try:
+        done = msgspec.structs.replace(intent, outcome=await carry_out(intent.key))
+    except InvalidInput as error:
+        return (await refuse(request, intent, error)).message
+    return (await request.app[BACKEND].order(done, resend=True)).message
 
 
 def _only_restrains(order: records.GateOrder) -> bool:
