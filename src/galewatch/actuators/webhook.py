@@ -24,7 +24,7 @@ _BUSY = 408, 425, 429
 
 
 class _Settlement(msgspec.Struct):
-    state: Literal["done", "running", "failed", "overruled", "void"]
+    state: Literal["done", "running", "failed", "overruled", "void", "unknown"]
     note: object = None
 
 
@@ -110,9 +110,11 @@ class Webhook:
         if answer.status == 200:
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
                 told = msgspec.json.decode(answer.body, type=_Settlement)
-                return Reply(
-                    Outcome(told.state), answer.redact(told.note) if isinstance(told.note, str) else ""
-                )
+                note = answer.redact(told.note) if isinstance(told.note, str) else ""
+                if told.state != "unknown":
+                    return Reply(Outcome(told.state), note)
+                if note:
+                    return Reply(Outcome.CANNOT_SETTLE, note)
         # A redirect or a login page will be the same next time, so a person must look.
         return _quoting(Outcome.CANNOT_SETTLE, answer)
 

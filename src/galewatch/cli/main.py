@@ -18,6 +18,7 @@ COMMANDS = {
         "init": ("init:init", "Write a new cluster's configuration and secrets."),
         "up": ("machines:up", "Run every machine of a cluster on this one."),
         "node": ("machines:node", "Run one machine's processes."),
+        "runner": ("runner:runner", "Serve an actuator that runs your commands."),
         "demo": ("lab.demo:demo", "Watch five machines handle a fleet, and lose their leader."),
         "backup": ("recover:backup", "Copy a log member's data as it is at one moment."),
         "recover": ("recover:recover", "Make a working cluster from the disks that are left."),

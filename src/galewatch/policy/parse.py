@@ -25,10 +25,13 @@ def default_policy_text() -> bytes:
     return resources.files("galewatch.policy").joinpath("default.yaml").read_bytes()
 
 
-def load_yaml(text: bytes) -> object:
-    """Raises only `YAMLError`. The reader itself lets almost any other out, as for `!!bool maybe`."""
+def load_yaml(text: bytes, *, as_text: bool = False) -> object:
+    """Raises only `YAMLError`. The reader itself lets almost any other out, as for `!!bool maybe`.
+
+    With `as_text`, every scalar is a string, as it was written.
+    """
     try:
-        return YAML(typ="safe", pure=True).load(text)
+        return YAML(typ="base" if as_text else "safe", pure=True).load(text)
     except YAMLError:
         raise
     except Exception as error:

@@ -1,0 +1,74 @@
+"""The one syntax for choosing by labels: `LABEL=VALUE`, `LABEL!=VALUE`, `LABEL=~REGEX` and `LABEL!~REGEX`.
+
+A regex is RE2, whose time is linear in the text, so no label's value can stall a process.
+"""
+
+import re
+from collections.abc import Iterable, Mapping
+from typing import Protocol
+
+import re2  # type: ignore[import-untyped]
+
+from galewatch.errors import InvalidInput
+
+_FORM = re.compile(r"""([^\s=!~"'{},<>]+)\s*(=~|!~|!=|=)\s*(.*)""", re.DOTALL)
+
+
+class Regex(Protocol):
+    def fullmatch(self, text: str) -> object | None: ...
+    def search(self, text: str) -> object | None: ...
+
+
+def compile_regex(pattern: str) -> Regex:
+    options = re2.Options()
+    options.log_errors, options.never_capture = False, True
+    try:
+        compiled: Regex = re2.compile(pattern, options)
+    except (re2.error, UnicodeError) as error:
+        cause = error.args[0].decode(errors="replace") if isinstance(error.args[0], bytes) else error
+        raise InvalidInput(f"{pattern!r} is not an RE2 regex: {cause}") from None
+    return compiled
+
+
+class Matcher:
+    def __init__(self, text: str) -> None:
+        form = _FORM.fullmatch(text.strip())
+        if form is None:
+            raise InvalidInput(f"{text!r} is not LABEL=VALUE, LABEL!=VALUE, LABEL=~REGEX or LABEL!~REGEX")
+        label, operator, value = form.groups()
+        if value.startswith("=") and "~" not in operator:
+            raise InvalidInput(f"{text!r} has one = too many. A value that begins with = needs double quotes")
+        self.label: str = label
+        self.operator: str = operator
+        self.value: str = value[1:-1] if len(value) > 1 and value[0] == value[-1] == '"' else value
+        self._regex = compile_regex(self.value) if "~" in operator else None
+
+    def __str__(self) -> str:
+        """It reads back as the same matcher, and is the same however that was spaced or quoted."""
+        is_plain = self.value == self.value.strip() and not self.value.startswith(('"', "=", "~"))
+        return self.label + self.operator + (self.value if is_plain else f'"{self.value}"')
+
+    def match(self, labels: Mapping[str, str]) -> bool:
+        """A missing label is the empty string. A regex must match the whole value."""
+        value = labels.get(self.label, "")
+        is_found = self._regex.fullmatch(value) is not None if self._regex else value == self.value
+        return is_found != self.operator.startswith("!")
+
+
+class Matchers:
+    """A list of matchers, all of which must hold. An empty one matches everything."""
+
+    def __init__(self, texts: Iterable[str], place: str = "matchers") -> None:
+        """`place` names the list in an error."""
+        self.each: list[Matcher] = []
+        for number, text in enumerate(texts):
+            try:
+                self.each.append(Matcher(text))
+            except InvalidInput as error:
+                raise InvalidInput(f"{place}[{number}]: {error}") from None
+
+    def match(self, labels: Mapping[str, str]) -> bool:
+        return self.first_failing(labels) is None
+
+    def first_failing(self, labels: Mapping[str, str]) -> Matcher | None:
+        return next((one for one in self.each if not one.match(labels)), None)

@@ -1,0 +1,86 @@
+"""One command's process: starting it, keeping the end of its output, and ending its process group."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import time
+
+import psutil
+
+OUTPUT_BYTES_KEPT = 400
+"""With the words before it, this fits the 500 characters of a note that an executor logs."""
+LAST_OUTPUT_PATIENCE_S = 0.2
+"""A daemon that the command has started may keep its output open for ever."""
+KILL_AFTER_S = 10.0
+
+
+class Process(asyncio.SubprocessProtocol):
+    _transport: asyncio.SubprocessTransport
+
+    def __init__(self) -> None:
+        self._output = b""
+        self._exited, self._closed = asyncio.Event(), asyncio.Event()
+
+    @classmethod
+    async def start(cls, argv: list[str], given: bytes) -> "Process":
+        # Input comes from a file in memory. Through a pipe, a runner that is killed could leave it cut short.
+        with open(os.memfd_create("request"), "w+b") as stdin:
+            stdin.write(given)
+            stdin.seek(0)
+            _, process = await asyncio.get_running_loop().subprocess_exec(
+                cls,
+                *(one.encode() for one in argv),
+                stdin=stdin,
+                stderr=subprocess.STDOUT,
+                start_new_session=True,
+            )
+        return process
+
+    @property
+    def pid(self) -> int:
+        return self._transport.get_pid()
+
+    async def end(self) -> tuple[int, str]:
+        """Its status, which is negative for a signal, and the end of its output."""
+        await self._exited.wait()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._closed.wait(), LAST_OUTPUT_PATIENCE_S)
+        status = self._transport.get_returncode()
+        assert status is not None
+        return status, self._output.decode(errors="replace").strip()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        assert isinstance(transport, asyncio.SubprocessTransport)
+        self._transport = transport
+
+    def pipe_data_received(self, fd: int, data: bytes) -> None:
+        self._output = (self._output + data)[-OUTPUT_BYTES_KEPT:]
+
+    def process_exited(self) -> None:
+        self._exited.set()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        """It has exited, and its output has ended too."""
+        self._closed.set()
+        self._transport.close()
+
+
+def birth_of(pid: int) -> float | None:
+    """When that process began, or None if it has ended."""
+    with contextlib.suppress(psutil.Error):
+        process = psutil.Process(pid)
+        return None if process.status() == psutil.STATUS_ZOMBIE else process.create_time()
+    return None
+
+
+async def end_group(leader: int) -> None:
+    """SIGTERM, and later SIGKILL, which also reaches children that have outlived the command."""
+    deadline = time.monotonic() + KILL_AFTER_S
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.killpg(leader, signal.SIGTERM)
+        while time.monotonic() < deadline:
+            await asyncio.sleep(0.1)
+            os.killpg(leader, 0)  # This raises once the group is empty, so its number's next owner is safe.
+        os.killpg(leader, signal.SIGKILL)

@@ -1,0 +1,68 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from galewatch.errors import InvalidInput
+from galewatch.matchers import Matcher, Matchers
+
+LABELS = {"role": "db", "name": "app-1.service", "say": "a=b, c", "k8s.io/zone": "Tromsø"}
+
+
+@pytest.mark.parametrize(
+    ("text", "holds"),
+    [
+        ("role=db", True),
+        ("role=d", False),
+        ("role!=db", False),
+        (' role = "db" ', True),
+        ('role=" db"', False),
+        ("say=a=b, c", True),
+        ("name=app.1.service", False),
+        ("name=~app-.*", True),
+        ("name=~app", False),
+        ("name=~app|service", False),
+        ('name!~"web-.*"', True),
+        ("name!~app-.*", False),
+        ("k8s.io/zone=~Troms.", True),
+        ("absent=", True),
+        ("absent!=", False),
+        ("absent=~.*", True),
+        ("absent=~.+", False),
+    ],
+)
+def test_a_matcher(text, holds):
+    assert Matchers([text]).match(LABELS) is holds
+
+
+def test_all_must_hold():
+    assert Matchers([]).match(LABELS)
+    assert str(Matchers(["role=db", 'name = "x"']).first_failing(LABELS)) == "name=x"
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("role", "is not LABEL=VALUE"),
+        ("=db", "is not LABEL=VALUE"),
+        ('{role="db"}', "is not LABEL=VALUE"),
+        ("size>=3", "is not LABEL=VALUE"),
+        ("role==db", "one = too many"),
+        ("role=~(", r"not an RE2 regex: missing \)"),
+        ("role=~(?!db)", "not an RE2 regex"),
+        ("role=~\ud800", "not an RE2 regex"),
+    ],
+)
+def test_a_bad_one_is_refused_with_its_place(text, cause, capfd):
+    with pytest.raises(InvalidInput, match=rf"^select\[1\]: .*{cause}"):
+        Matchers(["a=b", text], "select")
+    assert capfd.readouterr().err == ""
+
+
+def test_a_regex_that_would_backtrack_for_ever_ends():
+    assert not Matchers(["a=~(x+x+)+y"]).match({"a": "x" * 10_000})
+
+
+@given(st.sampled_from(["=", "!=", "=~", "!~"]), st.text('ab "=~!\n', max_size=5))
+def test_a_matcher_reads_back_as_itself(operator, value):
+    again = Matcher(str(Matcher(f'a{operator}"{value}"')))
+    assert (again.label, again.operator, again.value) == ("a", operator, value)
