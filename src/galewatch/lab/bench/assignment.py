@@ -17,8 +17,8 @@ PRODUCERS = 10
 """For each unit of scale."""
 PRODUCERS_MIN = 5
 FLOODERS = 40
-EVENT_COST_S, REQUEST_COST_S = 0.4e-6, 0.5e-3
-"""CPU time that the load takes, on ordinary cores."""
+EVENT_COST_S, REQUEST_COST_S = 0.45e-6, 0.9e-3
+"""CPU time that the load takes, on ordinary cores with TLS. See `benchmarks/scale/load_alone.py`."""
 BUSY_SHARE_MAX = 0.5
 """Of a load process's core. In a busier one, batches would queue behind each other."""
 

@@ -1,12 +1,11 @@
 """Renders a script as JSON Lines, with no Python step for each event.
 
-Every line is joined from three pieces, which are looked up in tables: a timestamp, the text that its series
-always sends, and an ending with the value.
+Every line has three pieces, which are looked up in tables: a timestamp, the text that its series always
+sends, and an ending with the value. `lines.py` joins them.
 """
 
 import copy
 import math
-from functools import lru_cache
 from typing import Self
 
 import msgspec
@@ -14,21 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.lab.fleet.churn import Churn
+from galewatch.lab.fleet.lines import Pieces, join_lines
 from galewatch.lab.fleet.noise import BUSY_PERIOD_S, COARSE_CLOCK_MS, TEXT_SHARE, Level, Noise
 from galewatch.lab.fleet.script import Mark, Script
 from galewatch.lab.fleet.series import Signal
 from galewatch.lab.fleet.workload import Floats, Ints
-
-
-def _pieces(texts: list[str]) -> NDArray[np.object_]:
-    return np.array([text.encode() for text in texts], object)
-
-
-@lru_cache(maxsize=16)
-def _line_starts(second: int) -> NDArray[np.object_]:
-    """For each of its milliseconds."""
-    return _pieces([f'{{"ts":{second}.{millisecond:03}' for millisecond in range(1000)])
-
 
 _VALUES = {  # The values of each `Level`, as whole numbers, and how many digits follow the point.
     Signal.HW_ERRORS: (range(1), range(1, 11), range(11, 400), 0),
@@ -50,7 +39,7 @@ _MESSAGES = [
     "I/O error on device sdb, sector {}",
     "deadline exceeded in call {}",
 ]
-_ENDINGS = _pieces(
+_ENDINGS = Pieces(
     [f"{value}}}\n" for value in _VALUE_TEXTS]
     + [f'{value},"text":"retrying"}}\n' for value in _VALUE_TEXTS]
     + [
@@ -73,6 +62,11 @@ _FORMS = {
 }
 _ONCE = 1e12
 """The period of a mark, which is rendered as a series that sends one sample."""
+MAKE_BEATS_MIN = 0.3
+"""Making a few events costs nearly as much as making thousands. A rollback is known further ahead."""
+
+Taken = tuple[Ints, Ints, Floats]
+"""The row, ending and beat of each event."""
 
 
 class _Spans:
@@ -134,13 +128,15 @@ class Feed:
         """The rows of the instances that a rollback would bring."""
         self._end_beat = np.where(np.isinf(ends_s), math.inf, pace.beats(ends_s))
         self._next_beat = np.where(self._is_dormant, math.inf, self._phase + self._sent * self._period)
-        self._taken_beat = 0.0
+        self._made_beat = 0.0
+        self._made: Taken = np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0)
+        """The events before that beat which have not been taken."""
         owners = [stint.owner if stint.subject == script.fleet.names[stint.owner] else -1 for stint in stints]
         self._subject = np.array(
             [*series.subject[mine], *owners, *(mark.subject for mark in marks)], np.int64
         )
 
-        self._texts = _pieces(
+        self._texts = Pieces(
             _series_texts(script, mine)
             + [_opening(stint.signal, stint.subject, stint.host, stint.instance) for stint in stints]
             + [_mark_text(script, mark) for mark in marks]
@@ -170,12 +166,22 @@ class Feed:
         rows = np.flatnonzero(self._subject == service)
         old, new = rows[~self._is_dormant[rows]], rows[self._is_dormant[rows]]
         self._end_beat[old] = self._end_beat[old].clip(max=end_beat)
-        self._sent[new] = self._samples_before(np.full(len(new), max(start_beat, self._taken_beat)), new)
+        self._sent[new] = self._samples_before(np.full(len(new), max(start_beat, self._made_beat)), new)
         self._next_beat[new] = self._phase[new] + self._sent[new] * self._period[new]
 
-    def take(self, until_beat: float) -> tuple[Ints, Ints, Floats]:
-        """The events before that beat which were not yet taken: the row, ending and beat of each."""
-        due, self._taken_beat = np.flatnonzero(self._next_beat < until_beat), until_beat
+    def take(self, until_beat: float) -> Taken:
+        """The events before that beat which were not yet taken."""
+        rows, endings, beats = self._made
+        if until_beat > self._made_beat:
+            more = self._make(max(until_beat, self._made_beat + MAKE_BEATS_MIN))
+            rows, endings = np.concatenate([rows, more[0]]), np.concatenate([endings, more[1]])
+            beats = np.concatenate([beats, more[2]])
+        count = beats.searchsorted(until_beat)
+        self._made = rows[count:], endings[count:], beats[count:]
+        return rows[:count], endings[:count], beats[:count]
+
+    def _make(self, until_beat: float) -> Taken:
+        due, self._made_beat = np.flatnonzero(self._next_beat < until_beat), until_beat
         period, phase = self._period[due], self._phase[due]
         end = self._end_beat[due]
         sent = np.maximum(self._samples_before(np.minimum(until_beat, end), due), self._sent[due])
@@ -218,14 +224,7 @@ class Feed:
         """Taken events as JSON Lines. `unix_times` must not fall."""
         if not len(rows):
             return b""
-        stamps_ms = self._stamps_ms(rows, unix_times)
-        seconds = range(stamps_ms[0] // 1000, stamps_ms[-1] // 1000 + 1)
-        starts = np.concatenate([*map(_line_starts, seconds)]) if seconds[1:] else _line_starts(seconds[0])
-        pieces = [b""] * (3 * len(rows))
-        pieces[0::3] = starts.take(stamps_ms - seconds[0] * 1000).tolist()
-        pieces[1::3] = self._texts.take(rows).tolist()
-        pieces[2::3] = _ENDINGS.take(endings).tolist()
-        return b"".join(pieces)
+        return join_lines(self._stamps_ms(rows, unix_times), self._texts, rows, _ENDINGS, endings)
 
     def columns(self, rows: Ints, endings: Ints, unix_times: Floats) -> bytes:
         """The events that `render` gives, as rows, times and values, all doubles. Not for marks."""
@@ -233,7 +232,7 @@ class Feed:
 
     def names(self) -> list[dict[str, str]]:
         """Each row's series, for a feed without marks."""
-        texts = [b"{%s}" % text[1:].removesuffix(b',"value":') for text in self._texts]
+        texts = [b"{%s}" % text[1:].removesuffix(b',"value":') for text in self._texts.padded.tolist()]
         return msgspec.json.Decoder(dict[str, str]).decode_lines(b"\n".join(texts))
 
 
