@@ -14,9 +14,7 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 622: see its entry in the journal")
-@pytest.mark.parametrize(
-    ("seed", "option"), [(302, "instances"), (305, "instances"), (304, "blinks"), (205, "rivals")]
-)
+@pytest.mark.parametrize(("seed", "option"), [(302, "instances"), (305, "instances"), (304, "blinks")])
 def test_622_the_gate_and_the_checker_agree_on_verdicts_and_budgets(seed, option):
     assert judge(rehearse(seed, **{option: True}).record()).violations == []
 

@@ -291,3 +291,13 @@ def test_a_deploy_that_resets_its_condition_does_not_end_it_until_a_healthy_run(
         rig.errors("s4", value, instances)
         rig.wait(2)
         assert is_vetoed(rig) == stands
+
+
+def test_a_healthy_run_ends_it_while_another_condition_on_the_same_signal_fires():
+    rig = Rig(
+        policy_with(conditions=["any_errors: {signal: hw_errors, fires: {above: 0}, clears: {below: 0}}"])
+    )
+    cancel_drain(rig, "h5")
+    assert is_vetoed(rig)
+    rig.send("hw_errors", 0.5, 0.5, 0.5, host="h5")
+    assert not is_vetoed(rig)

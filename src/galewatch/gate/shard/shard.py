@@ -154,6 +154,8 @@ class Shard:
         seen, world = self.seen, self.seen.world
         role = world.policy.signals[world.signal_of(series) or ""].role
         state = "firing" if role == "sample" and seen.fires(series) else "clear"
+        # `state` is of all the signal's conditions together, so one may have cleared while another fires.
+        may_be_mixed = state == "firing" and len(seen.tables.of_series(series)) > 1
         is_news = role == "deploy" and not is_mere_repeat(seen.histories.by_series.get(series, ()))
         if role == "deploy":
             self.examine(redeploys.needs_doubted(series, seen))
@@ -166,7 +168,8 @@ class Shard:
             if not self._is_patching and partition.may_wait(need) and backlog.follows_a_deploy(need, seen):
                 self._lines.add(need, is_failing=role == "sample")
             elif not self._is_patching:
-                partition.moved(need, series, position, may_have_gone=role == "sample" and state != awaited)
+                may_have_gone = role == "sample" and (state != awaited or may_be_mixed)
+                partition.moved(need, series, position, may_have_gone)
             elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
                 partition.due.add(need)  # Only an event is a recovery.
 
