@@ -1,6 +1,6 @@
 # An independent test of 0.8.0's fixes to evidence, labels and drains
 
-A model-run tester, who wrote none of the fixes, tried about 80 scenarios on five-machine clusters. The scripts were scratch work, and each ran once or twice, at a load of 30 to 70.
+A model-run tester, who wrote none of the fixes, tried about 70 scenarios on five-machine clusters. The scripts were scratch work, and each ran once or twice, at a load of 30 to 70.
 Most used `unknown_after_s` of 12 to 30 and `resolved_for_s` of 8. The real programs were 0.7.0, two Prometheus servers, node_exporter 1.5, and a Kubernetes control plane with a scripted kubelet.
 
 ## Found
