@@ -47,7 +47,7 @@ BUGS = {
     "move actuator": Bug(
         "executor/core.py",
         "Call(verb, attempt, self._actuator_of(act),",
-        "Call(verb, attempt, self._setting,",
+        "Call(verb, attempt, self._setting_for(act.kind),",
         "that went to another",
     ),
     "restore": Bug(

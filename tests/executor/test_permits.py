@@ -224,12 +224,15 @@ def test_a_gate_that_has_stopped_short_of_the_head_allows_nothing(monkeypatch):
 class Tended:
     """A drain that is in force at a real gate, and an actuator that wants to write for it."""
 
-    actuator, index = ACTUATOR, 0
+    index = 0
 
     def __init__(self):
         self.rig, self.looked, self.wrote = Rig(), [], []
         self.rig.fail("h5")
         self.rig.do("drain_host", "h5")
+
+    def actuator_for(self, kind):
+        return ACTUATOR
 
     async def barrier(self):
         return Head(0, 0)
@@ -252,7 +255,7 @@ class Tended:
         return {}
 
     def once(self):
-        asyncio.run(Tending(self, self, self, self, self).tend(lambda _: True))
+        asyncio.run(Tending(self, self, self, self, self).tend(ACTUATOR, lambda _: True))
         return self.looked, self.wrote
 
 

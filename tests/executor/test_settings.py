@@ -60,10 +60,18 @@ def test_a_bad_setting_is_refused_with_its_cause(name, value, cause):
 
 def test_a_kind_that_the_actuator_cannot_do_is_refused():
     policy = replace(POLICY, actions=POLICY.actions | {"reboot": POLICY.actions["drain_host"]})
-    settings.check_kinds("kubernetes:///config", POLICY)
-    settings.check_kinds("http://webhook", policy)
+    settings.check_kinds({"actuator": "kubernetes:///config"}.get, POLICY)
+    settings.check_kinds({"actuator": "http://webhook"}.get, policy)
     with pytest.raises(InvalidInput, match="cannot do the policy's reboot of a host"):
-        settings.check_kinds("kubernetes:///config", policy)
+        settings.check_kinds({"actuator": "kubernetes:///config"}.get, policy)
+
+
+def test_only_the_kinds_that_go_to_kubernetes_must_be_its_own():
+    reboot = replace(POLICY.actions["drain_host"], actuator="scripts")
+    policy = replace(POLICY, actions=POLICY.actions | {"reboot": reboot})
+    settings.check_kinds({"actuator": "kubernetes:///config", "actuator.scripts": "http://r"}.get, policy)
+    with pytest.raises(InvalidInput, match=r"the actuator\.scripts cannot do the policy's reboot"):
+        settings.check_kinds({"actuator.scripts": "kubernetes:///config"}.get, policy)
 
 
 def test_credentials_go_to_a_private_file_that_is_read_at_each_call(tmp_path):

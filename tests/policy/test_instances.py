@@ -216,7 +216,7 @@ def test_a_world_of_0_5_0_keeps_its_meaning_and_gives_a_doubled_alias_to_its_las
     policy = msgspec.to_builtins(POLICY)
     del policy["follow_exporters"], policy["labels"]["device"]
     for action in policy["actions"].values():
-        action.pop("notes", None)
+        del action["notes"], action["actuator"]
     was = old.World.of(msgspec.convert(policy, old.Policy), msgspec.convert(given, old_schema.Inventory))
     was.apply(old_schema.Patch([old_schema.Host("h3", "r0", ("10.0.0.5",))]))
 

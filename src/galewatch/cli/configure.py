@@ -78,7 +78,9 @@ def apply_policy(
     _apply("policy", text, lambda world: _edits(world, new), yes, cluster, token)
     controls = msgspec.json.decode(_get(cluster, token, "/v1/controls"))
     for kind, set_to in controls["modes"].items():
-        if controls["actuator"] and set_to["mode"] == "shadow":
+        if controls["actuator"] and (lacks := set_to.get("lacks")):
+            say(f"{kind} is in shadow mode, since {lacks} is unset. Give it with `galewatch settings set`.")
+        elif controls["actuator"] and set_to["mode"] == "shadow":
             say(f"{kind} is in shadow mode, and is not executed until `galewatch mode {kind} live`.")
 
 

@@ -87,7 +87,7 @@ def init(
     check_machines(machines)
     inventory_text = inventory.read_bytes() if inventory else _first_inventory(source or "", parsed)
     fleet = parse_inventory(inventory_text)
-    check_tenants(actuator, source, any(one.by_label for one in fleet.tenants))
+    check_tenants([actuator], source, any(one.by_label for one in fleet.tenants))
     stand_in = ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed)
     reasons = setting.from_options(reasoner or [], reasoner_model or [], reasoner_calls, stand_in)
     cluster = Cluster(

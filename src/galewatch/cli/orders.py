@@ -136,10 +136,11 @@ def mode(
 ) -> None:
     """Set how one kind of action is carried out."""
     order: dict[str, object] = {"kind": kind, "mode": mode, "expires_s": expires, "reason": reason}
-    in_force = ask(cluster, token, "POST", "/v1/mode", order)["mode"]
+    answer = ask(cluster, token, "POST", "/v1/mode", order)
+    in_force, lacks = answer["mode"], answer.get("lacks")
     say(
         f"{kind} is in {in_force} mode",
-        "." if in_force == mode else f", and in {mode} mode once there is an actuator.",
+        "." if in_force == mode else f", and in {mode} mode once there is an {lacks}.",
     )
 
 

@@ -1,6 +1,6 @@
 """`settings`: the actuator, pager, reasoner, archive and inventory source of a running cluster."""
 
-import enum
+import re
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -15,9 +15,19 @@ from galewatch.cli.orders import Reason, ask
 from galewatch.cli.output import say, say_json, say_table
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
+from galewatch.gate.records import SETTING_NAME, SETTINGS, role_of
 from galewatch.replica.models import setting as reasoner
 
-Name = enum.StrEnum("Name", ["actuator", "pager", "reasoner", "archive", "inventory"])
+_NAMES = f"{', '.join(SETTINGS)}, or actuator.NAME"
+
+
+def _known(name: str) -> str:
+    if not re.fullmatch(SETTING_NAME, name):
+        raise typer.BadParameter(f"{name!r} is not {_NAMES} with up to 40 letters, digits, '_' and '-'")
+    return name
+
+
+Name = Annotated[str, Argument(help=f"One of {_NAMES}.", callback=_known)]
 Value = Annotated[
     str,
     Argument(help="A URL, a path, or the reasoner's JSON. With -, it is read from standard input."),
@@ -64,7 +74,7 @@ def set_(
     say(f"The {name} is now {logged}")
     if (folder_of(cluster) / "cluster.json").exists():
         _keep_credentials(folder_of(cluster), name, value, logged)
-    if name == "actuator":
+    if role_of(name) == "actuator":
         modes = ask(cluster, token, "GET", "/v1/controls")["modes"]
         say_table("Modes", ["kind", "mode"], ([kind, mode["mode"]] for kind, mode in modes.items()))
 
@@ -72,14 +82,18 @@ def set_(
 def _keep_credentials(folder: Path, name: str, value: str, logged: str) -> None:
     """In DIR too, from which the bundles of a recovered cluster are made."""
     for file in credential_files({name: logged}):
-        _, taken = reasoner.check(value, file) if name == "reasoner" else credentials.split(value, name, file)
+        _, taken = (
+            reasoner.check(value, file)
+            if name == "reasoner"
+            else credentials.split(value, role_of(name), file)
+        )
         if taken:
             credentials.keep(folder, taken)
 
 
 @app.command("unset")
 def unset(name: Name, reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:
-    """Do without it. With no actuator, every kind of action is in shadow mode."""
+    """Do without it. A kind of action whose actuator is unset is in shadow mode."""
     ask(cluster, token, "POST", "/v1/settings", {"name": name, "value": None, "reason": reason})
     said = {
         "reasoner": "The stand-in reasons again, with its defaults.",

@@ -14,7 +14,7 @@ Invariants:
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, replace
 from typing import Literal
 
@@ -107,7 +107,8 @@ class Executor:
         self._machine, self._incarnation = machine, incarnation
         self._jobs: dict[str, Job] = {}
         self._zones: list[int] = []
-        self._setting = ""
+        self._settings: set[str] = set()
+        self._setting_for: Callable[[str], str] = lambda kind: ""
         self._tickets = self._calling = 0
 
     @property
@@ -116,8 +117,8 @@ class Executor:
 
     @property
     def actuators(self) -> set[str]:
-        """The setting, and the former ones at which an attempt is unfinished."""
-        return {self._setting, *(self._actuator_of(job.act) for job in self._jobs.values())} - {""}
+        """The settings, and the former ones at which an attempt is unfinished."""
+        return {*self._settings, *(self._actuator_of(job.act) for job in self._jobs.values())} - {""}
 
     @property
     def has_running(self) -> bool:
@@ -148,7 +149,8 @@ class Executor:
         return (zones.index(zone) + xxhash.xxh32_intdigest(key.encode()) - tries) % len(zones)
 
     def see(self, work: Work, now: float) -> None:
-        self._zones, self._setting = work.zones, work.settings.get("actuator", "")
+        self._zones = work.zones
+        self._settings, self._setting_for = set(work.actuators.values()), work.actuator_for
         if work.whole:
             listed = {act.id for act in work.acts}
             self._jobs = {action: job for action, job in self._jobs.items() if action in listed}
@@ -329,7 +331,7 @@ class Executor:
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 
     def _actuator_of(self, act: Act) -> str:
-        return act.actuator if act.actuator and act.state != "pending" else self._setting
+        return act.actuator if act.actuator and act.state != "pending" else self._setting_for(act.kind)
 
     def _claimant(self, job: Job) -> str:
         return f"{self._machine.name}/{self._incarnation}/{job.ticket}"

@@ -84,7 +84,7 @@ class ExecutorServer:
     def _see(self, told: work.Work) -> None:
         self._core.see(told, time.monotonic())
         self._settings.see(told)
-        self._targets.keep(self._core.actuators, self._settings.actuator)
+        self._targets.keep(self._core.actuators, self._settings.actuators)
         self._paging.paged_index = told.paged_index
         self._tell()
 

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
 from galewatch.actuators import api, credentials
 from galewatch.cluster.config import Port, Site
 from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.gate.records import SettingName
+from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.work import Work
 from galewatch.log.client import LogClient
 from galewatch.replica.models.setting import secret_names
@@ -21,7 +21,8 @@ TEND_EVERY_S = 1.0
 
 def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
     """The name of each file in `secrets/` that these settings need, and the setting that needs it."""
-    urls = {credentials.name_in(settings.get(one) or ""): one for one in ("actuator", "pager", "inventory")}
+    of_urls = (one for one in settings if role_of(one) in ("actuator", "pager", "inventory"))
+    urls = {credentials.name_in(settings[one] or ""): one for one in of_urls}
     files = {name: setting for name, setting in urls.items() if name}
     return files | dict.fromkeys(secret_names(settings.get("reasoner")), "reasoner")
 
@@ -31,16 +32,14 @@ class Settings:
         self._site, self._log = site, log_client
         self._values: dict[SettingName, str] = {}
         self._position: int | None = None
+        self.actuators: dict[SettingName, str] = {}
+        self.actuator_for: Callable[[str], str] = lambda kind: ""
         self._pager_file = site.data / "pager"
         """A machine that starts without a quorum cannot read the log, and has the most need to page."""
         try:
             self.pager = self._saved_pager = self._pager_file.read_text(errors="replace")
         except OSError:
             self.pager = self._saved_pager = site.cluster.pager or ""
-
-    @property
-    def actuator(self) -> str:
-        return self._values.get("actuator", "")
 
     @property
     def discovers(self) -> bool:
@@ -50,6 +49,7 @@ class Settings:
     def see(self, work: Work) -> None:
         if work.machines:  # Until the cluster is founded, the log has no settings.
             self._values, self._position = work.settings, work.position
+            self.actuators, self.actuator_for = work.actuators, work.actuator_for
             self.pager = work.settings.get("pager", "")
 
     async def keep_applied(self) -> NoReturn:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -83,14 +83,17 @@ class Targets:
         self._folder, self._tasks, self._recognise, self._started = folder, tasks, recognise, started
         self._targets: dict[str, Target] = {}
         self._wanted: set[str] = set()
-        self._current = ""
+        self._current: Mapping[str, str] = {}
 
     @property
     def usable(self) -> set[str]:
         return {name for name, target in self._targets.items() if target.actuator and not target.unreachable}
 
-    def keep(self, settings: set[str], current: str) -> None:
-        """Opens these, and closes each of the others once its calls have ended."""
+    def keep(self, settings: set[str], current: Mapping[str, str]) -> None:
+        """Opens these, and closes each of the others once its calls have ended.
+
+        `current` has those that are set now, by their settings' names.
+        """
         self._wanted, self._current = settings, current
         for setting in sorted(settings - self._targets.keys()):
             self._targets[setting] = target = Target(setting)
@@ -133,8 +136,8 @@ class Targets:
         for setting, target in self._targets.items():
             if why := target.trouble(time.monotonic()):
                 address = credentials.address_of(setting)
-                if setting == self._current:
-                    yield Trouble("actuator", f"The actuator {address} cannot be used: {why}")
+                if names := [name for name, value in self._current.items() if value == setting]:
+                    yield Trouble(min(names), f"The actuator {address} cannot be used: {why}")
                 else:
                     yield Trouble("former_actuator", f"An action at {address} cannot be settled: {why}")
 
@@ -160,8 +163,10 @@ class Targets:
     def _url(self, setting: str) -> URL:
         """A former setting that differs only in its password is the same actuator: it wants the new one."""
         url = credentials.resolve(self._folder, setting)
-        if setting != self._current and credentials.place_of(setting) == credentials.place_of(self._current):
-            with suppress(InvalidInput):
-                newer = credentials.resolve(self._folder, self._current)
-                return newer if newer.with_user(None) == url.with_user(None) else url
+        for current in () if setting in self._current.values() else self._current.values():
+            if credentials.place_of(setting) == credentials.place_of(current):
+                with suppress(InvalidInput):
+                    newer = credentials.resolve(self._folder, current)
+                    if newer.with_user(None) == url.with_user(None):
+                        return newer
         return url

@@ -39,12 +39,12 @@ class Tending:
         while True:
             await asyncio.sleep(TEND_EVERY_S)
             # A webhook has no way to say, so its gate is spared the question.
-            if self._settings.actuator.startswith(kubernetes.PREFIX):
-                with contextlib.suppress(Unavailable):
-                    await self.tend(lambda action: turn(action) < 2)
+            for actuator in sorted(set(self._settings.actuators.values())):
+                if actuator.startswith(kubernetes.PREFIX):
+                    with contextlib.suppress(Unavailable):
+                        await self.tend(actuator, lambda action: turn(action) < 2)
 
-    async def tend(self, is_ours: Callable[[str], bool]) -> None:
-        actuator = self._settings.actuator
+    async def tend(self, actuator: str, is_ours: Callable[[str], bool]) -> None:
         overview = await self._gates.ask(api.OVERVIEW, (await self._log.barrier()).index)
         # A pending action has not touched its target, and may wait long for approval.
         busy = {act.target for act in overview.unfinished if act.state != "pending"}
@@ -57,6 +57,7 @@ class Tending:
             )
             for force in overview.in_force
             if not force.shadow and force.target not in busy and is_ours(force.action)
+            if self._settings.actuator_for(force.kind) == actuator
         ]
         undone = await self._targets.tend(actuator, ours, partial(self._permit, actuator)) if ours else {}
         unfinished = {act.target for act in overview.unfinished}  # The gate takes no such news of these.
@@ -71,7 +72,7 @@ class Tending:
 
     async def _objection(self, actuator: str, standing: Standing) -> str | None:
         settings = await self._gates.ask(api.SETTINGS, api.Known(self._view.index, version=-1))
-        if settings is None or settings.controls.setting("actuator") != actuator:
+        if settings is None or settings.controls.actuator_for(standing.kind) != actuator:
             return "the actuator has changed"
         controls, declared = settings.controls, settings.policy.actions.get(standing.kind)
         if declared is None:

@@ -453,7 +453,7 @@ class Gate:
         """Only a worker that must read series whose past it has not seen starts a new session."""
         old, memory, output = self.world, self.memory, self._output
         if patch:
-            check_tenants(memory.controls.setting("actuator"), None, any(t.by_label for t in patch.tenants))
+            check_tenants(memory.controls.actuators, None, any(t.by_label for t in patch.tenants))
         closed = None
         if policy:
             closed = old.free_dropped_signals(policy, self.clock.time)
@@ -466,6 +466,7 @@ class Gate:
             output.paged |= self.arbiter.pages.changed
             self.arbiter = Arbiter(self.world, memory, self.arbiter.state)
             self.arbiter.review_all()
+            self.arbiter.orders.follow_actuators()
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, None))
             if not set(self.world.reading_rules()) <= set(old.reading_rules()):
                 memory.roster.end_partial_sessions(len(self.world.groups))

@@ -2,7 +2,7 @@
 
 # ruff: noqa: RUF012 (it cannot see that these are structs, whose defaults are copied)
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from galewatch.log.ledger.tokens import Grant as Grant
 from galewatch.log.ledger.tokens import Revoke as Revoke
 from galewatch.log.ledger.tokens import Role as Role
 from galewatch.policy.inventory import Inventory, Patch
-from galewatch.policy.schema import Params, Policy, Target
+from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
 from galewatch.policy.world import Need, target_key
 
 RULES = 8
@@ -30,7 +30,14 @@ RULES = 8
 Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
-SettingName = Literal["actuator", "pager", "reasoner", "archive", "inventory"]
+SETTINGS = "actuator", "pager", "reasoner", "archive", "inventory"
+SETTING_NAME = rf"^({'|'.join(SETTINGS)}|actuator\.{ACTUATOR_NAME})(?!\n)$"
+SettingName = Annotated[str, msgspec.Meta(pattern=SETTING_NAME)]
+
+
+def role_of(setting: SettingName) -> str:
+    """One of `SETTINGS`: a named actuator's is `actuator`."""
+    return setting.partition(".")[0]
 
 
 # From replicas

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from galewatch.gate.records import SettingName
+from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.pages import Page
 from galewatch.wire.rpc import Method
@@ -29,6 +29,16 @@ class Work(msgspec.Struct, frozen=True):
     zones: list[int]
     """Those whose executors can be expected to take their turns."""
     machines: int
+    named_actuators: dict[str, SettingName] = {}
+    """By kind."""
+
+    @property
+    def actuators(self) -> dict[SettingName, str]:
+        return {name: value for name, value in self.settings.items() if role_of(name) == "actuator"}
+
+    def actuator_for(self, kind: str) -> str:
+        """Empty if it is unset."""
+        return self.settings.get(self.named_actuators.get(kind, "actuator"), "")
 
 
 class PagesWanted(msgspec.Struct, frozen=True):

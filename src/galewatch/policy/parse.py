@@ -176,6 +176,8 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             yield "undoes", f"{action.undoes!r} is not an action on a {action.target} that can be undone"
         elif policy.undo_of(action.undoes) != name:
             yield "undoes", f"{policy.undo_of(action.undoes)} already undoes {action.undoes}"
+        elif action.actuator not in (None, undone.actuator):
+            yield "actuator", f"an undo goes to the actuator of {action.undoes}, so name it there"
     if action.reverts_deploy_within_s is not None and not (has_deploys and action.target == "service"):
         yield (
             "reverts_deploy_within_s",

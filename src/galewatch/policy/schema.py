@@ -18,6 +18,8 @@ COUNT_MAX = 1000
 
 # Every text, number and list has a bound, which also keeps out infinity and NaN.
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
+ACTUATOR_NAME = "[A-Za-z0-9][A-Za-z0-9_-]{0,39}"
+"""Short and plain, since it becomes part of the name of a file of credentials."""
 Text = Annotated[str, Meta(max_length=1024)]
 Number = Annotated[float, Meta(ge=-1e300, le=1e300)]
 Seconds = Annotated[float, Meta(gt=0, le=SECONDS_MAX)]
@@ -92,6 +94,8 @@ class Action(Declared, frozen=True):
     """For a host: it goes on serving under this action, so `keep` rules still count on it."""
     notes: Annotated[str, Meta(max_length=4000)] = ""
     """From the runbook, for a model that reasons about this action."""
+    actuator: Annotated[str, Meta(pattern=rf"^{ACTUATOR_NAME}(?!\n)$")] | None = None
+    """The NAME of the setting `actuator.NAME`. Without one, the kind goes to the setting `actuator`."""
 
     def is_alike(self, ours: Params, theirs: Params) -> bool:
         """Whether two sets of parameters mean the same action."""
@@ -197,6 +201,11 @@ class Policy(Declared, frozen=True):
     """How long an alert must stay resolved before it supports an undo, or ends a look-alike."""
     follow_exporters: bool = True
     """Whether a host's exporter at a new address may end a symptom or a look-alike that the old one began."""
+
+    def named_actuators(self) -> dict[str, str]:
+        """The setting `actuator.NAME` of each kind that has one. An undo has that of its action."""
+        names = {kind: self.actions[one.undoes or kind].actuator for kind, one in self.actions.items()}
+        return {kind: f"actuator.{name}" for kind, name in names.items() if name}
 
     def undo_of(self, kind: str) -> str | None:
         """The action that ends `kind`. An action that has one stays in force until then."""

@@ -31,13 +31,13 @@ def news_of_a_reopened_node(plane, actuator, is_marked):
         assert (execute(plane, drain), settle(plane, drain)) == (Outcome.RUNNING, Outcome.DONE)
         plane.reopen("h5")
     machine = SimpleNamespace(
-        actuator=actuator,
+        actuator_for=lambda _: actuator,
         barrier=lambda: answer(Head(0, 0)),
         ask=lambda *_: answer(overview(rig.gate)),
         append=lambda record: answer(logged.append(record.note)),
         tend=lambda _, *arguments: ask(plane, "tend", *arguments),
     )
-    asyncio.run(Tending(machine, machine, machine, machine, machine).tend(lambda _: True))
+    asyncio.run(Tending(machine, machine, machine, machine, machine).tend(actuator, lambda _: True))
     return logged
 
 

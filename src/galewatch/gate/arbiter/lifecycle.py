@@ -297,7 +297,7 @@ class Lifecycle:
 
     def doubt(self, act: Act, reason: str) -> None:
         """Its claim may be among entries that were lost, so it is only settled, and never sent again."""
-        actuator = act.actuator or self._controls.setting("actuator") or ""
+        actuator = act.actuator or self._controls.actuator_for(act.kind) or ""
         # Nobody may ask about it yet, so a person should know of one that had gone to its target.
         state: State = "claimed" if act.state == "pending" else "unknown"
         doubted = replace(act, state=state, actuator=actuator, settling=True, abort=reason, approve_by=None)
@@ -312,7 +312,7 @@ class Lifecycle:
         """
         if self._controls.stop:
             return act
-        if place_of(act.actuator) == place_of(setting := self._controls.setting("actuator") or ""):
+        if place_of(act.actuator) == place_of(setting := self._controls.actuator_for(act.kind) or ""):
             # The former credentials may be lost or revoked, and their query may name the original's fleet.
             return replace(act, state="claimed", off_limits=False, actuator=setting)
         return replace(
@@ -330,7 +330,7 @@ class Lifecycle:
         elif (
             act.state == "pending"
             and act.approve_by is None
-            and claim.actuator == self._controls.setting("actuator")
+            and claim.actuator == self._controls.actuator_for(act.kind)
         ):
             # The last check before the target is called. Other targets may have changed since the commit.
             reason = self._why_not(act)

@@ -20,6 +20,9 @@ from galewatch.policy.world import World, target_key
 
 STOP_SOURCE = "stop"
 
+ACTUATORS_MAX = 64
+"""Every executor keeps each one open, and probes it."""
+
 
 class Orders:
     def __init__(
@@ -48,8 +51,11 @@ class Orders:
                 if order.name == "pager" and order.value and not controls.setting("pager"):
                     self._pages.raise_again()
                 controls.settings[order.name] = order
-                if order.name == "actuator":
-                    self._follow_modes(set(self._world.policy.actions))
+                if records.role_of(order.name) == "actuator":
+                    if order.value is None and order.name not in records.SETTINGS:
+                        del controls.settings[order.name]
+                    kinds = self._world.policy.actions
+                    self._follow_modes({one for one in kinds if controls.actuator_setting(one) == order.name})
                 elif order.name == "reasoner":
                     self._memory.roster.end_sessions()  # A worker learns of it when it joins.
                 elif order.name == "inventory":
@@ -78,11 +84,13 @@ class Orders:
 
     def _check_setting(self, order: records.Setting) -> None:
         """Here, and not in a gateway, so that two orders that race cannot both pass."""
-        setting = self._controls.setting
-        if order.name == "actuator":
-            check_tenants(order.value, setting("inventory"), bool(self._world.topology.tenants_by_label))
+        setting, actuators = self._controls.setting, self._controls.actuators
+        if records.role_of(order.name) == "actuator":
+            if order.value and not setting(order.name) and len(actuators) >= ACTUATORS_MAX:
+                raise InvalidInput(f"{ACTUATORS_MAX} actuators are set, which is the limit: unset one first")
+            check_tenants([order.value], setting("inventory"), bool(self._world.topology.tenants_by_label))
         elif order.name == "inventory":
-            check_tenants(setting("actuator"), order.value)
+            check_tenants(actuators, order.value)
 
     def _stop(self, order: records.Stop) -> None:
         self._controls.set_stop(order, self._clock.position)
@@ -129,6 +137,13 @@ class Orders:
     def _check_kind(self, kind: str) -> None:
         if kind not in self._world.policy.actions:
             raise InvalidInput(f"{kind!r} is not one of {', '.join(self._world.policy.actions)}")
+
+    def follow_actuators(self) -> None:
+        """After a new policy. A kind that it gives another actuator may enter or leave shadow mode."""
+        old, new = self._controls.named_actuators, self._world.policy.named_actuators()
+        self._controls.named_actuators = new
+        if moved := {kind for kind in self._world.policy.actions if old.get(kind) != new.get(kind)}:
+            self._follow_modes(moved)
 
     def _follow_modes(self, kinds: set[str]) -> None:
         """When a kind leaves shadow mode, what it only pretended to do must not keep it from doing it."""

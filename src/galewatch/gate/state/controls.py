@@ -23,6 +23,7 @@ from galewatch.gate.records import (
     Stop,
     Switch,
     hold_name,
+    role_of,
 )
 from galewatch.gate.state.clock import LAG_S_MAX, Clock, Moment
 from galewatch.policy.schema import Target
@@ -55,6 +56,8 @@ class Controls(msgspec.Struct):
     inherited_series: tuple[int, ...] | None = None
     """`Catalog.ever_named` when the first generation ended. Those mean the same in every restore."""
     settings: dict[SettingName, Setting] = {}
+    named_actuators: dict[str, SettingName] = {}
+    """`Policy.named_actuators` of the policy in force."""
     follower: Follow | None = None
     source_read: Moment = Moment(0.0, 0.0)
     """When the inventory's source was last read, or was set."""
@@ -95,6 +98,17 @@ class Controls(msgspec.Struct):
         return self.settings[name].value if name in self.settings else None
 
     @property
+    def actuators(self) -> list[str]:
+        """All that are set, named or not."""
+        return [one.value for name, one in self.settings.items() if one.value and role_of(name) == "actuator"]
+
+    def actuator_setting(self, kind: str) -> SettingName:
+        return self.named_actuators.get(kind, "actuator")
+
+    def actuator_for(self, kind: str) -> str | None:
+        return self.setting(self.actuator_setting(kind))
+
+    @property
     def following(self) -> str | None:
         """The one session whose findings may change the inventory."""
         return self.follower.session if self.follower else None
@@ -105,7 +119,7 @@ class Controls(msgspec.Struct):
         self.follower = order
 
     def mode(self, kind: str) -> Mode:
-        if self.setting("actuator") is None:
+        if self.actuator_for(kind) is None:
             return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
 
@@ -203,9 +217,11 @@ def mode_name(kind: str) -> str:
     return f"mode {kind}"
 
 
-def check_tenants(actuator: str | None, source: str | None, has_tenants_by_label: bool = False) -> None:
+def check_tenants(
+    actuators: Iterable[str | None], source: str | None, has_tenants_by_label: bool = False
+) -> None:
     """Refuses settings under which the Kubernetes actuator could throttle the wrong namespace."""
-    if not (actuator or "").startswith(kubernetes.PREFIX):
+    if not any(one and one.startswith(kubernetes.PREFIX) for one in actuators):
         return
     cause = "the Kubernetes actuator takes a tenant's name for a namespace"
     if source and source.startswith(kubernetes.PREFIX) and "tenant" in parse_qs(source.partition("?")[2]):

@@ -125,7 +125,7 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
     assert configure.policy
     try:
         check_new_names(configure.policy, settings.policy)
-        check_kinds(settings.controls.setting("actuator"), configure.policy)
+        check_kinds(settings.controls.setting, configure.policy)
         await asyncio.to_thread(try_out, configure, await _world(backend))
     except InvalidInput as error:
         return await _refuse(request, backend.configure(replaces, author), key, error)

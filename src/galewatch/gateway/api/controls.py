@@ -23,6 +23,7 @@ from galewatch.client.client import GENERATION_HEADER
 from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
+from galewatch.gate.state.controls import Controls
 from galewatch.gateway.api.decisions import read_action
 from galewatch.gateway.api.orders import (
     KEY_MAX,
@@ -111,15 +112,21 @@ class Token(msgspec.Struct, omit_defaults=True):
     """Shown once, when it is made. The log holds only its SHA-256."""
 
 
-class KindMode(msgspec.Struct):
+class KindMode(msgspec.Struct, omit_defaults=True):
     mode: records.Mode
     expires_s: float | None
     author: str | None
+    lacks: str | None = None
+    """The setting of its actuator, if that is unset. The kind is then in shadow mode."""
+
+
+def _lacking(controls: Controls, kind: str) -> str | None:
+    return None if controls.actuator_for(kind) else controls.actuator_setting(kind)
 
 
 class ControlsView(msgspec.Struct):
     actuator: bool
-    """Without one, every kind is in shadow mode."""
+    """Whether any is set. Without one, every kind is in shadow mode."""
     stop: records.Stop | None
     holds: list[records.Hold]
     """Each, like the stop, has the `prefix` with which an order lifts it and no newer one."""
@@ -133,11 +140,11 @@ class ControlsView(msgspec.Struct):
         for kind in known.policy.actions:
             mode, order = controls.mode(kind), controls.modes.get(kind)
             expires_s = order.expires_s if order and mode == "approve" else None
-            modes[kind] = KindMode(mode, expires_s, order.author if order else None)
+            modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
         stop = controls.stop and replace(controls.stop, prefix=controls.prefix_of("stop"))
         holds = [replace(hold, prefix=controls.prefix_of(name)) for name, hold in controls.holds.items()]
         follower = controls.follower.machine if controls.follower else None
-        return cls(bool(controls.setting("actuator")), stop, holds, modes, follower)
+        return cls(bool(controls.actuators), stop, holds, modes, follower)
 
 
 async def settings_at_head(backend: Backend) -> api.Settings:
@@ -226,8 +233,9 @@ async def post_mode(request: web.Request) -> web.Response:
     in_force = controls.modes.get(given.kind)
     if order.prefix is None or in_force is None or replace(in_force, key=order.key) != order:
         await obey(request, order)
-    mode = given.mode if controls.setting("actuator") else "shadow"
-    return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author))
+    lacks = _lacking(controls, given.kind)
+    mode = "shadow" if lacks else given.mode
+    return json_response(KindMode(mode, given.expires_s if mode == "approve" else None, order.author, lacks))
 
 
 # One action
@@ -271,7 +279,7 @@ async def _obey_on_action(request: web.Request, order: records.Approve | records
 async def get_settings(request: web.Request) -> web.Response:
     authorize(request, "read")
     logged = (await settings_at_head(request.app[BACKEND])).controls.settings
-    views = {name: SettingView() for name in get_args(records.SettingName)}
+    views = {name: SettingView() for name in records.SETTINGS}
     return json_response(
         views | {name: SettingView(s.value, s.author, s.reason) for name, s in logged.items()}
     )

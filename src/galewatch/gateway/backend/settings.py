@@ -4,6 +4,7 @@ They live in the log. `cluster.json` holds only those that a new cluster is foun
 """
 
 import secrets
+from collections.abc import Callable
 from pathlib import Path
 
 from galewatch.actuators import credentials
@@ -12,7 +13,7 @@ from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site
 from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
-from galewatch.gate.records import SettingName
+from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.controls import Controls, check_tenants
 from galewatch.log.archive.archive import check_address
 from galewatch.policy.schema import Policy
@@ -36,27 +37,25 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
     if name == "inventory" and not _is_http(value):
         check_source(value)
         return value, None
-    if name == "actuator" and (path := kubeconfig_in(value)):
+    if role_of(name) == "actuator" and (path := kubeconfig_in(value)):
         check_kubeconfig(path)
-        check_kinds(value, policy)
+        check_kinds({name: value}.get, policy)
         return value, None
-    if name == "actuator" and not _is_http(value):
+    if role_of(name) == "actuator" and not _is_http(value):
         raise InvalidInput(
-            "the actuator must be an http:// or https:// URL, or kubernetes:///PATH/TO/KUBECONFIG"
+            f"the {name} must be an http:// or https:// URL, or kubernetes:///PATH/TO/KUBECONFIG"
         )
-    return credentials.split(value, name, f"{name}-{tag}")
+    return credentials.split(value, role_of(name), f"{name}-{tag}")
 
 
-def check_kinds(actuator: str | None, policy: Policy) -> None:
-    """An action that the actuator cannot do would otherwise come to light only in an incident."""
-    if (kinds := kinds_of(actuator or "")) is None:
-        return
+def check_kinds(setting: Callable[[SettingName], str | None], policy: Policy) -> None:
+    """An action that its actuator cannot do would otherwise come to light only in an incident."""
+    named = policy.named_actuators()
     for kind, action in policy.actions.items():
-        if kinds.get(kind) != action.target:
-            able = ", ".join(f"{name} of a {target}" for name, target in kinds.items())
-            raise InvalidInput(
-                f"the actuator cannot do the policy's {kind} of a {action.target}, only {able}"
-            )
+        kinds = kinds_of(setting(name := named.get(kind, "actuator")) or "")
+        if kinds is not None and kinds.get(kind) != action.target:
+            able = ", ".join(f"{one} of a {target}" for one, target in kinds.items())
+            raise InvalidInput(f"the {name} cannot do the policy's {kind} of a {action.target}, only {able}")
 
 
 def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) -> str | None:
@@ -72,7 +71,7 @@ def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) 
 def founding(site: Site) -> dict[SettingName, str]:
     """What a new cluster's log gets from `cluster.json`. A password written there goes to its own file."""
     settings = _in_file(site.cluster)
-    check_tenants(settings.get("actuator"), settings.get("inventory"))
+    check_tenants([settings.get("actuator")], settings.get("inventory"))
     for name, value in settings.items():
         secret_name, taken = f"{name}-{secrets.token_hex(4)}", None
         if name == "reasoner":

@@ -66,7 +66,8 @@ class Rehearsal:
 
     def _found(self, policy: Policy, inventory: Inventory) -> None:
         gate, machines = self._gate, [Machine(f"n{zone + 1}", NAME, 0, zone, True) for zone in range(ZONES)]
-        self.order(records.Configure(gate.world.version, NAME, policy, "", b"", machines, {"actuator": NAME}))
+        actuators = dict.fromkeys(["actuator", *policy.named_actuators().values()], NAME)
+        self.order(records.Configure(gate.world.version, NAME, policy, "", b"", machines, actuators))
         for machine in machines:
             self._record(records.Join(machine.name, NAME))
         self._apply()

@@ -23,7 +23,14 @@ if TYPE_CHECKING:
 
 TARGET_PORTS = PORT, PORT + 1
 """Two actuators for one fleet, of which neither knows what the other was sent."""
+NAMED = "quotas"
+NAMED_SETTING = f"actuator.{NAMED}"
 _WAIT_FOR_A_CALL_S = 10.0
+
+
+def named_url(port: int) -> str:
+    """Its query is a credential, and shows which setting a call was made under."""
+    return f"http://target:{port}?for={NAMED}"
 
 
 def address(machine: Machine) -> str:
@@ -88,11 +95,13 @@ class SystemFaults:
         deadline = timeline.now + _WAIT_FOR_A_CALL_S
         while not self._callers and timeline.now < deadline:
             await asyncio.sleep(0.05)
-        url = f"http://target:{self._rng.choice(TARGET_PORTS)}"
+        name, url = "actuator", f"http://target:{(port := self._rng.choice(TARGET_PORTS))}"
+        if stage.names_an_actuator and timeline.chance(0.5):
+            name, url = NAMED_SETTING, named_url(port)
         timeline.mark("fault: actuator moved" + " in mid-action" * bool(self._callers), url)
         if self._callers and timeline.chance(0.5):
             timeline.after(0, self._callers[0].host.crash, self._callers[0])
-        order = {"name": "actuator", "value": url, "key": f"k{next(timeline.serials)}"}
+        order = {"name": name, "value": url, "key": f"k{next(timeline.serials)}"}
         await stage.clients.order("POST", "settings", order)
 
     async def _start_a_twin(self) -> None:
@@ -152,6 +161,10 @@ class SystemFaults:
             process = current()
             if process.host.outsider:
                 self._timeline.after(0, _fail, f"an outsider acted: {process.host} sent {attempt.id}")
+            is_named = self._stage.names_an_actuator and attempt.kind.endswith("_tenant")
+            if is_named != (webhook._url().query.get("for") == NAMED):
+                self._timeline.after(0, _fail, f"{attempt.kind} went to another kind's actuator")
+            self._timeline.marks["executor: called a named actuator"] += is_named
             self.calls_begun += 1
             self._callers.append(process)
             try:

@@ -17,9 +17,12 @@ from unittest import mock
 
 import msgspec
 
+from galewatch.actuators import credentials
 from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
 from galewatch.gate import records
 from galewatch.gate.server import fold
+from galewatch.gateway.backend import backend
+from galewatch.gateway.backend.settings import founding
 from galewatch.lab.check import record
 from galewatch.lab.check.judge import judge
 from galewatch.lab.fleet.random_rollouts import with_instances
@@ -34,7 +37,14 @@ from galewatch.lab.simulation.process import Process
 from galewatch.lab.simulation.replicas import ReplicaAudit
 from galewatch.lab.simulation.sandbox import sandbox
 from galewatch.lab.simulation.stage import PORT, PROGRESS_S, Fault, Stage
-from galewatch.lab.simulation.system_faults import TARGET_PORTS, SystemFaults, address
+from galewatch.lab.simulation.system_faults import (
+    NAMED,
+    NAMED_SETTING,
+    TARGET_PORTS,
+    SystemFaults,
+    address,
+    named_url,
+)
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested
@@ -84,8 +94,17 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
             mock.patch("galewatch.gateway.http.garbage.gc")
         )  # Runs must repeat: see `simulate`.
         stack.enter_context(mock.patch("galewatch.log.passes.THREAD_EVENTS_MIN", rng.choice([0, 20, 10**6])))
+        stack.enter_context(mock.patch.object(backend, "founding", _with_named_actuator))
         stack.callback(later_release.install, False)
         yield stage
+
+
+def _with_named_actuator(site: Site) -> dict[str, str]:
+    """It is set from the start, so that no restore leaves its kinds in shadow mode."""
+    url, taken = credentials.split(named_url(PORT), "actuator", NAMED_SETTING)
+    assert taken
+    credentials.keep(site.folder, taken)
+    return founding(site) | {NAMED_SETTING: url}
 
 
 def _open(target: MockTarget, process: Process) -> None:
@@ -118,7 +137,10 @@ class SystemStage(Stage):
         self.cluster = Cluster(
             1, "simulated", [], "token", "secret", False, reasoner, f"http://target:{PORT}"
         )
-        (folder / "policy.yaml").write_bytes(default_policy_text())
+        self.names_an_actuator = reasoner.seed % 2 == 1
+        """Whether the tenants' kinds go to `NAMED_SETTING`."""
+        kind, named = "  throttle_tenant:\n", f"    actuator: {NAMED}\n" * self.names_an_actuator
+        (folder / "policy.yaml").write_text(default_policy_text().decode().replace(kind, kind + named))
         lists_instances = follows_a_source or timeline.chance(0.5)
         self.inventory = with_instances(rng, INVENTORY) if lists_instances else INVENTORY
         (folder / "inventory.json").write_bytes(msgspec.json.encode(self.inventory))
