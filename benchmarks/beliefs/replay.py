@@ -180,7 +180,7 @@ class Player:
             self._reported_at, report = update.time, stances.report("n1", "session", 1)
             self.counts["bytes"] += len(records.pack_record(report))
             self.votes += [
-                (*one.need, one.second, one.act, one.cause, update.time) for one in report.proposals
+                (*one.need, one.second, one.act, str(one.cause), update.time) for one in report.proposals
             ]
 
 

@@ -1,8 +1,6 @@
 // What a worker's summaries do with each sample. replica/causes/summaries.py says what they are for.
 
-#include <math.h>
-#include <stdbool.h>
-#include <stdint.h>
+#include "summaries.h"
 
 #include "machine.h"
 
@@ -16,14 +14,6 @@ enum {
 #define NEW_USUAL_AFTER_S 3600.0  // A series that has stayed elevated so long without firing has a new usual level.
 #define VALUE_MAX 1e30  // Sums of values must not overflow a float.
 #define IS_MARKED(variant) ((variant) >> 61 & 3)
-
-// `ROW` in summaries.py describes the fields.
-struct summary {
-    double heard, rose_at, calm_at, blind_to;
-    int64_t first, last;
-    float value, usual, spread, period;
-    uint8_t elevated, high, learnt;
-};
 
 // One signal's summaries. Values and thresholds are multiplied by `sign`, so that higher is worse.
 struct summaries {

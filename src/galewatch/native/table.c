@@ -118,6 +118,11 @@ int64_t read_series(const struct table *t, int64_t slot, double time, struct rea
     return 1;
 }
 
+double fired_since(const struct table *t, int64_t slot, double time) {
+    const struct question q = ask(t, slot, time);
+    return combine(t, &q, ALL_THAT_COUNT).fired_ts;
+}
+
 // A reading for each pod, at most VARIANTS_MAX + 1.
 int64_t read_pods(const struct table *t, int64_t slot, double time, struct reading *out) {
     const struct question q = ask(t, slot, time);

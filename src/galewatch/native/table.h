@@ -108,6 +108,9 @@ struct table {
     int64_t runs[RUNS_COUNTED];  // Counts of samples, and then of runs that broke after 1, 2 or more.
 };
 
+// The `ts` of the sample that made a series fire, or infinity.
+double fired_since(const struct table *t, int64_t slot, double time);
+
 static inline struct row *row_at(const struct table *t, uint32_t number) {
     return number ? (struct row *)(t->rows + number * t->stride) : NULL;
 }

@@ -13,10 +13,11 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats, Integers
+from galewatch.native.witnesses import NO_ALERT
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Target
 from galewatch.replica.causes.weighing import CLEARED, Suspect, Witness
-from galewatch.replica.causes.witnesses import FAILING, NO_ALERT, Hearing, Onset, Reading, Witnesses, together
+from galewatch.replica.causes.witnesses import FAILING, Hearing, Onset, Reading, Witnesses, together
 
 Flags = NDArray[np.bool_]
 
@@ -150,7 +151,7 @@ class Look:
     ) -> None:
         """Services `apart` are left out. Those `ahead` failed before any dependency of theirs did."""
         self._panorama, services, witnesses = panorama, panorama.services, panorama.witnesses
-        ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots, onset, as_of_now=True)
+        ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots.tobytes(), onset, as_of_now=True).T
         everyone = ~np.fromiter(map(apart.__contains__, services.tolist()), np.bool_, len(services))
         self.due, fails = float(dues.max(initial=-math.inf)), (ratios >= FAILING) & everyone
         self.failing = dict(zip(services[fails].tolist(), rose_at[fails].tolist(), strict=True))

@@ -18,17 +18,13 @@ from galewatch.evidence.observations import Observations
 from galewatch.native.layouts import DEPTH, Records
 from galewatch.native.library import Columns, Integers
 from galewatch.native.summaries import BLANK_ROW, Summariser, Symptom
+from galewatch.native.witnesses import TOLD
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
-RECENT = 8
-"""How many samples a summary remembers, each as one bit."""
 BUSY_GAPS_S = 0.05, 0.15
 """A series that reports very often is sampled at gaps between these."""
 NOISE_MIN, NOISE_SAMPLES = 0.01, 20_000
-
-TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
-"""When another worker last spoke of a series' condition, or 0, and what it said (see `conditions.py`)."""
 
 
 def symptoms_of(world: World) -> dict[str, Symptom]:

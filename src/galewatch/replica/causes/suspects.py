@@ -6,6 +6,7 @@ can delay or withdraw a vote, and never supplies one.
 """
 
 import math
+from array import array
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import NamedTuple
@@ -15,6 +16,7 @@ import numpy as np
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.observations import Observations
 from galewatch.native.library import Integers
+from galewatch.native.witnesses import Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
@@ -150,21 +152,19 @@ class _Inquiry:
         witnesses, slots = self._witnesses, np.array([self._service])
         if witnesses.of == "instance":
             slots = self._topology.instances["service"].of(self._service)
-        rows = witnesses.rows[slots]
-        self._cited = int(rows["first"].max(initial=0)), int(rows["last"].max(initial=0))
-        if not (is_elevated := rows["elevated"] & 0b11 != 0).any():
-            fired_ts = witnesses.fired_at(slots)
+        (failing, rose, heard, periods, learnt), self._cited = witnesses.reader.rises(slots.tobytes())
+        if not failing:
+            fired_ts = witnesses.fired_at(slots.tobytes())
             self._harmless_until = fired_ts - ALERTS_APART_S
             return slots.tolist(), Onset(fired_ts, fired_ts, self._harmless_until)
-        slots, rows = slots[is_elevated], rows[is_elevated]
-        rose, period = np.sort(rows["rose_at"]), rows["period"].max().item()
-        self._harmless_until = rose.item(0) - JITTERED_PERIODS * period
-        if not rows["learnt"].any():
+        rose, period = sorted(rose), max(periods)
+        self._harmless_until = rose[0] - JITTERED_PERIODS * period
+        if not any(learnt):
             self._harmless_until = min(self._harmless_until, witnesses.latest_deploy(self._service)[0])
         # A spike may have come just before. But the others were still well one period before they rose.
-        began = max(rose.item(0), rose[:3].item(-1) - period)
-        lately = max(began, np.sort(rows["heard"]).item(len(rows) // 2) - 2.5 * period)
-        return slots.tolist(), Onset(began, lately, began - JITTERED_PERIODS * period)
+        began = max(rose[0], rose[:3][-1] - period)
+        lately = max(began, sorted(heard)[len(heard) // 2] - 2.5 * period)
+        return list(map(int, failing)), Onset(began, lately, began - JITTERED_PERIODS * period)
 
     def survey(self, time: float) -> Survey:
         suspects = [self._fleet.suspect]
@@ -194,12 +194,18 @@ class _Inquiry:
             self.series(),
         )
 
+    def _slots(self) -> Slots:
+        """All that it has read."""
+        return array("q", self._hearing.readings).tobytes() + b"".join(
+            [its.tobytes() for its in self._glanced]
+        )
+
     def series(self) -> Integers:
-        slots = np.concatenate([np.fromiter(self._hearing.readings, np.int64), *self._glanced])
-        return self._witnesses.series.take(slots)
+        return self._witnesses.series.take(np.frombuffer(self._slots(), np.int64))
 
     def has_doubts(self) -> bool:
-        return self._witnesses.has_doubts(self.series(), self._onset)
+        """Whether a wary reading would differ."""
+        return self._witnesses.reader.has_doubts(self._slots(), self._onset.ts)
 
     def odds_now(self, culprit: Culprit) -> float:
         """0 if it has left, or if only fresh deploys are left to ask, so that nothing more will be learnt."""

@@ -2,8 +2,10 @@
 
 import heapq
 import math
+from array import array
 from collections.abc import Iterable
 from functools import lru_cache
+from itertools import starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -11,16 +13,13 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.deploys.releases import changes
 from galewatch.evidence.observations import Observations
-from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
+from galewatch.native.witnesses import RECENT, SURELY, Reader, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
 from galewatch.policy.world import World
-from galewatch.replica.causes.conditions import Conditions
-from galewatch.replica.causes.summaries import RECENT, Summaries
+from galewatch.replica.causes.summaries import Summaries
 
-SURELY = 1e4
-"""No series says more than this."""
 FAILING = 30.0
 """The ratio from which something is spoken of as failing."""
 ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
@@ -29,12 +28,6 @@ INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
 """A service is judged by so many instances. If it fails as a whole, each fails with that chance."""
 LONE_FAILURES = 0.003
 """How often an instance fails by itself, which bounds what one can say of its service."""
-LEAD_S_MAX, UNLEARNT_LEAD_S_MAX = 300.0, 20.0
-"""What was elevated for longer while the service was well is not why it fails. The second is for a series
-that was never seen otherwise."""
-OVERDUE_PERIODS = 1.25
-NO_ALERT = 0.1
-"""The ratio of a series that speaks only when it fails, and is quiet."""
 DOWNSTREAM_KEPT = 1_000_000
 
 
@@ -74,8 +67,22 @@ def ratios(noise: float) -> NDArray[np.float64]:
     for share, chance in ELEVATED_SHARES:
         share = max(share, noise)
         by_length += chance * np.where(bits, share / noise, (1 - share) / (1 - noise)).cumprod(axis=1)
-    table: NDArray[np.float64] = np.minimum((by_length.T + by_length.mean(axis=1)) / 2, SURELY)
-    return table
+    return np.ascontiguousarray(np.minimum((by_length.T + by_length.mean(axis=1)) / 2, SURELY))
+
+
+def reader_of(seen: Observations, summaries: Summaries, signal: str) -> Reader:
+    """For the present moment."""
+    world, span, symptom = seen.world, summaries.spans[signal], summaries.symptoms[signal]
+    return Reader(
+        summaries.rows[span],
+        summaries.told[span],
+        world.series[signal],
+        world.present,
+        seen.tables.by_condition[symptom.condition],
+        ratios(min(round(summaries.noise(signal), 2), 0.45)),
+        seen.time,
+        symptom.floor,
+    )
 
 
 class Draws:
@@ -152,13 +159,12 @@ class Witnesses:
     """For one signal, and for a moment only."""
 
     def __init__(self, seen: Observations, summaries: Summaries, draws: Draws, signal: str, within_s: float):
-        self.world, self.time, self.draws, self.summaries = seen.world, seen.time, draws, summaries
+        self.world, self.time, self.draws = seen.world, seen.time, draws
         self._seen, self._within_s, self.signal = seen, within_s, signal
         self.series, self.of = self.world.series[signal], self.world.policy.signals[signal].of
         self.rows = summaries.rows[summaries.spans[signal]]
         """By slot."""
-        self._conditions = Conditions(seen, summaries, signal)
-        self._ratios = ratios(min(round(summaries.noise(signal), 2), 0.45))
+        self.reader = reader_of(seen, summaries, signal)
         self._are_deployed: dict[int, bool] = {}
         self._slots: dict[int, list[int]] = {}
 
@@ -191,59 +197,18 @@ class Witnesses:
 
     def in_trouble(self) -> tuple[Integers, Integers]:
         """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
-        rows, fires = self.rows, self._conditions.fire()
-        slots = np.flatnonzero((rows["elevated"] & 1 == 1) | fires)
-        its = rows.take(slots)
-        is_current = (self.time - its["heard"] <= self.world.policy.unknown_after_s) | (
-            its["heard"] == -math.inf
-        )
-        is_current &= self.world.present[self.series[slots]]
-        return slots[is_current], slots[is_current & (fires[slots] | (its["elevated"] & 0b11 == 0b11))]
+        return self.reader.in_trouble(self._seen.time)
 
-    def fired_at(self, slots: Integers) -> float:
+    def fired_at(self, slots: Slots) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
-        fired_ts = self._conditions.fired_ts(slots)
-        return float(fired_ts[np.isfinite(fired_ts)].min(initial=self.time))
+        return min([self.time, *filter(math.isfinite, self.reader.fired_ts(slots, self._seen.time).tolist())])
 
-    def has_doubts(self, series: Integers, onset: Onset) -> bool:
-        """Whether a wary reading of these would differ."""
-        return bool(self._are_doubted(self.summaries.of(series), onset).any())
+    def read(self, slots: Slots, onset: Onset, as_of_now: bool = False) -> Floats:
+        """A row for each, with the fields of a `Reading`. The next question overwrites them.
 
-    def _are_doubted(self, rows: Records, onset: Onset) -> NDArray[np.bool_]:
-        floor = self.summaries.symptoms[self.signal].floor
-        are_doubted: NDArray[np.bool_] = (rows["blind_to"] >= onset.ts) & (rows["usual"] > floor)
-        are_doubted &= rows["high"] & 0b111 != 0
-        return are_doubted
-
-    def read(self, slots: Integers, onset: Onset, as_of_now: bool = False) -> tuple[Floats, ...]:
-        """The fields of a `Reading`, as columns. `as_of_now`, the newest samples count however old."""
-        rows = self.rows.take(slots)
-        if onset.is_wary:
-            is_doubted = self._are_doubted(rows, onset)
-            rows["elevated"][is_doubted], rows["rose_at"][is_doubted] = rows["high"][is_doubted], onset.ts
-        heard, calm_at, period = rows["heard"], rows["calm_at"], rows["period"].astype(np.float64)
-        has_recovered = (rows["elevated"] & 0b111 == 0) & (calm_at > rows["rose_at"])
-        bits, is_heard = np.where(has_recovered, 0, rows["elevated"]), heard >= onset.ts
-        since = np.minimum(np.maximum(heard - onset.ts, 0) / (period + 1e-6), RECENT - 1).astype(np.int64)
-        ratio = self._ratios[since, bits]
-        if not as_of_now:  # That it was well before the onset says nothing. Then nor may one spike.
-            ratio = np.where(is_heard | (bits & 0b11 == 0b11), ratio, 1)
-        is_silent = self.time - heard > self.world.policy.unknown_after_s
-        # A series that only alerts speak of has no summary, and its condition is all that is known.
-        fired_ts, is_alerts = self._conditions.fired_ts(slots), heard == -math.inf
-        fires = (fired_ts < math.inf) & (~is_silent | is_alerts)
-        is_alerting = is_alerts & np.isfinite(fired_ts)
-        rose_at = np.where(is_alerting, fired_ts, rows["rose_at"])
-        lead_max = np.where(fires | (rows["learnt"] > 0), LEAD_S_MAX, UNLEARNT_LEAD_S_MAX)
-        is_standing = ((bits & 0b11 != 0) | is_alerting) & (onset.ts - rose_at > lead_max + 4 * period)
-        ratio[is_silent] = 1
-        ratio[is_alerts & (fired_ts == math.inf)] = NO_ALERT
-        ratio[fires | (calm_at > onset.lately)] = SURELY
-        ratio[is_standing] = 1
-        is_open = ~is_heard | ((ratio > 1) & (ratio < SURELY) & (heard < onset.ts + 1.5 * period))
-        due = np.where(is_open & ~is_standing, heard + OVERDUE_PERIODS * period, -math.inf)
-        bad_at = np.where(is_alerting, self.time, np.where(bits & 1, heard, -math.inf))
-        return ratio, due, heard, bad_at, calm_at, np.where(ratio > 1, rose_at, -math.inf)
+        `as_of_now`, the newest samples count however old.
+        """
+        return self.reader.read(slots, self._seen.time, onset.ts, onset.lately, onset.is_wary, as_of_now)
 
 
 class Hearing:
@@ -258,8 +223,8 @@ class Hearing:
     def fetch(self, services: Iterable[int], instances: Iterable[int] = ()) -> None:
         wanted = {*instances, *(slot for service in services for slot in self._witnesses.slots_of(service))}
         if slots := list(wanted.difference(self.readings)):
-            columns = self._witnesses.read(np.array(slots, np.int64), self.onset)
-            self.readings.update(zip(slots, map(Reading, *(its.tolist() for its in columns)), strict=True))
+            rows = self._witnesses.read(array("q", slots).tobytes(), self.onset).tolist()
+            self.readings.update(zip(slots, starmap(Reading, rows), strict=True))
 
     def service(self, service: int) -> Reading:
         """It must have been fetched."""

@@ -17,7 +17,7 @@ from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
 from galewatch.native.summaries import ROW, SPREADS
 from galewatch.replica.beliefs.beliefs import Beliefs
-from galewatch.replica.causes.conditions import Conditions
+from galewatch.replica.causes.witnesses import reader_of
 
 COMPARED = 256
 """How many series a comparison samples."""
@@ -44,15 +44,13 @@ def offer(beliefs: Beliefs, prefix: int, wanted: bytes) -> Offer:
     series = series[surroundings.reads(series)]
     packed = np.zeros(len(series), _PACKED)
     packed[_SUMMARY], packed["fired_ts"] = summaries.of(series), math.nan
-    places = summaries.places[series].astype(np.int64)
+    places, time = summaries.places[series].astype(np.int64), beliefs.seen.time
     for signal, span in summaries.spans.items():
         its = np.flatnonzero((places >= span.start) & (places < span.stop))
         slots = places[its] - span.start
-        packed["fired_ts"][its] = Conditions(beliefs.seen, summaries, signal).fired_ts(slots)
+        packed["fired_ts"][its] = reader_of(beliefs.seen, summaries, signal).fired_ts(slots.tobytes(), time)
     rows = StoredRecords.of(_PACKED, 0, len(series)), packed.tobytes()
-    return Offer(
-        prefix, world.catalog.version, series.tobytes(), *rows, beliefs.seen.time, surroundings.is_new
-    )
+    return Offer(prefix, world.catalog.version, series.tobytes(), *rows, time, surroundings.is_new)
 
 
 _SUMMARY = list(ROW.names or ())

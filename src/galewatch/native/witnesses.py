@@ -1,0 +1,113 @@
+"""Reads one signal's summaries together with its condition, through `witnesses.c`."""
+
+import ctypes
+from ctypes import c_bool, c_char_p, c_double, c_int64, c_void_p
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.native.layouts import Records
+from galewatch.native.library import Floats, Integers, address, kernel
+from galewatch.native.table import Table
+
+RECENT = 8
+"""How many samples a summary remembers, each as one bit."""
+SURELY = 1e4
+"""No series says more than this."""
+NO_ALERT = 0.1
+"""The ratio of a series that speaks only when it fails, and is quiet."""
+
+TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
+"""When another worker last spoke of a series' condition, or 0, and the `fired_ts` that it gave."""
+
+Slots = bytes
+"""As 64-bit numbers. A survey asks about a few at a time, and passing an array costs more than reading them."""
+
+
+def _of_slots(name: str, *arguments: type[Any]) -> Any:
+    return kernel(name, c_void_p, c_char_p, c_int64, *arguments, brief=True)
+
+
+_read_fired = _of_slots("read_fired", c_double, c_void_p)
+_count_doubted = _of_slots("count_doubted", c_double)
+_read_witnesses = _of_slots("read_witnesses", c_double, c_double, c_double, c_bool, c_bool, c_void_p)
+_read_rises = _of_slots("read_rises", c_void_p, c_void_p)
+_find_trouble = kernel("find_trouble", c_void_p, c_double, c_void_p, brief=True)
+_FIELDS_MAX = 6
+
+
+class _Native(ctypes.Structure):
+    _fields_ = (
+        *((name, c_void_p) for name in ("rows", "told", "series", "present", "table", "ratios")),
+        ("slots", c_int64),
+        *((name, c_double) for name in ("time", "unknown_after_s", "floor", "surely", "no_alert")),
+    )
+
+
+class Reader:
+    """For one moment, `time`. Each question also takes `now`, which is how far the fold has come since."""
+
+    def __init__(
+        self,
+        rows: Records,
+        told: Records,
+        series: Integers,
+        present: NDArray[np.bool_],
+        table: Table,
+        ratios: Floats,
+        time: float,
+        floor: float,
+    ) -> None:
+        """The first three are by slot, and `present` is by series."""
+        self._count = count = min(len(rows), len(told), len(series), len(table.first))
+        self._kept_alive = rows, told, series, present, table, ratios
+        self._native = _Native(
+            *(rows.ctypes.data, told.ctypes.data, address(series, np.int64, count)),
+            *(address(present, np.bool_, 0), table.address, address(ratios, np.float64, RECENT << RECENT)),
+            *(count, time, table.rule.unknown_after_s, floor, SURELY, NO_ALERT),
+        )
+        self._address, self._cited = ctypes.addressof(self._native), (c_int64 * 2)()
+        self._out, self._out_at = np.empty(0), 0
+
+    def _call(self, function: Any, slots: Slots, *arguments: Any) -> int:
+        found: int = function(self._address, slots, len(slots) // 8, *arguments)
+        if found < 0:
+            raise IndexError(f"a slot is beyond the summaries' {self._count}")
+        return found
+
+    def _table(self, function: Any, width: int, slots: Slots, *arguments: Any) -> Floats:
+        """The next call overwrites it."""
+        if len(self._out) < (size := len(slots) // 8 * _FIELDS_MAX):
+            self._out = np.empty(2 * size)
+            self._out_at = self._out.ctypes.data
+        return self._out[: width * self._call(function, slots, *arguments, self._out_at)].reshape(-1, width)
+
+    def fired_ts(self, slots: Slots, now: float) -> Floats:
+        """Infinity where the condition does not fire, and NaN where nothing is known.
+
+        Where it fires and there is no summary: since when. With one, which has that, it is minus infinity.
+        """
+        return self._table(_read_fired, 1, slots, now).flatten()
+
+    def has_doubts(self, slots: Slots, onset_ts: float) -> bool:
+        return self._call(_count_doubted, slots, onset_ts) > 0
+
+    def read(
+        self, slots: Slots, now: float, ts: float, lately: float, is_wary: bool, as_of_now: bool
+    ) -> Floats:
+        """A row for each, which the next question overwrites."""
+        return self._table(_read_witnesses, 6, slots, now, ts, lately, is_wary, as_of_now)
+
+    def rises(self, slots: Slots) -> tuple[list[list[float]], tuple[int, int]]:
+        """Of those that were lately elevated, five columns: `slot`, `rose_at`, `heard`, `period` and `learnt`.
+        And of all, the greatest `first` and `last`."""
+        columns = self._table(_read_rises, 5, slots, self._cited).T.tolist()
+        return columns, (self._cited[0], self._cited[1])
+
+    def in_trouble(self, now: float) -> tuple[Integers, Integers]:
+        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are.
+        One that fires is among both."""
+        out = np.empty(self._count, np.int64)
+        found = out[: _find_trouble(self._address, now, out.ctypes.data)]
+        return found >> 1, found[found & 1 == 1] >> 1
