@@ -5,7 +5,8 @@ with no deploy. The second is the yardstick for every witness.
 """
 
 import math
-from collections.abc import Container, Sequence
+import operator
+from collections.abc import Collection, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -28,13 +29,22 @@ ONSET_GRAIN_S = 0.25
 SHARES = np.array([0.001, 0.004, 0.015, 0.05, 0.15, 0.3, 0.5, 0.7, 0.95])
 CHANCES = np.array([0.6, 0.2, 0.08, 0.04, 0.03, 0.02, 0.01, 0.01, 0.01])
 """What share of the fleet may be failing with no deploy, and how likely each is before any evidence."""
-_IS_MOST = SHARES > 0.5
+_FAILING_SHARES, _WELL_SHARES, _LOG_SHARES = SHARES[:, None], 1 - SHARES[:, None], np.log(SHARES).tolist()
+_MOST = int(SHARES.searchsorted(0.5, "right"))
+"""Where the shares begin that are most of the fleet."""
+_PRIOR_ODDS_OF_MOST = float(CHANCES[_MOST:].sum() / CHANCES[:_MOST].sum())
 SPREADING_SHARE, SPREADING_MIN, SPREADS_WITHIN_S = 0.08, 4, 8.0
 RISING_SHARE = 0.02
 FLEET_RARITY = 8.0
 """An outage of everything is so much rarer than one of a given dependency or place."""
 INDEPENDENTS_SLACK = 100.0
 """Few services may be independent of all that fail, so they need not prove an outage of everything alone."""
+
+
+def _are_among(items: Integers, others: Collection[int]) -> Flags:
+    if not others:
+        return np.zeros(len(items), np.bool_)
+    return np.fromiter(map(others.__contains__, items.tolist()), np.bool_, len(items))
 
 
 class Panorama:
@@ -62,11 +72,9 @@ class Panorama:
             found = self._dependencies[service] = [s for s in slots if s is not None and s != service]
         return found
 
-    def neighbours(self, host: int, service: int, count: int) -> list[int]:
-        """A sample of the other services' instances there, one of each."""
-        services, there = self.topology.catalog.instance_services, self.topology.instances["host"].of(host)
-        others = {services[slot]: slot for slot in there.tolist() if services[slot] != service}
-        return self.witnesses.draws.among(list(others.values()), count)
+    def are_among(self, services: Collection[int]) -> Flags:
+        """For the sample."""
+        return _are_among(self.services, services)
 
     @cached_property
     def _trouble(self) -> tuple[set[int], set[int]]:
@@ -102,11 +110,12 @@ class Panorama:
     @cached_property
     def are_independent(self) -> Flags:
         """For the sample: whether no dependency of each fails. Its own state has no part in that."""
-        return ~np.fromiter(map(self.has_failing_dependency, self.services.tolist()), np.bool_)
+        dependent = self.sampled & self.topology.depends_on.keys()
+        return ~self.are_among(set(filter(self.has_failing_dependency, dependent)))
 
     @cached_property
     def are_local(self) -> Flags:
-        return np.fromiter(map(self.is_local, self.slots.tolist()), np.bool_)
+        return _are_among(self.slots, self._trouble[1])
 
     def read(self, hearing: Hearing, service: int) -> Reading:
         """A service that has been fetched, less what failing hosts explain."""
@@ -147,12 +156,12 @@ class Look:
     """What the sample says of the time since one onset."""
 
     def __init__(
-        self, panorama: Panorama, onset: Onset, apart: Container[int], ahead: Container[int]
+        self, panorama: Panorama, onset: Onset, apart: Collection[int], ahead: Collection[int]
     ) -> None:
         """Services `apart` are left out. Those `ahead` failed before any dependency of theirs did."""
         self._panorama, services, witnesses = panorama, panorama.services, panorama.witnesses
         ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots.tobytes(), onset, as_of_now=True).T
-        everyone = ~np.fromiter(map(apart.__contains__, services.tolist()), np.bool_, len(services))
+        everyone = ~panorama.are_among(apart)
         self.due, fails = float(dues.max(initial=-math.inf)), (ratios >= FAILING) & everyone
         self.failing = dict(zip(services[fails].tolist(), rose_at[fails].tolist(), strict=True))
         """Since when each does."""
@@ -164,12 +173,13 @@ class Look:
         if never_well.any():
             ratios[is_mute & (ratios == 1)] = 1 - (1 - NO_ALERT) * never_well.sum() / fails.sum()
         self._is_heard |= is_mute
-        each = np.log(SHARES[:, None] * ratios + (1 - SHARES[:, None]))
+        each = np.log(_FAILING_SHARES * ratios + _WELL_SHARES)
         self._logs = each * panorama.weights  # A service's instances have one voice between them.
+        self._posteriors: dict[bytes, list[float]] = {}
         independent = self._is_unexplained = everyone
         if fails.any():
             independent = everyone & panorama.are_independent
-            are_ahead = np.fromiter(map(ahead.__contains__, services.tolist()), np.bool_, len(services))
+            are_ahead = panorama.are_among(ahead)
             # If the rest are seen to be well, the outage would be found over as soon as it was blamed.
             if are_ahead.any() and self._odds_of_most(independent) >= CLEARED:
                 independent |= are_ahead
@@ -191,29 +201,31 @@ class Look:
         itself = Witness("", self.odds_of_most / FLEET_RARITY)
         self.suspect = Suspect(Culprit("fleet"), claim, self.background, (), itself, alone)
 
-    def _posterior(self, counted: Flags) -> Floats:
-        logs = self._logs @ counted
-        weights: Floats = CHANCES * np.exp(logs - logs.max())
-        return weights / float(weights.sum())
+    def _posterior(self, counted: Flags) -> list[float]:
+        """How likely each of `SHARES` is. Most questions count the same series."""
+        if (found := self._posteriors.get(key := counted.tobytes())) is None:
+            logs = self._logs @ counted
+            weights: Floats = CHANCES * np.exp(logs - logs.max())
+            found = self._posteriors[key] = (weights / weights.sum()).tolist()
+        return found
 
     def _share(self, counted: Flags) -> float:
-        return math.exp(self._posterior(counted) @ np.log(SHARES))
+        return math.exp(sum(map(operator.mul, self._posterior(counted), _LOG_SHARES)))
 
     def _odds_of_most(self, counted: Flags) -> float:
         """An outage began either with the onset or well before it. So the samples from before the onset
         count all together, or not at all. To count only the bad ones would convict any large fleet."""
 
-        def given(posterior: Floats) -> float:
-            found = posterior[_IS_MOST].sum() / max(posterior[~_IS_MOST].sum(), 1e-12)
-            return float(found * CHANCES[~_IS_MOST].sum() / CHANCES[_IS_MOST].sum())
+        def given(posterior: list[float]) -> float:
+            return sum(posterior[_MOST:]) / max(sum(posterior[:_MOST]), 1e-12) / _PRIOR_ODDS_OF_MOST
 
         return max(given(self._posterior(counted)), given(self._posterior(counted & self._is_heard)))
 
-    def background_without(self, apart: Container[int], hosts: Sequence[int] = ()) -> float:
+    def background_without(self, apart: Collection[int], hosts: Sequence[int] = ()) -> float:
         """A suspect's own witnesses must not be the yardstick for it, which matters in a small fleet."""
         panorama = self._panorama
-        is_apart = np.fromiter(map(apart.__contains__, panorama.services.tolist()), np.bool_)
+        is_apart = panorama.are_among(apart)
         if hosts:
             there, its = set(hosts), panorama.topology.catalog.instances["host"][panorama.slots]
-            is_apart |= np.fromiter(map(there.__contains__, its.tolist()), np.bool_)
+            is_apart |= _are_among(its, there)
         return self._share(self._is_unexplained & ~is_apart) if is_apart.any() else self.background

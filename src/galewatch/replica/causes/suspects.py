@@ -8,10 +8,11 @@ can delay or withdraw a vote, and never supplies one.
 import math
 from array import array
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.observations import Observations
@@ -33,12 +34,20 @@ from galewatch.replica.causes.weighing import (
     odds_of_hosts,
     weigh,
 )
-from galewatch.replica.causes.witnesses import FAILING, Draws, Hearing, Onset, Reading, Witnesses
+from galewatch.replica.causes.witnesses import (
+    FAILING,
+    NEIGHBOURS_MAX,
+    Draws,
+    Hearing,
+    Onset,
+    Reading,
+    Witnesses,
+)
 from galewatch.replica.lineage import Belief
 
 DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
 DEPTH_MAX, CLOSER_LOOKS_MAX = 8, 3
-HOSTS_MAX, NEIGHBOURS_FIRST, NEIGHBOURS_MAX, RACKS_MAX, RACK_HOSTS_MAX = 4, 3, 10, 2, 10
+HOSTS_MAX, NEIGHBOURS_FIRST, RACKS_MAX, RACK_HOSTS_MAX = 4, 3, 2, 10
 STALE_AFTER_S, REDRAWN_AFTER_S = 0.25, 30.0
 CONVICTED = 300.0
 """Between `CLEARED` and these odds, it is worth waiting for witnesses that have yet to report."""
@@ -80,9 +89,10 @@ class Surveyor:
 
     def follow(self, touched: Touched) -> None:
         """The slots in a draw must not come to mean other subjects."""
-        if touched.grew or touched.closed or touched.racks:
+        if touched.grew or touched.closed:
             self._drawn_at = -math.inf
-        self._draws.forget_downstream()
+        else:
+            self._draws.follow(touched)
 
     def refresh(self) -> None:
         """Call it when summaries have changed other than with time, as by a graft."""
@@ -143,9 +153,11 @@ class _Inquiry:
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
         # What is only feared of the rest of the fleet must not make a failing witness seem common.
         self._yardstick = panorama.look(self._onset, service, self._harmless_until)
-        self._onset = self._onset._replace(is_wary=is_wary)
+        self._fleet = self._yardstick
+        if is_wary:
+            self._onset = self._onset._replace(is_wary=True)
+            self._fleet = panorama.look(self._onset, service, self._harmless_until)
         self._hearing = Hearing(self._witnesses, self._onset)
-        self._fleet = panorama.look(self._onset, service, self._harmless_until)
 
     def _own_failure(self) -> tuple[list[int], Onset]:
         """The slots of its series that are elevated, and since when."""
@@ -171,7 +183,7 @@ class _Inquiry:
         if odds(suspects[0]) < CONVICTED or suspects[0].depth < ELSEWHERE_MIN:
             hosts = self._failing_hosts()
             asked = self._draws.among(hosts, HOSTS_MAX)
-            neighbours = {host: self._neighbours([host], NEIGHBOURS_MAX) for host in asked}
+            neighbours = {host: self._draws.neighbours(host, self._service) for host in asked}
             direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
             dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
             nearest = (slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST])
@@ -179,7 +191,7 @@ class _Inquiry:
             self._await(self._fleet.odds_of_most, [self._fleet.due])
             suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
         if cause := weigh(suspects):
-            suspects = [one._replace(is_implicated=one.cause == cause) for one in suspects]
+            suspects = [replace(one, is_implicated=one.cause == cause) for one in suspects]
         elif self._fleet.is_spreading:
             self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
             if any(odds(one) >= CLEARED for one in suspects if one.cause.kind != "fleet"):
@@ -373,17 +385,15 @@ class _Inquiry:
         return sorted({hosts[slot] for slot in self._failing}) if self._witnesses.of == "instance" else []
 
     def _neighbours(self, hosts: list[int], each: int) -> list[int]:
-        return [slot for host in hosts for slot in self._panorama.neighbours(host, self._service, each)]
+        return [slot for host in hosts for slot in self._draws.neighbours(host, self._service)[:each]]
 
     def _places(self, hosts: list[int], neighbours: dict[int, list[int]]) -> Iterator[Suspect]:
         """The hosts that it fails on. Racks are asked only if the hosts are accused, or cannot speak."""
-        for asked in (
-            NEIGHBOURS_FIRST,
-            NEIGHBOURS_MAX,
-        ):  # A failing place fails them all, so a few can clear it.
+        # A failing place fails them all, so a few can clear it.
+        for asked in NEIGHBOURS_FIRST, NEIGHBOURS_MAX:
             slots = [slot for its in neighbours.values() for slot in its[:asked]]
             self._hearing.fetch((), slots)
-            voices = Counter(self._catalog.instance_services[slot] for slot in slots)
+            voices = self._voices(slots)
             found = [
                 self._place(Culprit("host", self._catalog.hosts[host]), its[:asked], voices, hosts)
                 for host, its in neighbours.items()
@@ -401,7 +411,7 @@ class _Inquiry:
             for rack, count in Counter(self._topology.racks[host] for host in hosts).most_common(RACKS_MAX):
                 suspect, due = self._rack(rack, hosts)
                 self._await(odds(suspect), [due])
-                yield suspect._replace(share=count / len(hosts))
+                yield replace(suspect, share=count / len(hosts))
 
     def _rack(self, rack: str, apart: list[int]) -> tuple[Suspect, float]:
         in_rack = self._draws.hosts_in(rack)
@@ -413,9 +423,14 @@ class _Inquiry:
     ) -> tuple[Suspect, float]:
         slots = self._neighbours(asked, each)
         self._hearing.fetch((), slots)
-        return self._place(
-            cause, slots, Counter(self._catalog.instance_services[one] for one in slots), hosts
-        )
+        return self._place(cause, slots, self._voices(slots), hosts)
+
+    def _voices(self, slots: list[int]) -> dict[int, int]:
+        """How many of these instances each service has."""
+        voices, services = dict[int, int](), self._catalog.instance_services
+        for slot in slots:
+            voices[services[slot]] = voices.get(services[slot], 0) + 1
+        return voices
 
     def _fails_by_a_dependency(self, service: int) -> bool:
         return self._panorama.has_failing_dependency(service) and self._panorama.fails(service)
@@ -431,7 +446,7 @@ class _Inquiry:
         return any(one.ratio < 1 and one.heard > readings[slot].rose_at for one in others)
 
     def _place(
-        self, cause: Culprit, slots: list[int], voices: Counter[int], hosts: list[int]
+        self, cause: Culprit, slots: list[int], voices: dict[int, int], hosts: list[int]
     ) -> tuple[Suspect, float]:
         """Also until when its witnesses are worth waiting for."""
         witnesses, due, background = [], -math.inf, self._yardstick.background
@@ -463,11 +478,15 @@ def _state(reading: Reading, onset: Onset) -> str:
     return "looks well" if reading.ratio < 1 else "may be failing"
 
 
-def _tally(opening: str, what: str, witnesses: Iterable[Witness]) -> str:
-    if not (witnesses := list(witnesses)):
-        return ""
-    failing = [one for one in witnesses if one.ratio >= FAILING]
-    undeployed = [one.name for one in failing if not one.is_deployed]
+def _tally(opening: str, what: str, witnesses: Sequence[Witness]) -> str:
+    failing, well, undeployed = 0, 0, []
+    for one in witnesses:
+        if one.ratio < 1:
+            well += 1
+        elif one.ratio >= FAILING:
+            failing += 1
+            undeployed += [] if one.is_deployed else [one.name]
     named = f" ({len(undeployed)} with no deploy, such as {undeployed[0]})" if undeployed else ""
-    well = sum(one.ratio < 1 for one in witnesses)
-    return f"{opening} {len(witnesses)} {what} {len(failing)} fail{named} and {well} look well"
+    return (
+        f"{opening} {len(witnesses)} {what} {failing} fail{named} and {well} look well" if witnesses else ""
+    )

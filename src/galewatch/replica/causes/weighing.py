@@ -9,7 +9,8 @@ fails is itself a cause whether or not it was deployed: its own rollback comes f
 
 import math
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from galewatch.evidence.causes import Culprit
 
@@ -37,7 +38,7 @@ ELSEWHERE_MIN = 3
 """So many services must fail with no failing dependency before the whole fleet is named."""
 
 
-class Witness(NamedTuple):
+class Witness(msgspec.Struct, frozen=True, gc=False):
     name: str
     ratio: float
     is_deployed: bool = False
@@ -45,7 +46,7 @@ class Witness(NamedTuple):
     """A service that stands on several of the hosts in question has one voice between them."""
 
 
-class Suspect(NamedTuple):
+class Suspect(msgspec.Struct, frozen=True, gc=False):
     cause: Culprit
     claim: str
     """The same in words."""
@@ -63,55 +64,53 @@ class Suspect(NamedTuple):
     """For sharing a finding among needs. No reasoner reads it."""
 
 
-def evidence(witness: Witness, struck: float, background: float) -> float:
-    """For a suspect that, if it were the cause, would strike this witness with that chance."""
-    ratio = min(witness.ratio, 1.0) if witness.is_deployed else witness.ratio
-    struck = max(struck, background)
-    found = (struck * ratio + 1 - struck) / (background * ratio + 1 - background)
-    return found**witness.weight if found > 1 else found
+def evidence(witnesses: Iterable[Witness], struck: float, background: float) -> float:
+    """For a suspect that, if it were the cause, would strike each of these with that chance."""
+    struck, product = max(struck, background), 1.0
+    for witness in witnesses:
+        if (ratio := witness.ratio) < 1 or (ratio > 1 and not witness.is_deployed):
+            found = (struck * ratio + 1 - struck) / (background * ratio + 1 - background)
+            product *= found**witness.weight if found > 1 else found
+    return product
+
+
+def _of_a_scatter(witnesses: Iterable[Witness], background: float) -> float:
+    return 1 + SCATTER_ODDS * evidence(witnesses, SCATTER_STRUCK, background)
 
 
 def odds(suspect: Suspect) -> float:
-    heard, itself, background = (
-        [one for one in suspect.witnesses if one.ratio != 1],
-        suspect.itself,
-        suspect.background,
-    )
-
-    def of_all(struck: float) -> float:
-        return math.prod([evidence(one, struck, background) for one in heard])
-
-    def of_a_scatter() -> float:
-        return 1 + SCATTER_ODDS * of_all(SCATTER_STRUCK)
-
+    heard, itself, background = suspect.witnesses, suspect.itself, suspect.background
     if itself is None:
-        return of_all(NEIGHBOURS_STRUCK) / of_a_scatter()
+        return evidence(heard, NEIGHBOURS_STRUCK, background) / _of_a_scatter(heard, background)
     if suspect.cause.kind == "fleet":
         return itself.ratio
     rare = min(background, COINCIDENCE_MAX)
     if fails := itself.ratio >= 1 / COINCIDENCE_MAX:
         background = rare
-    dependants = sum(map(of_all, DEPENDANTS_STRUCK)) / len(DEPENDANTS_STRUCK)
+    dependants = sum([evidence(heard, one, background) for one in DEPENDANTS_STRUCK]) / len(DEPENDANTS_STRUCK)
     return (
-        evidence(itself._replace(is_deployed=False), SHOWS_ITSELF, rare)
+        evidence([Witness(itself.name, itself.ratio)], SHOWS_ITSELF, rare)
         * dependants
-        / (1 if fails else of_a_scatter())
+        / (1 if fails else _of_a_scatter(heard, background))
     )
 
 
 def may_be_spreading(witnesses: Sequence[Witness], background: float) -> bool:
     failing = {one.name for one in witnesses if one.ratio >= BLAMED and not one.is_deployed}
-    found = math.prod(evidence(one, SPREADING_STRUCK, background) for one in witnesses)
-    return len(failing) >= SPREADING_WITNESSES and found >= SPREADING_ODDS
+    return (
+        len(failing) >= SPREADING_WITNESSES
+        and evidence(witnesses, SPREADING_STRUCK, background) >= SPREADING_ODDS
+    )
 
 
 def odds_of_hosts(hosts: Iterable[float]) -> float:
     """That the place is the cause, from the odds of each host that the service fails on."""
-    each = list(hosts)
-    found = math.prod([HOSTS_STRUCK * min(one, HOST_ODDS_MAX) + 1 - HOSTS_STRUCK for one in each])
-    accused, cleared = sum(one >= ACCUSED for one in each), sum(one < CLEARED for one in each)
+    found, count, accused, cleared = 1.0, 0, 0, 0
+    for one in hosts:
+        found *= HOSTS_STRUCK * min(one, HOST_ODDS_MAX) + 1 - HOSTS_STRUCK
+        count, accused, cleared = count + 1, accused + (one >= ACCUSED), cleared + (one < CLEARED)
     # One faulty host of two does not explain the failure on the other, once that is seen to be well.
-    return found if 2 * accused >= len(each) and accused > cleared else min(found, ACCUSED)
+    return found if 2 * accused >= count and accused > cleared else min(found, ACCUSED)
 
 
 def weigh(suspects: Sequence[Suspect]) -> Culprit | None:
@@ -123,7 +122,7 @@ def weigh(suspects: Sequence[Suspect]) -> Culprit | None:
         of_kind = [(one.depth, its, one) for its, one in blamed if one.cause.kind == kind]
         return max(of_kind, key=lambda found: found[:2])[2] if of_kind else None
 
-    fleet, dependency, rack = first("fleet"), first("dependency"), first("rack")
+    fleet, dependency, rack = map(first, ("fleet", "dependency", "rack")) if blamed else (None, None, None)
     if fleet and (fleet.depth >= ELSEWHERE_MIN or not dependency):
         return fleet.cause
     hosts = [(its, one) for its, one in scored if one.cause.kind == "host"]

@@ -1,6 +1,5 @@
 """What one worker's summaries say of other services and instances, since some service began to fail."""
 
-import heapq
 import math
 from array import array
 from collections.abc import Iterable
@@ -8,7 +7,9 @@ from functools import lru_cache
 from itertools import starmap
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from galewatch.evidence.deploys.releases import changes
@@ -17,6 +18,7 @@ from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import RECENT, SURELY, Reader, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
+from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 from galewatch.replica.causes.summaries import Summaries
 
@@ -26,6 +28,7 @@ ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
 """A failing series has most of its samples elevated, or less often half: each share, with its chance."""
 INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
 """A service is judged by so many instances. If it fails as a whole, each fails with that chance."""
+NEIGHBOURS_MAX = 10
 LONE_FAILURES = 0.003
 """How often an instance fails by itself, which bounds what one can say of its service."""
 DOWNSTREAM_KEPT = 1_000_000
@@ -43,7 +46,7 @@ class Onset(NamedTuple):
     """Whether a level that a summary cannot know to have been usual before it is read as a failure."""
 
 
-class Reading(NamedTuple):
+class Reading(msgspec.Struct, frozen=True, gc=False):
     ratio: float = 1.0
     due: float = -math.inf
     """When its next sample should have come, if that could still change much."""
@@ -94,17 +97,31 @@ class Draws:
         self._dependants: dict[int, list[int]] = {}
         self._glances: dict[tuple[int, Subject], Integers] = {}
         self._racks: dict[str, list[int]] = {}
+        self._instances: dict[int, list[int]] = {}
+        self._residents: dict[int, list[int]] = {}
         self._downstream: dict[int, set[int]] = {}
         self._downstream_kept = 0
+
+    def follow(self, touched: Touched) -> None:
+        """The catalog must not have grown, nor have freed any slot."""
+        catalog = self._topology.catalog
+        for slot in *touched.left["instance"], *touched.joined["instance"]:
+            self._instances.pop(catalog.instance_services[slot], None)
+            self._residents.pop(catalog.instance_hosts[slot], None)
+        if touched.racks:
+            self._racks = {}
+        self._forget_downstream()
 
     def among(self, items: list[int], count: int) -> list[int]:
         """In an order of its own, so that any beginning of a draw is one too."""
         multiplier = 0x9E3779B1 * (2 * self._seed + 1)
-        return heapq.nsmallest(count, items, key=lambda item: (item + 1) * multiplier & 0xFFFF_FFFF)
+        return sorted(items, key=lambda item: (item + 1) * multiplier & 0xFFFF_FFFF)[:count]
 
     def services(self, count: int) -> list[int]:
-        is_live = self._topology.columns["group"][self._order] != BLANK
-        drawn: list[int] = self._order[is_live][:count].tolist()
+        for order in self._order[: 2 * count], self._order:  # Few slots are blank, so the start usually does.
+            drawn: list[int] = order[self._topology.columns["group"][order] != BLANK][:count].tolist()
+            if len(drawn) == count:
+                break
         return drawn
 
     def dependants(self, service: int, count: int) -> list[int]:
@@ -121,7 +138,7 @@ class Draws:
         """All that depends on it, however indirectly."""
         if (found := self._downstream.get(service)) is None:
             if self._downstream_kept > DOWNSTREAM_KEPT:
-                self.forget_downstream()
+                self._forget_downstream()
             dependants, names = self._topology.dependants, self._topology.catalog.services
             found, level = set(), {service}
             while level := set[int]().union(*[dependants.get(names[one], ()) for one in level]) - found:
@@ -130,7 +147,7 @@ class Draws:
             self._downstream_kept += len(found)
         return found
 
-    def forget_downstream(self) -> None:
+    def _forget_downstream(self) -> None:
         self._downstream, self._downstream_kept = {}, 0
 
     def glance_at_dependants(self, service: int, count: int, of: Subject) -> Integers:
@@ -149,10 +166,19 @@ class Draws:
         return self._racks.get(rack, [])
 
     def instances(self, service: int) -> list[int]:
-        every = self._topology.instances["service"].of(service)
-        step = max(1, len(every) // INSTANCES_MAX)
-        drawn: list[int] = every[self._seed % step :: step][:INSTANCES_MAX].tolist()
+        if (drawn := self._instances.get(service)) is None:
+            every = self._topology.instances["service"].of(service)
+            step = max(1, len(every) // INSTANCES_MAX)
+            drawn = self._instances[service] = every[self._seed % step :: step][:INSTANCES_MAX].tolist()
         return drawn
+
+    def neighbours(self, host: int, service: int) -> list[int]:
+        """A sample of the other services' instances there, one of each."""
+        services = self._topology.catalog.instance_services
+        if (drawn := self._residents.get(host)) is None:
+            each = {services[slot]: slot for slot in self._topology.instances["host"].of(host).tolist()}
+            drawn = self._residents[host] = self.among(list(each.values()), NEIGHBOURS_MAX + 1)
+        return [slot for slot in drawn if services[slot] != service][:NEIGHBOURS_MAX]
 
 
 class Witnesses:
@@ -165,15 +191,18 @@ class Witnesses:
         self.rows = summaries.rows[summaries.spans[signal]]
         """By slot."""
         self.reader = reader_of(seen, summaries, signal)
+        self._deploys, self._histories = (
+            self.world.series.get(self.world.deploy_signal or ""),
+            seen.histories.by_series,
+        )
         self._are_deployed: dict[int, bool] = {}
-        self._slots: dict[int, list[int]] = {}
 
     def latest_deploy(self, service: int) -> tuple[float, float]:
         """When it began, and when it last made progress."""
-        signal, histories = self.world.deploy_signal, self._seen.histories.by_series
-        history = histories.get(self.world.series[signal].item(service)) if signal else None
-        deploys = changes(history) if history else []
-        return (deploys[-1].ts, deploys[-1].progress) if deploys else (-math.inf, -math.inf)
+        if self._deploys is not None and (history := self._histories.get(self._deploys.item(service))):
+            for deploy in changes(history)[-1:]:
+                return deploy.ts, deploy.progress
+        return -math.inf, -math.inf
 
     def is_deployed(self, service: int) -> bool:
         if (found := self._are_deployed.get(service)) is None:
@@ -183,11 +212,7 @@ class Witnesses:
 
     def slots_of(self, service: int) -> list[int]:
         """Of the series by which it is judged."""
-        if (slots := self._slots.get(service)) is None:
-            slots = self._slots[service] = (
-                self.draws.instances(service) if self.of == "instance" else [service]
-            )
-        return slots
+        return self.draws.instances(service) if self.of == "instance" else [service]
 
     def any_undeployed_rising(self, slots: Integers) -> bool:
         """Whether the two newest samples of one of these are elevated."""
@@ -221,7 +246,7 @@ class Hearing:
         self._services: dict[int, Reading] = {}
 
     def fetch(self, services: Iterable[int], instances: Iterable[int] = ()) -> None:
-        wanted = {*instances, *(slot for service in services for slot in self._witnesses.slots_of(service))}
+        wanted = set(instances).union(*map(self._witnesses.slots_of, services))
         if slots := list(wanted.difference(self.readings)):
             rows = self._witnesses.read(array("q", slots).tobytes(), self.onset).tolist()
             self.readings.update(zip(slots, starmap(Reading, rows), strict=True))
@@ -248,7 +273,7 @@ def together(instances: list[Reading]) -> Reading:
     """What some of a service's instances say of the service."""
     if len(instances) < 2:
         return instances[0] if instances else Reading()
-    ratios, *times = zip(*instances, strict=True)
+    ratios, *times = zip(*map(astuple, instances), strict=True)
     ratio, struck, lone = 1.0, INSTANCES_STRUCK, LONE_FAILURES
     for one in ratios:
         ratio *= (struck * one + 1 - struck) / (lone * one + 1 - lone)
