@@ -258,6 +258,8 @@ def plan(
     params, finished = declared_params(action), standing.finished.get(kind, -math.inf)
     if (within_s := action.reverts_deploy_within_s) is None:
         return Plan(params, finished)
+    if len(notices) < 2:  # It has had no other version.
+        return None
     release = current_release(notices, standing.rollbacks, within_s, standing.unheeded)
     counts_from, expires = window(release, standing.excuse, within_s)
     if release.last_good is None or counts_from == math.inf or time > expires:

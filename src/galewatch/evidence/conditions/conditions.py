@@ -68,11 +68,14 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
 
 
 def reading_of(raw: RawReading) -> Reading:
-    fields = list(raw)
-    fields[0], fields[3], fields[8], fields[9] = STATES[raw[0]], _TOWARD[raw[3]], raw[8] != 0, raw[9] != 0
-    fields[-1] = raw[-1] != 0
-    fields[14:16] = [raw[14:16]]
-    return Reading(*fields)
+    (
+        state, since, began, toward, run, run_began, interval_s, pod, counts, lost,
+        fired_ts, dated, heard, born, proof_first, proof_last, resolved_ts, alerted_ts, may_resume,
+    ) = raw  # fmt: skip
+    return Reading(
+        STATES[state], since, began, _TOWARD[toward], run, run_began, interval_s, pod, counts != 0, lost != 0,
+        fired_ts, dated, heard, born, (proof_first, proof_last), resolved_ts, alerted_ts, may_resume != 0,
+    )  # fmt: skip
 
 
 def leads_to(condition: Condition, value: float) -> State | None:

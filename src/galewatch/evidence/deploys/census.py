@@ -15,8 +15,9 @@ from __future__ import annotations
 import math
 from bisect import bisect_left, insort
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 
 from galewatch.evidence.conditions.conditions import Reading, State
@@ -39,7 +40,7 @@ if TYPE_CHECKING:
 NARROW_SERIES_MAX = 16
 
 
-class Instance(NamedTuple):
+class Instance(msgspec.Struct, frozen=True, order=True, gc=False):
     """What one instance says of a condition. Instances sort by how long they have said it."""
 
     since: int
@@ -70,6 +71,9 @@ class Census:
         self._signal = world.policy.conditions[premise.condition].signal
         self._is_of_rollback = action.reverts_deploy_within_s is not None
         self.notices: Sequence[Notice] = seen.notices(need.target) if self._is_of_rollback else ()
+        self.version = self.notices[-1].version if self.notices else ""
+        """The one that a rollback would be from. Other actions tell no versions apart."""
+        self._is_of_instances = world.policy.signals[self._signal].of == "instance"
         self.instances: dict[int, list[Instance]] = {}
         """By series."""
         self.total = self.agreeing = self.unknown = self.dark = 0
@@ -81,13 +85,9 @@ class Census:
         self._unheard: list[int] | None = None
         self._is_fresh = True
         """Whether it was counted just now, so that its instances' `dated` is up to date."""
+        self._turning: list[tuple[int, Reading]] = []
         for series in world.series_about(self._signal, action.target, need.target):
             self._read(series)
-
-    @property
-    def version(self) -> str:
-        """The one that a rollback would be from. Other actions tell no versions apart."""
-        return self.notices[-1].version if self.notices else ""
 
     @property
     def on_version(self) -> int:
@@ -107,10 +107,18 @@ class Census:
             return enough_for_rollback(share, self.on_version, self.total)
         return share_of(share, self.total) + 1
 
-    def is_on_version(self, series: int, reading: Reading) -> bool:
-        return reading.counts and (
-            not self.notices or self._version_of(series, reading)[0] in (None, self.version)
-        )
+    def turning(self, among: Sequence[int] | None = None) -> list[tuple[int, Reading]]:
+        """The instances on the version that have a run in progress towards the premise's state, each with
+        its series. The fold announces no run, so a census that was kept reads them again."""
+        if self._is_fresh and among is None:
+            return self._turning
+        return [
+            (series, it)
+            for series in (self.instances if among is None else among)
+            for it in self._seen.pods(series, self.premise.condition)
+            if it.counts and it.toward == self.premise.state
+            if not self.notices or self._version_of(series, it)[0] in (None, self.version)
+        ]
 
     def dates(self, instances: Sequence[Instance]) -> list[float]:
         """When the newest whole run of each began, in order."""
@@ -132,6 +140,7 @@ class Census:
         self._is_fresh, world = False, self._seen.world
         if self._is_of_rollback:
             before, self.notices = self.notices, self._seen.notices(self._target)
+            self.version = self.notices[-1].version
             if (before[-1].version == UNKNOWN) != (self.version == UNKNOWN):
                 changed = changed | self.instances.keys()
             elif self._keeping_versions and _versions(before) != _versions(self.notices):
@@ -167,6 +176,8 @@ class Census:
                 )
                 instances.append(instance)
                 self._count(instance, 1)
+                if self._is_fresh and it.toward == self.premise.state and version in (None, self.version):
+                    self._turning.append((series, it))
                 if keeps:
                     self._keeping_versions.add(series)
 
@@ -190,7 +201,10 @@ class Census:
     def _version_of(self, series: int, reading: Reading) -> tuple[str | None, bool]:
         if self.version == UNKNOWN:  # Any instance may run it, and their failure should page.
             return None, False
-        listed, is_named = listing(series, self._seen.world)
+        world = self._seen.world
+        listed, is_named = (
+            _listing(world.instance_of(series), world) if self._is_of_instances else (None, False)
+        )
         if listed is not None:
             return listed, False
         if reading.state is State.FIRING and (is_named or reading.pod):
@@ -204,7 +218,10 @@ def listing(series: int, world: World) -> tuple[str | None, bool]:
     """The version that the inventory gives the instance of a series, and whether it lists that by name."""
     if world.policy.signals[world.signal_of(series) or ""].of != "instance":
         return None, False
-    slot = world.instance_of(series)
+    return _listing(world.instance_of(series), world)
+
+
+def _listing(slot: int, world: World) -> tuple[str | None, bool]:
     version = world.topology.instance_version(slot)
     return version and bounded(version), world.topology.is_listed(slot)
 

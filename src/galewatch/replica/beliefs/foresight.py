@@ -159,36 +159,34 @@ class Foresight:
         """None if it is too early to reason."""
         due_s, began = 0.0, 0
         for census in found.censuses:
-            witnesses = found.witnesses(census)[: census.enough]
-            began = max([began, *(one.began for one in witnesses)])
-            if missing := census.enough - len(witnesses):
-                if not (coming := self._coming(found, census, missing)):
+            witnesses = found.witnesses(census)[: (enough := census.enough)]
+            began = max([began, *[one.began for one in witnesses]])
+            if missing := enough - len(witnesses):
+                shortest = self._spikes[census.premise.condition].shortest[enough > 1]
+                if not (coming := self._coming(found, census, missing, shortest)):
                     return None
-                due_s, began = max(due_s, coming[-1].due_s), max(began, *(one.began for one in coming))
+                due_s, began = max(due_s, coming[-1].due_s), max(began, *[one.began for one in coming])
         return Forecast(due_s, began)
 
-    def _coming(self, found: Premises, census: Census, missing: int) -> list[Forecast]:
+    def _coming(self, found: Premises, census: Census, missing: int, shortest: int) -> list[Forecast]:
         """The soonest of the instances that are turning, if there are so many."""
         seen, name, state = self._seen, census.premise.condition, State(census.premise.state)
         table = seen.tables.by_condition[name]
-        shortest = self._spikes[name].shortest[census.enough > 1] if state is State.FIRING else 1
-        turning, step = list(census.instances), 1
-        if len(turning) > SERIES_EXAMINED_MAX:
-            every, wanted = np.array(turning), STATES.index(state)
+        shortest = shortest if state is State.FIRING else 1
+        sampled = None
+        if len(census.instances) > SERIES_EXAMINED_MAX:
+            every, wanted = np.array(list(census.instances)), STATES.index(state)
             slots = seen.tables.slots_of(every)
             counts = table.near(slots, wanted, shortest) - table.near(slots, wanted, _NO_RUN)
             if counts.sum() < missing:
                 return []
             step = 1 + int(np.count_nonzero(counts)) // SERIES_EXAMINED_MAX
-            turning, missing = every[counts > 0][::step].tolist(), -(-missing // step)
-        coming = []
-        for series in turning:
-            if found.is_recovery(census) and found.is_unproven(series):
-                continue
-            for pod in seen.pods(series, name):
-                if pod.toward is state and pod.run >= shortest and census.is_on_version(series, pod):
-                    left = table.rule.samples - pod.run
-                    # A slow series still gives enough warning at its last sample but one.
-                    if left * pod.interval_s <= LEAD_S or left == 1:
-                        coming.append(Forecast(left * pod.interval_s, pod.run_began))
+            sampled, missing = every[counts > 0][::step].tolist(), -(-missing // step)
+        coming, is_recovery = [], found.is_recovery(census)
+        for series, pod in census.turning(sampled):
+            left = table.rule.samples - pod.run
+            # A slow series still gives enough warning at its last sample but one.
+            is_near = pod.run >= shortest and (left * pod.interval_s <= LEAD_S or left == 1)
+            if is_near and not (is_recovery and found.is_unproven(series)):
+                coming.append(Forecast(left * pod.interval_s, pod.run_began))
         return sorted(coming)[:missing] if len(coming) >= missing else []

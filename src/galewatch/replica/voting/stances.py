@@ -40,6 +40,7 @@ from galewatch.replica.voting.head_starts import HeadStarts
 from galewatch.replica.voting.load import LoadMeter
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.outbox import Outbox
+from galewatch.replica.voting.plans import Plans
 from galewatch.replica.voting.questions import Questions, proposal_of, reuse
 from galewatch.replica.voting.stance import Stance
 
@@ -67,7 +68,7 @@ class Stances:
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
         self._is_unanswered = False
-        self._head_starts = HeadStarts()
+        self._head_starts, self._plans = HeadStarts(), Plans()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
@@ -282,10 +283,10 @@ class Stances:
         seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
         if standing.unfinished is not None:
             return None
-        plan = premises.plan(need.kind, action, standing, premises.notices_for(need, seen), time)
+        found = premises.Premises(need, seen, time)
+        plan = self._plans.of(need, action, standing, found.notices, time)
         if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
             return None
-        found = premises.Premises(need, seen, time)
         if symptoms := found.symptoms():
             if not plan.is_shown_by(symptoms):
                 self._alarms.look_again(need, LOOK_AGAIN_S)
