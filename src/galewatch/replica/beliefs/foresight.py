@@ -10,7 +10,6 @@ that are near their quorum. Hints depend on how events were batched, which is wh
 `journal/spikes.md` and `journal/honest-votes.md` have the numbers.
 """
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +20,7 @@ from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.native.layouts import FIRING
 from galewatch.native.library import Integers
+from galewatch.native.quorums import Counter
 from galewatch.native.table import RUNS_COUNTED, Table
 from galewatch.policy.schema import Premise
 from galewatch.policy.world import Need
@@ -77,34 +77,22 @@ class Quorums:
     """For one premise about instances: how many of each target's bear it out, or soon may."""
 
     def __init__(self, seen: Observations, kind: str, premise: Premise) -> None:
-        world = seen.world
-        self.kind, self.table = kind, seen.tables.by_condition[premise.condition]
-        self._world, self._premise, self._action = world, premise, world.policy.actions[kind]
-        self._near, self._owners = np.zeros((2, len(self.table.first)), np.int32)
-        """By instance: how many rows were counted, and for which target."""
-        self._counts = np.zeros(world.catalog.subjects(self._action.target), np.int64)
-
-    def recount(self, slots: Integers) -> Iterator[Need]:
-        """Counts some instances again, each once. Yields the needs that have enough, or had until now."""
-        of, state = self._action.target, STATES.index(State(self._premise.state))
-        near, owners = (
-            self.table.near(slots, state, self.table.native.hint_run),
-            self._world.catalog.instances[of][slots],
-        )
-        targets = np.unique(owners[owners >= 0])
-        had = self._counts[targets]
-        np.subtract.at(self._counts, self._owners[slots], self._near[slots])
-        np.add.at(self._counts, owners, near)
-        self._near[slots], self._owners[slots] = near, owners
-        least = (self._premise.on_more_than * self._world.topology.instances[of].counts[targets]).astype(
-            np.int64
-        )
+        world, action = seen.world, seen.world.policy.actions[kind]
+        self._world, self._kind, self._of = world, kind, action.target
+        state, few_max = STATES.index(State(premise.state)), _NO_RUN
         if state != FIRING:  # The fold does not hint at series that are born clear, so they go uncounted.
-            least[:] = -1
-        elif self._action.reverts_deploy_within_s:  # Only the instances on the current version count.
-            least = np.minimum(least, 1)
-        for name in self._world.named(of, targets[np.maximum(had, self._counts[targets]) > least]):
-            yield Need(self.kind, name)
+            few_max = -1
+        elif action.reverts_deploy_within_s:  # Only the instances on the current version count.
+            few_max = 1
+        table, targets = seen.tables.by_condition[premise.condition], world.catalog.instances[self._of]
+        self._counter = Counter(
+            table, targets, world.catalog.subjects(self._of), state, premise.on_more_than, few_max
+        )
+
+    def recount(self, slots: Integers) -> list[Need]:
+        """Counts some instances again, each once. Returns the needs that have enough, or had until now."""
+        names, totals = self._world.catalog.names(self._of), self._world.topology.instances[self._of].counts
+        return [Need(self._kind, names[target]) for target in self._counter.recount(slots, totals)]
 
 
 class Foresight:
@@ -149,7 +137,7 @@ class Foresight:
                 continue
             slots = table.take_hints()
             if name in self._quorums:
-                needs.update(need for quorums in self._quorums[name] for need in quorums.recount(slots))
+                needs.update(*[quorums.recount(slots) for quorums in self._quorums[name]])
             elif name in self._read:
                 for series in seen.world.series[signal][slots].tolist():
                     needs.update(seen.world.needs_reading(series))

@@ -17,7 +17,7 @@ from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.observations import Observations
 from galewatch.native.layouts import DEPTH, Records
 from galewatch.native.library import Columns, Integers
-from galewatch.native.summaries import BLANK_ROW, Summariser, Symptom
+from galewatch.native.summaries import ROW, Summariser, Symptom
 from galewatch.native.witnesses import TOLD
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -25,6 +25,8 @@ from galewatch.policy.world import World
 BUSY_GAPS_S = 0.05, 0.15
 """A series that reports very often is sampled at gaps between these."""
 NOISE_MIN, NOISE_SAMPLES = 0.01, 20_000
+
+_BLANK = np.frombuffer(np.array((*[-math.inf] * 4, *[0] * 9), ROW).tobytes(), np.uint8)
 
 
 def symptoms_of(world: World) -> dict[str, Symptom]:
@@ -55,7 +57,9 @@ class Summaries:
 
     def _lay_out(self) -> None:
         world, count = self.world, 1 + sum(len(self.world.series[signal]) for signal in self.symptoms)
-        self.rows: Records = np.full(count, BLANK_ROW)
+        self._bytes = np.tile(_BLANK, (count, 1))
+        """The same memory as `rows`. NumPy copies records field by field, which is far slower."""
+        self.rows: Records = self._bytes.view(ROW)[:, 0]
         self.told: Records = np.zeros(count, TOLD)
         """Beside `rows`. It is filled in only for the series that this worker does not read."""
         self.places = np.zeros(world.catalog.size, np.int32)
@@ -108,18 +112,18 @@ class Summaries:
 
     def follow(self, touched: Touched) -> None:
         if touched.grew:
-            rows, told, spans = self.rows, self.told, self.spans
+            rows, told, spans = self._bytes, self.told, self.spans
             self._lay_out()
             for signal, old in spans.items():
                 new = slice(start := self.spans[signal].start, start + old.stop - old.start)
-                self.rows[new], self.told[new] = rows[old], told[old]
+                self._bytes[new], self.told[new] = rows[old], told[old]
         for signal, span in self.spans.items():
             for slot in touched.left[self.world.policy.signals[signal].of]:
-                self.rows[span.start + slot], self.told[span.start + slot] = BLANK_ROW, (0, 0)
+                self._bytes[span.start + slot], self.told["at"][span.start + slot] = _BLANK, 0
 
     def forget(self, series: Integers) -> None:
         places = self.places[series]
-        self.rows[places], self.told["at"][places] = BLANK_ROW, 0
+        self._bytes[places], self.told["at"][places] = _BLANK, 0
 
     def seed_from(self, seen: Observations) -> None:
         """Takes the fold's last few samples of each series, as far as they are news."""
