@@ -93,6 +93,8 @@ class Surveyor:
             self._drawn_at = -math.inf
         else:
             self._draws.follow(touched)
+        if touched.racks:
+            self.refresh()
 
     def refresh(self) -> None:
         """Call it when summaries have changed other than with time, as by a graft."""
