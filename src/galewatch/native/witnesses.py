@@ -22,7 +22,7 @@ TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
 """When another worker last spoke of a series' condition, or 0, and the `fired_ts` that it gave."""
 
 Slots = bytes
-"""As 64-bit numbers. A survey asks about a few at a time, and passing an array costs more than reading them."""
+"""As 64-bit numbers. A survey asks about a few at a time, and passing an array costs more than that."""
 
 
 def _of_slots(name: str, *arguments: type[Any]) -> Any:
@@ -100,8 +100,8 @@ class Reader:
         return self._table(_read_witnesses, 6, slots, now, ts, lately, is_wary, as_of_now)
 
     def rises(self, slots: Slots) -> tuple[list[list[float]], tuple[int, int]]:
-        """Of those that were lately elevated, five columns: `slot`, `rose_at`, `heard`, `period` and `learnt`.
-        And of all, the greatest `first` and `last`."""
+        """Of those that were lately elevated, five columns: `slot`, `rose_at`, `heard`, `period` and
+        `learnt`. And of all, the greatest `first` and `last`."""
         columns = self._table(_read_rises, 5, slots, self._cited).T.tolist()
         return columns, (self._cited[0], self._cited[1])
 

@@ -7,7 +7,6 @@ convicts nobody. One that was just deployed can clear a suspect, and never convi
 fails is itself a cause whether or not it was deployed: its own rollback comes first.
 """
 
-import math
 from collections.abc import Iterable, Sequence
 
 import msgspec

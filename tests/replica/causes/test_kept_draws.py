@@ -1,0 +1,73 @@
+"""What a worker keeps to save work says the same as working it out again."""
+
+import math
+import random
+
+import numpy as np
+import pytest
+
+from galewatch.evidence import premises
+from galewatch.evidence.deploys.releases import Notice, Verdict
+from galewatch.evidence.premises import Standing
+from galewatch.policy import slots
+from galewatch.policy.inventory import Host, Patch, Service
+from galewatch.policy.world import Need
+from galewatch.replica.causes.witnesses import Draws, reader_of
+from galewatch.replica.voting.plans import Plans
+from tests.replica.outages import POLICY, Scene
+
+
+def test_only_a_rollbacks_signal_has_summaries_and_they_outlast_the_catalogs_growth(monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 2))
+    scene = Scene()
+    world, summaries = scene.world, scene.summaries
+    assert len(summaries.rows) == 1 + len(world.series["error_rate"])
+    before, hosts = summaries.of(scene._series), [f"new{number}" for number in range(500)]
+    touched = world.apply(
+        Patch([Host(one, "r0") for one in hosts], [], [Service("wide", "g", "t", hosts, "v1")])
+    )
+    summaries.follow(touched)
+    assert touched.grew and before["learnt"].all() and np.array_equal(summaries.of(scene._series), before)
+    assert (summaries.of(world.series_about("error_rate", "service", "wide"))["heard"] == -math.inf).all()
+
+
+def test_draws_of_instances_follow_each_move():
+    world, draw = Scene().world, random.Random(0)
+    kept, compared = Draws(world, 3), 0
+    for _ in range(30):
+        hosts = [f"h{host}" for host in draw.sample(range(20), 3)]
+        touched = world.apply(Patch(services=[Service(f"s{draw.randrange(40)}", "g", "t", hosts, "v1")]))
+        if touched.grew or touched.closed:
+            kept = Draws(world, 3)
+        else:
+            kept.follow(touched)
+            compared += 1
+        new = Draws(world, 3)
+        assert [kept.instances(one) for one in range(40)] == [new.instances(one) for one in range(40)]
+        assert [kept.neighbours(one, 0) for one in range(20)] == [new.neighbours(one, 0) for one in range(20)]
+    assert compared > 20
+
+
+def test_a_kept_plan_ends_on_time_and_follows_the_standing():
+    need, plans, action = Need("rollback_deploy", "s0"), Plans(), POLICY.actions["rollback_deploy"]
+    notices = (
+        Notice("v1", -math.inf, 0),
+        Notice("v2", 100.0, 7, 100.0, before=Verdict("v1", -math.inf, 100.0)),
+    )
+    ends, found = 100.0 + action.reverts_deploy_within_s, []
+    for standing, time in [
+        (Standing(), ends - 2),
+        (Standing(unfinished=need.kind), ends - 1),
+        (Standing(), ends),
+        (Standing(), ends + 1),
+    ]:
+        found.append(plans.of(need, action, standing, notices, time))
+        assert found[-1] == premises.plan(need.kind, action, standing, notices, time)
+    assert [plan is not None for plan in found] == [True, False, True, False]
+
+
+@pytest.mark.parametrize("slot", [-1, 10**6])
+def test_a_slot_that_is_out_of_range_is_refused(slot):
+    scene = Scene()
+    with pytest.raises(IndexError):
+        reader_of(scene.seen, scene.summaries, "error_rate").fired_ts(np.array([slot]).tobytes(), scene.time)
