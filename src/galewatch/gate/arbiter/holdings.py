@@ -6,25 +6,28 @@ nothing here is stored, and a restored gate has the same counts.
 Each count is kept twice, with shadows and without, because a real action never waits for a pretended one.
 """
 
-from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import product
-from typing import Literal, NamedTuple
+from typing import Literal, TypeVar
 
-import numpy as np
+import msgspec
 
 from galewatch.gate.arbiter.targets import Targets, TargetState
-from galewatch.policy.catalog import Numbers
 from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, share_of
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World, split_key, target_key
 
 FLEET = "the fleet"
+REACHES_MAX = 8192
+"""Finding a host's services costs more than all the rules that ask for them, so this many are kept."""
+
+K = TypeVar("K")
 
 Sort = Literal["budget", "unfinished", "out", "unlisted", "unready"]
 
 
-class Pool(NamedTuple):
+class Pool(msgspec.Struct, frozen=True, order=True, gc=False):
     sort: Sort
     """Counted by a budget; with an unfinished action that excludes others; out of service; ready but
     unlisted; or both taken out by an action and unready or unlisted."""
@@ -32,14 +35,21 @@ class Pool(NamedTuple):
     """The budget's, or the kind's."""
     with_shadows: bool
     rack: str = ""
-    """For a budget of each rack."""
+    """Empty for a count of the whole fleet."""
 
 
 _OUT = Pool("out", "", False), Pool("out", "", True)
-_UNLISTED = Pool("unlisted", "", False)
 
 
-class Share(NamedTuple):
+class Reach(msgspec.Struct, frozen=True, gc=False):
+    """The services that an action on one target bears on, by slot and in order."""
+
+    touched: tuple[int, ...]
+    served: tuple[int, ...]
+    """Those that have a ready instance on it, if it is a host."""
+
+
+class Share(msgspec.Struct, frozen=True, gc=False):
     """What one target adds to the counts. It is kept, to be taken out after the target has moved."""
 
     pools: frozenset[Pool] = frozenset()
@@ -59,10 +69,11 @@ _QUEUE_SORTS = [
 ]
 
 
-def _budget_queues(rule: str, scope: str) -> list[str]:
+@lru_cache(maxsize=4096)
+def _budget_queues(rule: str, scope: str) -> tuple[str, ...]:
     """All in one queue have the same room. A host that is not ready widens the budget that it would take,
     a target that is counted already takes no more of it, and only a shadow counts shadows."""
-    return [f"budget {rule} {scope}{sort}" for sort in _QUEUE_SORTS]
+    return tuple(f"budget {rule} {scope}{sort}" for sort in _QUEUE_SORTS)
 
 
 def is_budget_queue(queue: str) -> bool:
@@ -82,6 +93,15 @@ def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "") -> tuple[Pool,
     return Pool(sort, name, True, rack), Pool(sort, name, is_shadow, rack)
 
 
+def _add(counts: dict[K, int], keys: Iterable[K], change: int) -> None:
+    """A count of zero takes no room."""
+    for key in keys:
+        if count := counts.get(key, 0) + change:
+            counts[key] = count
+        else:
+            del counts[key]
+
+
 def service_queue(service: str) -> str:
     """For one that waits for another action on the service. A patch frees only targets that it touches."""
     return f"service {service}"
@@ -96,6 +116,8 @@ class Holdings:
         self._world, self._targets, self._silent_hosts = world, targets, silent_hosts
         actions, rules = world.policy.actions, world.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
+        self._sorts = {name: actions[rule.action].target for name, rule in self._budgets.items()}
+        """Of target that each budget counts."""
         self._budgets_of: dict[str, list[str]] = {}
         """For each kind, those that it takes while it is in force."""
         for name, rule in self._budgets.items():
@@ -105,12 +127,13 @@ class Holdings:
             kind for kind, a in actions.items() if a.target == "host" and not (a.undoes or a.stays_in_service)
         }
         exclusive = {kind for rule in rules.values() if isinstance(rule, Exclusive) for kind in rule.actions}
-        self._unfinished = {kind: np.zeros(world.catalog.subjects("service"), np.int32) for kind in exclusive}
+        self._unfinished = {kind: dict[int, int]() for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""
-        self._out = [np.zeros(world.catalog.subjects("service"), np.int32) for _ in _OUT]
+        self._out = [dict[int, int]() for _ in _OUT]
         """By service: how many of the hosts where it has a ready instance are out of service."""
-        self._used = Counter[tuple[Pool, str]]()
-        """By pool and scope."""
+        self._used = dict[Pool, int]()
+        """How many targets are in each pool."""
+        self._reaches: dict[tuple[Target, str], Reach] = {}
         self._shares: dict[str, Share] = {}
         hosts = *silent_hosts, *world.topology.unready_hosts, *world.topology.unlisted["host"]
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
@@ -123,57 +146,70 @@ class Holdings:
             self._shares[key] = now
         if now == before:
             return []
-        kept = now.pools & before.pools if now[1:] == before[1:] else frozenset()
-        self._count(now, now.pools - kept, 1)
-        return self._count(before, before.pools - kept, -1)
+        if (now.rack, now.services, now.served) == (before.rack, before.services, before.served):
+            gained, lost = now.pools - before.pools, before.pools - now.pools
+        else:
+            gained, lost = now.pools, before.pools
+        self._count(now, gained, 1)
+        self._count(before, lost, -1)
+        return self._queues_behind(before, lost) if lost else []
 
     def _share(self, key: str) -> Share:
         (of, target), topology, state = split_key(key), self._world.topology, self._targets[key]
-        pools = frozenset(self._departed_pools(of, state))
+        pools = self._departed_pools(of, state) if state.windows or state.departures else []
         if target not in topology.targets[of]:
-            return Share(pools)
-        if not (pools := pools.union(self._pools(of, target, state))):
+            return Share(frozenset(pools))
+        rack = topology.rack_of(target) if of == "host" else ""
+        pools += self._pools(of, target, rack, state)
+        if not pools:
             return _NO_SHARE
         sorts = {pool.sort for pool in pools}
         return Share(
-            pools,
-            topology.rack_of(target) if of == "host" else "",
-            tuple(topology.services_of(of, target).tolist()) if "unfinished" in sorts else (),
-            tuple(topology.services_served_by(target).tolist()) if "out" in sorts else (),
+            frozenset(pools),
+            rack,
+            self._reach(of, target).touched if "unfinished" in sorts else (),
+            self._reach(of, target).served if "out" in sorts else (),
         )
 
-    def _count(self, share: Share, pools: frozenset[Pool], change: int) -> list[str]:
-        """Returns the queues that wait on these counts."""
-        queues, names = [], self._world.catalog.services
+    def _reach(self, of: Target, target: str) -> Reach:
+        topology = self._world.topology
+        if (slot := topology.targets[of].get(target)) is None:
+            return Reach((), ())
+        if of == "service":
+            return Reach((slot,), ())
+        if (reach := self._reaches.get((of, target))) is None:
+            if len(self._reaches) >= REACHES_MAX:
+                self._reaches.clear()
+            served = topology.services_served_by(target).tolist() if of == "host" else ()
+            reach = Reach(tuple(topology.services_of(of, target).tolist()), tuple(served))
+            self._reaches[of, target] = reach
+        return reach
+
+    def _count(self, share: Share, pools: frozenset[Pool], change: int) -> None:
+        _add(self._used, pools, change)
+        for pool in pools:
+            if pool.sort == "out":
+                _add(self._out[pool.with_shadows], share.served, change)
+            elif pool.sort == "unfinished":
+                _add(self._unfinished[pool.name], share.services, change)
+
+    def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
+        """Those that may move once a target has left these pools."""
+        queues, names, sorts = list[str](), self._world.catalog.services, {pool.sort for pool in pools}
         for pool in pools:
             if pool.sort == "budget":
-                scope = _scope(self._budgets[pool.name], pool.rack)
-                self._add(pool, scope, change)
-                queues += _budget_queues(pool.name, scope)
-            elif pool.sort in ("unready", "unlisted"):
-                self._add(pool, _rack_scope(share.rack), change)
-                self._add(pool, FLEET, change)
-            elif pool.sort == "out":
-                self._out[pool.with_shadows][list(share.served)] += change
-                queues += [keep_queue(names[one]) for one in share.served if change < 0]
-            else:
-                self._unfinished[pool.name][list(share.services)] += change
-                queues += [service_queue(names[one]) for one in share.services if change < 0]
+                queues += _budget_queues(pool.name, _scope(self._budgets[pool.name], pool.rack))
+        if "out" in sorts:
+            queues += [keep_queue(names[one]) for one in share.served]
+        if "unfinished" in sorts:
+            queues += [service_queue(names[one]) for one in share.services]
         return queues
-
-    def _add(self, pool: Pool, scope: str, change: int) -> None:
-        self._used[pool, scope] += change
-        if not self._used[pool, scope]:
-            del self._used[pool, scope]
 
     def follow(self, touched: Touched) -> list[str]:
         """After a patch. Returns the queues that may now move."""
-        if touched.grew:
-            more = 0, self._world.catalog.subjects("service") - len(self._out[0])
-            self._out = [np.pad(counts, more) for counts in self._out]
-            self._unfinished = {kind: np.pad(counts, more) for kind, counts in self._unfinished.items()}
         queues = []
         for of, name in touched.targets:
+            self._reaches.pop((of, name), None)
             if of == "host" and name not in self._world.targets[of]:
                 self._silent_hosts.pop(name, None)
             key = target_key(of, name)
@@ -182,7 +218,7 @@ class Holdings:
             if of == "service":
                 queues.append(keep_queue(name))
         for name, rule in self._budgets.items():
-            of = self._world.policy.actions[rule.action].target
+            of = self._sorts[name]
             if rule.per == "rack":
                 queues += (one for rack in touched.racks for one in _budget_queues(name, _rack_scope(rack)))
             elif touched.racks or touched.joined[of] or of in touched.relisted:
@@ -194,43 +230,48 @@ class Holdings:
         topology = self._world.topology
         return target in topology.unlisted[of] or (of == "host" and target in topology.unready_hosts)
 
-    def _pools(self, of: Target, target: str, state: TargetState) -> Iterator[Pool]:
+    def _pools(self, of: Target, target: str, rack: str, state: TargetState) -> list[Pool]:
+        pools = list[Pool]()
         is_unready = of == "host" and target in self._world.topology.unready_hosts
         if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
-            yield _UNLISTED
-        rack = self._world.topology.rack_of(target) if of == "host" else ""
+            pools += Pool("unlisted", "", False), Pool("unlisted", "", False, rack)
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
         if act := state.unfinished:
             # If its subject has left, the call still runs under this name, and counts as a departure.
             held += [(act.kind, False)] * (not state.has_left)
             if act.kind in self._unfinished:
-                yield Pool("unfinished", act.kind, False)
+                pools.append(Pool("unfinished", act.kind, False))
         for kind, shadow in held:
             for name in self._budgets_of.get(kind, ()):
-                yield from self._places(name, of, shadow, rack)
+                pools += self._places(name, of, shadow, rack)
             if kind in self._takes_out:
-                yield from _both("out", "", shadow)
-                yield from _both("unready", "", shadow) if is_absent else ()
+                pools += _both("out", "", shadow)
+                if is_absent:
+                    pools += *_both("unready", "", shadow), *_both("unready", "", shadow, rack)
         for window in state.windows:
-            yield from self._places(window.rule, of, window.shadow, rack) if window.rack is None else ()
+            if window.rack is None:
+                pools += self._places(window.rule, of, window.shadow, rack)
         if is_unready or (of == "host" and target in self._silent_hosts):
-            yield from _OUT
+            pools += _OUT
+        return pools
 
     def _places(self, name: str, of: Target, is_shadow: bool, rack: str) -> tuple[Pool, ...]:
         """Until its review after a new policy, a target may name a budget that is not for it."""
-        rule = self._budgets.get(name)
-        if rule is None or self._world.policy.actions[rule.action].target != of:
+        if self._sorts.get(name) != of:
             return ()
-        return _both("budget", name, is_shadow, rack if rule.per == "rack" else "")
+        return _both("budget", name, is_shadow, rack if self._budgets[name].per == "rack" else "")
 
-    def _departed_pools(self, of: Target, state: TargetState) -> Iterator[Pool]:
+    def _departed_pools(self, of: Target, state: TargetState) -> list[Pool]:
+        pools = list[Pool]()
         for window in state.windows:
-            yield from () if window.rack is None else self._places(window.rule, of, False, window.rack)
+            if window.rack is not None:
+                pools += self._places(window.rule, of, False, window.rack)
         for departure in state.departures:
             names = *self._budgets_of.get(departure.kind, ()), *departure.budgets
             for name in names if departure.holds_budget else ():
                 if (rule := self._budgets.get(name)) and rule.per == "fleet" and not rule.within_s:
-                    yield from self._places(name, of, False, "")
+                    pools += self._places(name, of, False, "")
+        return pools
 
     def rack_of(self, key: str) -> str:
         """Where a host was last counted. After a patch, ask before `follow`."""
@@ -253,53 +294,52 @@ class Holdings:
         return self._use(Pool("budget", name, with_shadows, self._rack(self._budgets[name], target)), target)
 
     def _use(self, budget: Pool, target: str) -> tuple[int, int]:
-        world, rule, topology = self._world, self._budgets[budget.name], self._world.topology
-        of, scope = world.policy.actions[rule.action].target, _scope(rule, budget.rack)
-        own = self._shares.get(target_key(of, target), _NO_SHARE).pools
-
-        def others_in(pool: Pool) -> int:
-            return self._used[pool, scope] - (pool in own)
-
-        size = len(world.targets[of])
+        rule, of, topology = self._budgets[budget.name], self._sorts[budget.name], self._world.topology
+        used, own = self._used, self._own_pools(of, target)
+        size = len(topology.targets[of])
         if of == "host":
             in_fleet = size - len(topology.unready_hosts)
             size = topology.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
-            size -= self._used[_UNLISTED, scope]
-            size += others_in(Pool("unready", "", budget.with_shadows))
+            unready = Pool("unready", "", budget.with_shadows, budget.rack)
+            size += used.get(unready, 0) - (unready in own)
+            size -= used.get(Pool("unlisted", "", False, budget.rack), 0)
         else:
             size -= len(topology.unlisted[of])
         size += self._is_absent(of, target)
-        return others_in(budget), max(rule.at_least, share_of(rule.share, size))
+        return used.get(budget, 0) - (budget in own), max(rule.at_least, share_of(rule.share, size))
+
+    def _own_pools(self, of: Target, target: str) -> frozenset[Pool]:
+        return self._shares.get(target_key(of, target), _NO_SHARE).pools
 
     def budget_queue(self, name: str, target: str, with_shadows: bool) -> str:
-        rule = self._budgets[name]
-        of = self._world.policy.actions[rule.action].target
-        is_absent = self._is_absent(of, target)
-        pool = Pool("budget", name, with_shadows, self._rack(rule, target))
-        is_counted = pool in self._shares.get(target_key(of, target), _NO_SHARE).pools
-        return _budget_queues(name, self.scope(rule, target))[is_absent + 2 * is_counted + 4 * with_shadows]
+        rule, of = self._budgets[name], self._sorts[name]
+        is_absent, rack = self._is_absent(of, target), self._rack(rule, target)
+        is_counted = Pool("budget", name, with_shadows, rack) in self._own_pools(of, target)
+        return _budget_queues(name, _scope(rule, rack))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
-        services = self._world.topology.services_of(of, target)
-        own = Pool("unfinished", kind, False) in self._shares.get(target_key(of, target), _NO_SHARE).pools
-        return self._first(services[self._unfinished[kind].take(services) > own])
+        counts, services = self._unfinished[kind], self._reach(of, target).touched
+        if counts.keys().isdisjoint(services):
+            return None
+        own = Pool("unfinished", kind, False) in self._own_pools(of, target)
+        return next((self._world.catalog.services[one] for one in services if counts.get(one, 0) > own), None)
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
         """One that has a ready instance there, and would have too few other hosts with one in service."""
         topology = self._world.topology
         if host in topology.unready_hosts:
             return None
-        services = topology.services_served_by(host)
-        serves = _OUT[with_shadows] not in self._shares.get(target_key("host", host), _NO_SHARE).pools
-        left = topology.serving_hosts.take(services) - self._out[with_shadows].take(services) - serves
-        return self._first_kept(services[left < hosts_min].tolist())
+        least = hosts_min + (_OUT[with_shadows] not in self._own_pools("host", host))
+        serving, out = topology.serving_hosts.data, self._out[with_shadows].get
+        short = [one for one in self._reach("host", host).served if serving[one] - out(one, 0) < least]
+        return self._first_kept(short) if short else None
 
     def unconfirmed_service(self, host: str) -> str | None:
         """One that may have its last live instance there."""
         topology = self._world.topology
         if not topology.unconfirmed or host in topology.unready_hosts:
             return None
-        services = topology.services_of("host", host).tolist()
+        services = self._reach("host", host).touched
         return self._first_kept([one for one in services if one in topology.unconfirmed])
 
     def _first_kept(self, services: list[int]) -> str | None:
@@ -307,13 +347,11 @@ class Holdings:
         names, redundant = self._world.catalog.services, self._world.topology.redundant
         return next((names[one] for one in services if one not in redundant), None)
 
-    def _first(self, services: Numbers) -> str | None:
-        return next(self._world.named("service", services[:1]), None)
-
     def budgets_in_use(self) -> Iterator[tuple[str, str, int, int]]:
         """Each rule and scope, with what is taken and its limit."""
         seen = set()
-        for key, (pools, *_) in sorted(self._shares.items()):
+        for key in sorted(self._shares):
+            pools = self._shares[key].pools
             for pool in sorted(pool for pool in pools if pool.sort == "budget" and pool.with_shadows):
                 if pool not in seen:
                     seen.add(pool)
