@@ -1,4 +1,4 @@
-"""What folding and deciding cost the gate's main thread, on the log of `galewatch bench hard-storm --keep FOLDER`.
+"""What folding and deciding cost the gate's main thread, on a log from `galewatch bench hard-storm --keep`.
 
     python benchmarks/scale/replay_storm.py FOLDER/cluster/data/n1/log [--profile storm|ordinary]
     python benchmarks/scale/replay_storm.py FOLDER/cluster/data/n1/log --race SRC SRC... [--cores 0,1,2]
@@ -6,8 +6,8 @@
 `storm` is the ten seconds with most decisions, and `ordinary` is the ten that end five seconds before those.
 Unpacking frames is left out. A change for speed must not alter the digests.
 
-`--race` compares checkouts' `src` folders, each with the one before. In each run they share one core, and take turns at each
-0.2 s of log, so that a busy host slows them alike.
+`--race` compares checkouts' `src` folders, each with the one before. In each run they share one core, and
+take turns at each 0.2 s of log, so that a busy host slows them alike.
 """
 
 import argparse
@@ -186,9 +186,8 @@ def race(log, sources, cores):
     for at, source in enumerate(sources):
         before = max(at - 1, 0)
         digests, base = races[0][at]["digests"], races[0][before]["digests"]
-        print(
-            source, "| differs in:", *[name for name in digests if digests[name] != base[name]] or ["nothing"]
-        )
+        differing = [name for name in digests if digests[name] != base[name]]
+        print(f"{source}: {races[0][at]['storm']['decisions']} decisions, and other digests of {differing}")
         for name in figures(races[0][0]):
             its = [figures(runs[at])[name] for runs in races]
             ratios = [one / figures(runs[before])[name] for one, runs in zip(its, races, strict=True)]
