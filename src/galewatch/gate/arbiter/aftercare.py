@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from galewatch.evidence.deploys.releases import current_release
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause
@@ -20,9 +20,9 @@ REMEMBERED_S_MIN = 3600.0
 
 
 class Aftercare:
-    def __init__(self, world: World, clock: Clock, targets: Targets, cases: Cases) -> None:
+    def __init__(self, world: World, clock: Clock, targets: Targets, cases: Cases, plans: Plans) -> None:
         self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
-        rules = world.rules.values()
+        self._plans, rules = plans, world.rules.values()
         self._remembered_s = max(
             REMEMBERED_S_MIN,
             world.hold_down_s,
@@ -99,16 +99,13 @@ class Aftercare:
             for kind, force in in_force.items()
             if not (force.shadow or force.half_done or kind in self._world.undos)
         }
-        rollbacks = [one for one, pretended in state.rollbacks if not pretended]
+        rollbacks = tuple(one for one, pretended in state.rollbacks if not pretended)
         taken = (past.kind for past in state.past if not past.shadow)
         for kind in dict.fromkeys([*found, *taken]) if rollbacks else ():
             action, rollback = self._world.policy.actions.get(kind), rollbacks[-1]
-            notices = self._cases[Need(kind, target)].level.notices
+            notices = self._cases[need := Need(kind, target)].level.notices
             if action and action.reverts_deploy_within_s and notices:
-                if (
-                    current_release(notices, rollbacks, action.reverts_deploy_within_s).position
-                    != rollback.position
-                ):
+                if self._plans.release(need, notices, rollbacks).position != rollback.position:
                     found.pop(kind, None)  # The errors are the next deploy's.
                 elif self._clock.time < rollback.time + WATCHED_S:
                     # A notice of the restored version resets the errors, and so may hide them a while.

@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.holdings import Holdings
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
+from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import Requests
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.slots import Slots
@@ -50,17 +51,20 @@ class Arbiter:
         self.pages = pages = Pages(memory.pages, clock)
         self.vetoes = vetoes = Vetoes(world, clock, controls, targets, cases)
         self._rules = rules = Rules(world, targets, cases, self.holdings, controls, clock)
-        self._lifecycle = lifecycle = Lifecycle(world, memory, targets, cases, rules, vetoes, sequence, pages)
+        plans = Plans(world, clock)
+        lifecycle = Lifecycle(world, memory, targets, cases, plans, rules, vetoes, sequence, pages)
+        self._lifecycle = lifecycle
         self.expiry = Expiry(world, clock, targets)
-        self._aftercare = Aftercare(world, clock, targets, cases)
+        self._aftercare = Aftercare(world, clock, targets, cases, plans)
         self.outages = outages = Outages(world, clock, targets, cases, pages, state.outages)
-        unremedied = Unremedied(world, clock, targets, rules, outages, state.bad_deploys)
+        unremedied = Unremedied(world, clock, targets, plans, rules, outages, state.bad_deploys)
         self.slots = Slots(
             world,
             clock,
             memory.roster,
             cases,
             targets,
+            plans,
             rules,
             lifecycle,
             sequence,

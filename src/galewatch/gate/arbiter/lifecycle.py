@@ -18,10 +18,11 @@ from msgspec.structs import replace
 
 from galewatch.actuators.base import BLOCKED
 from galewatch.actuators.credentials import address_of, place_of
-from galewatch.evidence.deploys.releases import Rollback, current_release
-from galewatch.evidence.premises import AGENT, Plan, plan
+from galewatch.evidence.deploys.releases import Rollback
+from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.fences import Fences
+from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
 from galewatch.gate.arbiter.vetoes import UNAPPROVED, Vetoes
@@ -51,6 +52,7 @@ class Lifecycle:
         memory: Memory,
         targets: Targets,
         cases: Cases,
+        plans: Plans,
         rules: Rules,
         vetoes: Vetoes,
         sequence: DecisionSequence,
@@ -58,7 +60,7 @@ class Lifecycle:
     ) -> None:
         self._world, self._memory, self._clock, self._controls = world, memory, memory.clock, memory.controls
         self._targets, self._cases, self._rules, self._vetoes = targets, cases, rules, vetoes
-        self._sequence, self._pages, self._fences = sequence, pages, Fences(memory)
+        self._plans, self._sequence, self._pages, self._fences = plans, sequence, pages, Fences(memory)
 
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
@@ -248,7 +250,9 @@ class Lifecycle:
             return "the policy now declares it otherwise"
         if within_s and level.notices:
             rollbacks = self._targets.standing(act.key).rollbacks
-            release = current_release(level.notices, rollbacks, within_s, self._targets.unheeded(act.kind))
+            release = self._plans.release(
+                act.need, level.notices, rollbacks, self._targets.unheeded(act.kind)
+            )
             if release.position != act.reverts:
                 return "another deploy came"
             if act.by == AGENT and release.last_good != act.params["to"]:
@@ -267,8 +271,7 @@ class Lifecycle:
         """What the agent would do now, had it not committed this action."""
         unheeded = self._targets.unheeded(act.kind)
         standing = replace(self._targets.standing(act.key), unfinished=None, unheeded=unheeded)
-        action, notices = self._world.policy.actions[act.kind], self._cases[act.need].level.notices
-        return plan(act.kind, action, standing, notices, self._clock.time)
+        return self._plans.plan(need := act.need, standing, self._cases[need].level.notices)
 
     def _why_abort(self, act: Act) -> str | None:
         """A rollback or a reboot is meant to end its symptom. Only a kind with an undo stops for that."""

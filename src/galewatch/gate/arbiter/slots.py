@@ -13,10 +13,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from galewatch.evidence.premises import AGENT, Plan, Symptoms, plan
+from galewatch.evidence.premises import AGENT, Plan, Symptoms
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
+from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import PAGE_AFTER_S, Block, Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.unremedied import Unremedied
@@ -63,6 +64,7 @@ class Slots:
         roster: Roster,
         cases: Cases,
         targets: Targets,
+        plans: Plans,
         rules: Rules,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
@@ -73,7 +75,7 @@ class Slots:
         self._world, self._clock, self._roster, self._cases = world, clock, roster, cases
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
-        self._outages = outages
+        self._plans, self._outages = plans, outages
 
     def consider(self, need: Need) -> None:
         case, grounds = self._cases[need], self._grounds(need)
@@ -155,12 +157,12 @@ class Slots:
         level = self._cases[need].level
         if level.symptoms is None or not self._world.knows(need):
             return None
-        standing, action = self._targets.standing_for(need), self._world.policy.actions[need.kind]
+        standing = self._targets.standing_for(need)
         # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
         act = self._targets[self._world.key_of(need)].unfinished
         reverting = act.reverts if act else None
         standing = standing if reverting is None else replace(standing, unfinished=None)
-        planned = plan(need.kind, action, standing, level.notices, self._clock.time)
+        planned = self._plans.plan(need, standing, level.notices)
         if planned is None or not planned.is_shown_by(level.symptoms):
             return None
         if act and act.kind == need.kind and planned.deploy == reverting:

@@ -135,6 +135,11 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return msgspec.structs.replace(self, rollbacks=(*kept, (rollback, pretended)))
 
     @property
+    def has_aftermath(self) -> bool:
+        """Whether any action that has finished is still remembered."""
+        return bool(self.in_force or self.rollbacks or (self.past and self.past[0].finished))
+
+    @property
     def is_blank(self) -> bool:
         has_actions = self.unfinished or self.past or self.in_force or self.rollbacks
         return not (has_actions or self.departures or self.spent or self.excuse or self.undone)
@@ -164,6 +169,7 @@ class Targets:
         """By `target_key`."""
         self.live = {act.id: act for state in states.values() if (act := state.unfinished)}
         """The unfinished actions, by id."""
+        self._rollback_kinds = {k for k, one in world.policy.actions.items() if one.reverts_deploy_within_s}
         self.timers = Timers(states)
         self.changed: set[str] = set()
         """Targets whose needs must be looked at again, and whose replicas must be told."""
@@ -236,7 +242,7 @@ class Targets:
 
     def unheeded(self, kind: str) -> tuple[Standard, ...]:
         """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
-        if not self._world.policy.actions[kind].reverts_deploy_within_s:
+        if len(self._rollback_kinds) < 2 or kind not in self._rollback_kinds:
             return ()
         standards, mode = rollback_standards(self._world.policy), self._controls.mode
         own = {name for its, name, _ in standards if its == kind}
@@ -254,6 +260,10 @@ class Targets:
         state, undos = self.states.get(key), self._world.undos
         if state is None:
             return _NO_STANDING
+        unfinished = state.unfinished.kind if state.unfinished else None
+        settled_at = max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at
+        if not (state.has_aftermath or state.excuse):
+            return Standing(unfinished=unfinished, settled_at=settled_at)
         forces = {kind: force for kind, force in state.in_force.items() if with_shadows or not force.shadow}
         finished = {kind: force.finished for kind, force in forces.items()}
         finished |= {
@@ -262,8 +272,8 @@ class Targets:
         excuse = state.excuse
         return Standing(
             {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
-            state.unfinished.kind if state.unfinished else None,
-            max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at,
+            unfinished,
+            settled_at,
             max(finished.values()) + self._world.hold_down_s if finished else 0,
             finished,
             tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),

@@ -11,10 +11,11 @@ import math
 
 import msgspec
 
-from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
+from galewatch.evidence.deploys.releases import UNKNOWN, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.arbiter.cases import Case
 from galewatch.gate.arbiter.outages import Outages
+from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.state.clock import Clock
@@ -38,12 +39,13 @@ class Unremedied:
         world: World,
         clock: Clock,
         targets: Targets,
+        plans: Plans,
         rules: Rules,
         outages: Outages,
         rows: dict[Need, BadDeploy],
     ) -> None:
         self._world, self._clock, self._targets, self._rules, self._rows = world, clock, targets, rules, rows
-        self._outages = outages
+        self._plans, self._outages = plans, outages
 
     def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
         """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
@@ -57,7 +59,7 @@ class Unremedied:
             return [], NEVER
         key, within_s = self._world.key_of(need), action.reverts_deploy_within_s
         standing = self._targets.standing_for(need)
-        release = current_release(level.notices, standing.rollbacks, within_s, standing.unheeded)
+        release = self._plans.release(need, level.notices, standing.rollbacks, standing.unheeded)
         if release.noticed > release.ts:  # That is no date to act on, but enough for a page.
             release = msgspec.structs.replace(release, ts=release.noticed)
         if row and row.position == release.position:

@@ -1,0 +1,53 @@
+"""Remembers what each need's deploys and past come to, since every vote, claim and review asks again.
+
+Invariant: an answer is used again only for equal arguments. So forgetting changes nothing, and none is stored.
+"""
+
+import math
+from typing import TypeVar
+
+from galewatch.evidence.deploys.releases import History, Release, Rollback, Standard, current_release
+from galewatch.evidence.premises import Plan, Standing, plan
+from galewatch.gate.state.clock import Clock
+from galewatch.policy.world import Need, World
+
+NEEDS_MAX = 16_384
+"""More than a storm has in play at once."""
+
+T = TypeVar("T")
+
+
+class Plans:
+    def __init__(self, world: World, clock: Clock) -> None:
+        self._actions, self._clock = world.policy.actions, clock
+        self._plans: dict[Need, tuple[object, Plan | None]] = {}
+        self._releases: dict[Need, tuple[object, Release]] = {}
+
+    def plan(self, need: Need, standing: Standing, notices: History) -> Plan | None:
+        """The action as it would be taken now. Time can only end a plan, so it is left out of what is kept."""
+        kept = self._plans.get(need)
+        if kept is None or kept[0] != (standing, notices):
+            planned = plan(need.kind, self._actions[need.kind], standing, notices, -math.inf)
+            _keep(self._plans, need, kept := ((standing, notices), planned))
+        return None if kept[1] is None or self._clock.time > kept[1].expires else kept[1]
+
+    def release(
+        self,
+        need: Need,
+        notices: History,
+        rollbacks: tuple[Rollback, ...],
+        unheeded: tuple[Standard, ...] = (),
+    ) -> Release:
+        """What the service of a rollback runs."""
+        kept = self._releases.get(need)
+        if kept is None or kept[0] != (notices, rollbacks, unheeded):
+            within_s = self._actions[need.kind].reverts_deploy_within_s or 0
+            release = current_release(notices, rollbacks, within_s, unheeded)
+            _keep(self._releases, need, kept := ((notices, rollbacks, unheeded), release))
+        return kept[1]
+
+
+def _keep(table: dict[Need, T], need: Need, value: T) -> None:
+    if len(table) >= NEEDS_MAX:
+        table.clear()
+    table[need] = value
