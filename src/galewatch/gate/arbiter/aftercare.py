@@ -32,7 +32,10 @@ class Aftercare:
 
     def review(self, key: str) -> tuple[list[Cause], float]:
         """Returns what a person should hear of the target, and when to look again."""
-        state, target = self._targets[key], split_key(key)[1]
+        state = self._targets[key]
+        if not (state.has_aftermath or state.undone):
+            return [], NEVER
+        target = split_key(key)[1]
         in_force = {
             k: force for k, force in state.in_force.items() if not self._is_spent(Need(k, target), force)
         }

@@ -39,13 +39,16 @@ class Expiry:
             for name, rule in rules.items()
             if isinstance(rule, Budget) and rule.within_s
         ]
+        self._timed_sorts = {timed.of for timed in self._timed}
 
     def review(self, key: str) -> tuple[list[Cause], float]:
         """Returns what a person should hear of the target, and when to look again."""
         state, (of, target), lefts_s = self._targets[key], split_key(key), list[float]()
+        if not (of in self._timed_sorts or state.windows or state.spent or state.departures):
+            return [], NEVER
         windows, spent = self._open_windows(of, state, lefts_s)
         is_back = target in self._world.targets[of]
-        departures = tuple(filter(None, (self._age(one, is_back, lefts_s) for one in state.departures)))
+        departures = tuple([aged for one in state.departures if (aged := self._age(one, is_back, lefts_s))])
         if (windows, spent, departures) != (state.windows, state.spent, state.departures):
             self._targets.states[key] = replace(state, windows=windows, spent=spent, departures=departures)
         causes = [_return_of(target, one) for one in departures if one.returned and one.needs_undoing]

@@ -168,7 +168,9 @@ class Lifecycle:
         """Cancels or aborts it if need be. Returns what a person should hear, and when to look again."""
         time, timeout_s = self._clock.time, self._timeout_s(act)
         if act.state == "pending":
-            if reason := self._why_not(act):
+            # The agent commits last in a step, so what it has just checked still holds.
+            is_checked = act.by == AGENT and act.position == self._clock.position
+            if not is_checked and (reason := self._why_not(act)):
                 self.end(act, "cancelled", "none", reason)
             elif act.approve_by is not None and time > act.approve_by:
                 self.decline(act, AGENT, UNAPPROVED)
@@ -285,9 +287,9 @@ class Lifecycle:
         return None
 
     def _objection(self, act: Act) -> str | None:
-        if self._targets[act.key].has_left or not self._world.knows(act.need):
+        if self._targets[act.key].has_left or not self._world.knows(need := act.need):
             return "its target has left the inventory"
-        block = self._rules.objection(act.need, by_person=act.by != AGENT)
+        block = self._rules.objection(need, by_person=act.by != AGENT)
         return block.reason if block else None
 
     def decline(self, act: Act, by: str, note: str) -> None:

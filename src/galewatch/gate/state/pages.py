@@ -117,6 +117,8 @@ class Pages:
 
     def give(self, source: str, causes: list[Cause]) -> None:
         """Replaces all that a source has to say."""
+        if not causes and source not in self._state.sources:
+            return
         state, by_key = self._state, {cause.key: cause for cause in causes}
         keys, before = list(by_key), state.sources.get(source, [])
         if keys == before:
