@@ -48,5 +48,5 @@ class Timers(Generic[K]):
 
 def soonest(time: float, *times: float) -> float:
     """The first of `times`, as a whole millisecond after `time`. Rounding lets a recount keep its timer."""
-    first = min(times, default=NEVER)
+    first = min(times) if times else NEVER
     return first if first == NEVER else (math.floor(1000 * max(first, time + 0.001)) + 1) / 1000

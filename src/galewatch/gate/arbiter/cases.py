@@ -100,7 +100,9 @@ class Cases:
 
     def put(self, need: Need, case: Case | None) -> None:
         """None forgets it."""
-        old, new = self[need], case or NO_CASE
+        old, new = self.by_need.get(need, NO_CASE), case or NO_CASE
+        if case == old and old is not NO_CASE and not old.awaits:
+            return
         if old.has_waited or new.has_waited:
             self._move(need, old, new)
         if (new.slot is None, new.parked) != (old.slot is None, old.parked):

@@ -13,7 +13,7 @@ from galewatch.gate.levels import Persistence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, bears_on
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, Target, bears_on
 from galewatch.policy.world import Need, World
 
 STOP_QUEUE = "stop"
@@ -83,10 +83,10 @@ class Rules:
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
         if not by_person and (block := self._other_cause(need, is_shadow)):
             return block
-        taken = [past for past in state.past if is_shadow or not past.shadow]
-        return self._on_target(need, params, taken, override_hold_down) or self.on_others(
-            need, is_shadow, by_person
-        )
+        if state.past:
+            taken = [past for past in state.past if is_shadow or not past.shadow]
+            block = self._on_target(need, params, taken, override_hold_down)
+        return block or self.on_others(need, is_shadow, by_person)
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
@@ -141,16 +141,21 @@ class Rules:
         controls, of = self._controls, self._world.policy.actions[need.kind].target
         if controls.stop:
             return Block("stop", controls.stop.as_reason, STOP_QUEUE)
-        if hold := controls.hold_on(of, need.target):
+        if controls.holds and (block := self._hold(need, of, by_person)):
+            return block
+        if not by_person and self._world.topology.is_protected(of, need.target):
+            reason = f"{need.target} is protected, so only a person may act on it"
+            return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
+        return None
+
+    def _hold(self, need: Need, of: Target, by_person: bool) -> Block | None:
+        if hold := self._controls.hold_on(of, need.target):
             return Block("hold", f"{hold.author} put a hold on {need.target}")
-        if not by_person and (hold := controls.hold_on(of, need.target, need.kind)):
+        if not by_person and (hold := self._controls.hold_on(of, need.target, need.kind)):
             reason = f"{need.kind} is held back on {need.target} by {hold.author}: {hold.reason}"
             if is_unapproved(hold):  # Nobody has decided to leave the target alone.
                 return Block("operator", reason, page_key=f"unapproved {need.kind}", page_after_s=0)
             return Block("operator", reason)
-        if not by_person and self._world.topology.is_protected(of, need.target):
-            reason = f"{need.target} is protected, so only a person may act on it"
-            return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
 
     def on_others(self, need: Need, is_shadow: bool, by_person: bool) -> Block | None:

@@ -9,8 +9,8 @@ replicas whose prefixes are fresh and include the last change to its premises.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
@@ -47,7 +47,7 @@ PREFIX_PATIENCE_S = 0.25
 """An open slot makes every worker report at once, so for this long only a recent prefix is taken."""
 
 
-class Grounds(NamedTuple):
+class Grounds(msgspec.Struct, frozen=True, gc=False):
     """Why an action is admissible."""
 
     need: Need
@@ -78,7 +78,8 @@ class Slots:
         self._plans, self._outages = plans, outages
 
     def consider(self, need: Need) -> None:
-        case, grounds = self._cases[need], self._grounds(need)
+        case = self._cases[need]
+        grounds = self._grounds(need, case.level)
         causes: list[Cause] = []
         if grounds is None:
             if case.slot:
@@ -144,23 +145,24 @@ class Slots:
 
         Only those, or a gate that has fallen behind would spend ever more of its time on stale votes.
         """
-        if self._clock.is_fresh(prefix):
+        if (awaiting := self._cases.awaiting(worker, prefix)) and self._clock.is_fresh(prefix):
             is_recent, opened_by = self._is_recent(prefix), self._clock.time - PREFIX_PATIENCE_S
-            for need in self._cases.awaiting(worker, prefix):
+            for need in awaiting:
                 if is_recent or ((slot := self._cases[need].slot) and slot.opened <= opened_by):
                     self._cases.due.add(need)
 
     def _is_recent(self, prefix: int) -> bool:
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
 
-    def _grounds(self, need: Need) -> Grounds | None:
-        level = self._cases[need].level
+    def _grounds(self, need: Need, level: Level) -> Grounds | None:
         if level.symptoms is None or not self._world.knows(need):
             return None
-        standing = self._targets.standing_for(need)
         # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
         act = self._targets[self._world.key_of(need)].unfinished
         reverting = act.reverts if act else None
+        if act and act.kind == need.kind and reverting is None:
+            return None
+        standing = self._targets.standing_for(need)
         standing = standing if reverting is None else replace(standing, unfinished=None)
         planned = self._plans.plan(need, standing, level.notices)
         if planned is None or not planned.is_shown_by(level.symptoms):
@@ -234,7 +236,8 @@ class Slots:
             return replace(case, wake_at=soonest(time, case.review_at))
         slot = case.slot or self._sequence.open_slot(self._world.owner(need))
         wake_at = soonest(time, self._escalates_at(slot.opened))
-        awaits = {vote.worker: _changed_at(case, grounds) for vote in (ayes if is_enough else blaming)}
+        awaited = [vote.worker for vote in (ayes if is_enough else blaming)]
+        awaits = dict.fromkeys(awaited, _changed_at(case, grounds)) if awaited else {}
         wants = {queue: rule for rule, queue in self._rules.budget_queues(need)} if case.has_waited else {}
         case = replace(case, was_backed=True) if is_enough and case.has_waited else case
         return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wants=wants, wake_at=wake_at)
@@ -245,12 +248,13 @@ class Slots:
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""
         action, planned = self._world.policy.actions[grounds.need.kind], grounds.plan
+        least = max(grounds.settled_at, planned.deploy)
         return [
             vote
             for vote in tally.ayes
             if vote.after == grounds.settled_at
-            and vote.reasoned_at >= max(grounds.settled_at, planned.deploy)
-            and action.is_alike(planned.params, vote.params)
+            and vote.reasoned_at >= least
+            and (vote.params == planned.params or action.is_alike(planned.params, vote.params))
         ]
 
     def _current(
@@ -261,8 +265,12 @@ class Slots:
         for vote in votes:
             worker = self._roster.in_session(vote.worker, vote.session)
             prefix = worker.prefix if worker else -1
-            is_recent = open_s >= PREFIX_PATIENCE_S or self._is_recent(prefix)
-            if prefix >= max(changed_at, vote.reasoned_at) and clock.is_fresh(prefix) and is_recent:
+            if (
+                prefix >= changed_at
+                and prefix >= vote.reasoned_at
+                and clock.is_fresh(prefix)
+                and (open_s >= PREFIX_PATIENCE_S or self._is_recent(prefix))
+            ):
                 current.append(vote)
         return current
 

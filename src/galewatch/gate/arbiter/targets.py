@@ -236,7 +236,8 @@ class Targets:
         return self._controls.mode(excuse.kind) == "shadow"
 
     def standing_for(self, need: Need) -> Standing:
-        standing = self.standing(self._world.key_of(need), self.is_shadow(need))
+        key = self._world.key_of(need)
+        standing = self.standing(key, self.is_shadow(need)) if key in self.states else _NO_STANDING
         unheeded = self.unheeded(need.kind)
         return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
 

@@ -70,7 +70,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     @property
     def changes_at(self) -> float:
         """When time alone could change the count."""
-        began = min([vote.began for vote in self.votes.values()], default=NEVER)
+        began = min([vote.began for vote in self.votes.values()]) if self.votes else NEVER
         return min(began + VOTE_LASTS_S, self.closes_at)
 
     def drop_lapsed(self, deciders: list[str], time: float) -> None:
@@ -99,7 +99,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         if dismissal and dismissal.review_at < NEVER and (time >= dismissal.review_at or began is None):
             self.round, dismissal = self.round + 1, Dismissal(dismissal.count)
         ayes, noes = self._sides(began or 0, sessions, time)
-        named = sum(vote.cause is not None for vote in noes)
+        named = sum(vote.cause is not None for vote in noes) if noes else 0
         if dismissal:
             needed = self._needed_to_overturn(ayes, noes, electorate(), time)
         else:
@@ -135,8 +135,12 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
         """A replica that has not heard of the target's last action is answering an older question."""
         # `after` falls when a target's past is forgotten, so the one to go by is the most recently known.
-        _, after = max(((max(v.reasoned_at, v.after), v.after) for v in self.votes.values()), default=(0, 0))
-        ayes, noes = list[Vote](), list[Vote]()
+        if len(afters := {vote.after for vote in self.votes.values()}) > 1:
+            _, after = max((max(vote.reasoned_at, vote.after), vote.after) for vote in self.votes.values())
+        else:
+            after = afters.pop() if afters else 0
+        ayes: list[Vote] = []
+        noes: list[Vote] = []
         for vote in self.votes.values():
             if (
                 vote.after == after
