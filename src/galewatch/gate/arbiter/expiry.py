@@ -43,9 +43,10 @@ class Expiry:
 
     def review(self, key: str) -> tuple[list[Cause], float]:
         """Returns what a person should hear of the target, and when to look again."""
-        state, (of, target), lefts_s = self._targets[key], split_key(key), list[float]()
+        state, (of, target) = self._targets[key], split_key(key)
         if not (of in self._timed_sorts or state.windows or state.spent or state.departures):
             return [], NEVER
+        lefts_s: list[float] = []
         windows, spent = self._open_windows(of, state, lefts_s)
         is_back = target in self._world.targets[of]
         departures = tuple([aged for one in state.departures if (aged := self._age(one, is_back, lefts_s))])
@@ -81,8 +82,9 @@ class Expiry:
         self, of: Target, state: TargetState, lefts_s: list[float]
     ) -> tuple[tuple[Window, ...], tuple[Spent, ...]]:
         """With what is spent and still counts."""
-        windows, counting = dict[Window, None](), set[Spent]()
-        for name, _, kinds, within_s in (timed for timed in self._timed if timed.of == of):
+        windows: dict[Window, None] = {}
+        counting: set[Spent] = set()
+        for name, _, kinds, within_s in [timed for timed in self._timed if timed.of == of]:
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
                 if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
@@ -94,7 +96,7 @@ class Expiry:
                 if past.kind in kinds and left_s >= 0:
                     windows[Window(name, past.shadow)] = None
                     lefts_s.append(left_s)
-        return tuple(windows), tuple(one for one in state.spent if one in counting)
+        return tuple(windows), tuple(filter(counting.__contains__, state.spent))
 
     def _left_s(self, dated: Moment, within_s: float, is_unfinished: bool) -> float:
         return NEVER if is_unfinished else self._clock.left_s(dated, within_s)

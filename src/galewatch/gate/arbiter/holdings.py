@@ -195,7 +195,8 @@ class Holdings:
 
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
-        queues, names, sorts = list[str](), self._world.catalog.services, {pool.sort for pool in pools}
+        queues: list[str] = []
+        names, sorts = self._world.catalog.services, {pool.sort for pool in pools}
         for pool in pools:
             if pool.sort == "budget":
                 queues += _budget_queues(pool.name, _scope(self._budgets[pool.name], pool.rack))
@@ -231,7 +232,7 @@ class Holdings:
         return target in topology.unlisted[of] or (of == "host" and target in topology.unready_hosts)
 
     def _pools(self, of: Target, target: str, rack: str, state: TargetState) -> list[Pool]:
-        pools = list[Pool]()
+        pools: list[Pool] = []
         is_unready = of == "host" and target in self._world.topology.unready_hosts
         if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
             pools += Pool("unlisted", "", False), Pool("unlisted", "", False, rack)
@@ -262,7 +263,7 @@ class Holdings:
         return _both("budget", name, is_shadow, rack if self._budgets[name].per == "rack" else "")
 
     def _departed_pools(self, of: Target, state: TargetState) -> list[Pool]:
-        pools = list[Pool]()
+        pools: list[Pool] = []
         for window in state.windows:
             if window.rack is not None:
                 pools += self._places(window.rule, of, False, window.rack)

@@ -1,6 +1,6 @@
 """Remembers what each need's deploys and past come to, since every vote, claim and review asks again.
 
-Invariant: an answer is used again only for equal arguments. So forgetting changes nothing, and none is stored.
+Invariant: an answer is used again only for equal arguments. So no checkpoint need hold any.
 """
 
 import math
@@ -24,7 +24,7 @@ class Plans:
         self._releases: dict[Need, tuple[object, Release]] = {}
 
     def plan(self, need: Need, standing: Standing, notices: History) -> Plan | None:
-        """The action as it would be taken now. Time can only end a plan, so it is left out of what is kept."""
+        """The action as it would be taken now. Time can only end a plan, so what is kept ignores it."""
         kept = self._plans.get(need)
         if kept is None or kept[0] != (standing, notices):
             planned = plan(need.kind, self._actions[need.kind], standing, notices, -math.inf)
