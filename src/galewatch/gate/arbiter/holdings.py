@@ -132,7 +132,7 @@ class Holdings:
         self._out = [dict[int, int]() for _ in _OUT]
         """By service: how many of the hosts where it has a ready instance are out of service."""
         self._used = dict[Pool, int]()
-        """How many targets are in each pool."""
+        """How many targets are in each of the other pools."""
         self._reaches: dict[tuple[Target, str], Reach] = {}
         self._shares: dict[str, Share] = {}
         hosts = *silent_hosts, *world.topology.unready_hosts, *world.topology.unlisted["host"]
@@ -186,12 +186,13 @@ class Holdings:
         return reach
 
     def _count(self, share: Share, pools: frozenset[Pool], change: int) -> None:
-        _add(self._used, pools, change)
         for pool in pools:
             if pool.sort == "out":
                 _add(self._out[pool.with_shadows], share.served, change)
             elif pool.sort == "unfinished":
                 _add(self._unfinished[pool.name], share.services, change)
+            else:
+                _add(self._used, (pool,), change)
 
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
