@@ -200,14 +200,17 @@ class Observations:
 
     def expire(self, time: float, position: int) -> None:
         """Moves `time` on, and tells the watcher of the series which that changes."""
-        self.time, changed = max(time, self.time), set[int]()
+        self.time = max(time, self.time)
+        changed: set[int] = set()
         while self._reviews and self._reviews[0][0] <= self.time:
             if self._review(series := heapq.heappop(self._reviews)[1]):
                 changed.add(series)
-        for signal, _, table in self.tables:
-            if len(slots := table.expire(self.time)):
-                changed.update(self.world.series[signal][slots].tolist())
-        self._note_all(changed, position)
+        for signal, tables in self.tables.by_signal.items():
+            for table in tables.values():
+                if len(slots := table.expire(self.time)):
+                    changed.update(self.world.series[signal][slots].tolist())
+        if changed:
+            self._note_all(changed, position)
         self.deploys.review(self.time, position)
 
     def _review(self, series: int) -> bool:
@@ -336,6 +339,8 @@ class Observations:
         cursor, positions, numbers = fold.cursor, samples.positions, samples.series
 
         def fold_before(end: int) -> None:
+            if cursor.next == len(positions) or positions.item(cursor.next) >= end:
+                return
             resolver.resolve_before(end, self.world)
             self.deploys.strays(samples, cursor.next, int(positions.searchsorted(end)))
             fold.aim(self.tables.routes, end)

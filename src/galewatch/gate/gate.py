@@ -29,6 +29,7 @@ from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.checkpoint import Checkpoint, Effect
+from galewatch.gate.decisions import Decision
 from galewatch.gate.levels import Batch, Level, joined_targets
 from galewatch.gate.output import Output, Revision, Step
 from galewatch.gate.shard.shard import Layout, Shard
@@ -342,31 +343,34 @@ class Gate:
     def _collect(self) -> None:
         output, arbiter = self._output, self.arbiter
         decided, acts = arbiter.sequence.decided, arbiter.targets.acts
-        output.decisions += decided
-        output.acts.update((act.id, act) for act in acts)
-        self._extend_digest([line for _, line, _ in decided], acts)
-        output.targets |= arbiter.retitled
-        output.needs.update(arbiter.cases.asked, self.shard.asked)
+        self._extend_digest(decided, acts)
+        asked = arbiter.cases.asked, self.shard.asked
+        if decided or acts or arbiter.retitled or any(asked):
+            output.decisions += decided
+            output.acts.update((act.id, act) for act in acts)
+            output.targets |= arbiter.retitled
+            output.needs.update(*asked)
+            for taken in decided, acts, arbiter.retitled, *asked:
+                taken.clear()
         output.paged |= arbiter.pages.changed
         output.ordered |= arbiter.vetoes.changed or self._answers.ordered
-        for taken in decided, acts, arbiter.retitled, arbiter.cases.asked, self.shard.asked:
-            taken.clear()
         arbiter.pages.changed = arbiter.vetoes.changed = self._answers.ordered = False
 
-    def _extend_digest(self, decisions: list[bytes], acts: list[Act]) -> None:
+    def _extend_digest(self, decided: list[tuple[Decision, bytes, str]], acts: list[Act]) -> None:
         memory, index = self.memory, self.clock.index
         if self._answers.ordered:
             self._lasting.note(
                 "noted", "machines", [worker.machine for worker in memory.roster.workers.values()]
             )
         rows = self._lasting.take()
-        rows.decisions = decisions
-        rows.ended = sorted((act for act in acts if act.finished is not None), key=attrgetter("number"))
+        if decided or acts:
+            rows.decisions = [line for _, line, _ in decided]
+            rows.ended = sorted([act for act in acts if act.finished is not None], key=attrgetter("number"))
         if rows != lasting.NO_ROWS:
             rows.origin = b"" if memory.digest else Gate().checkpoint()
             encoded = msgspec.msgpack.encode(rows)
             memory.digest = lasting.digest_after(memory.digest, index, encoded)
-            self._output.steps.append(Step(index, memory.digest, encoded, bool(decisions or acts)))
+            self._output.steps.append(Step(index, memory.digest, encoded, bool(decided or acts)))
 
     def _do_chores(self) -> None:
         before, now = self.memory.chores_steady, self.clock.steady

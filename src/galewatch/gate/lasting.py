@@ -73,8 +73,12 @@ def unpack_steps(packed: bytes) -> dict[int, bytes]:
 class Table(dict[Any, Any], MutableMapping[Any, Any]):
     """A dictionary that remembers which keys have been written."""
 
-    def __init__(self, rows: Mapping[Any, Any]) -> None:
+    __slots__ = "_number", "_written", "appended", "before"
+
+    def __init__(self, rows: Mapping[Any, Any], number: int, written: set[int]) -> None:
+        """It adds its `number` to `written`, so that a step need not look at every table."""
         super().__init__(rows)
+        self._number, self._written = number, written
         self.before: dict[Any, Any] = {}
         """What each written key held when the step began."""
         self.appended: dict[Any, None] = {}
@@ -84,11 +88,13 @@ class Table(dict[Any, Any], MutableMapping[Any, Any]):
         if (old := self.get(key, _ABSENT)) is _ABSENT:
             self.appended[key] = None
         self.before.setdefault(key, old)
+        self._written.add(self._number)
         dict.__setitem__(self, key, value)
 
     def __delitem__(self, key: Any) -> None:
         self.before.setdefault(key, dict.pop(self, key))
         self.appended.pop(key, None)
+        self._written.add(self._number)
 
     def pop(self, key: Any, default: Any = _ABSENT, /) -> Any:
         if default is not _ABSENT and key not in self:
@@ -109,7 +115,8 @@ class Watch:
         self, structs: Mapping[str, msgspec.Struct], working: Collection[str], trims: Mapping[str, Trim]
     ) -> None:
         """All are by path. `working` names the fields that do not last."""
-        self._tables: dict[str, Table] = {}
+        self._tables: list[tuple[str, Table]] = []
+        self._written: set[int] = set()
         self._scalars: list[_Scalars] = []
         self._trims, self._noted = trims, dict[str, dict[Any, Any]]()
         for path, struct in structs.items():
@@ -133,8 +140,8 @@ class Watch:
 
     def table(self, path: str, rows: Mapping[Any, Any]) -> Table:
         """The watched dictionary to use in place of `rows`."""
-        self._tables[path] = Table(rows)
-        return self._tables[path]
+        self._tables.append((path, table := Table(rows, len(self._tables), self._written)))
+        return table
 
     def note(self, path: str, key: object, value: object) -> None:
         """Adds a row that no watched struct holds."""
@@ -144,11 +151,12 @@ class Watch:
         """What has changed since the last call."""
         rows, self._noted = Rows(put=self._noted), {}
         for scalars in self._scalars:
-            if changed := scalars.take():
-                rows.put[scalars.path] = changed
-        for path, table in self._tables.items():
-            if table.before:
-                self._take_from(path, table, rows)
+            if (now := scalars.read(scalars.struct)) != scalars.last:
+                rows.put[scalars.path] = scalars.take(now)
+        if self._written:
+            for number in sorted(self._written):
+                self._take_from(*self._tables[number], rows)
+            self._written.clear()
         return rows
 
     def _take_from(self, path: str, table: Table, rows: Rows) -> None:
@@ -171,14 +179,11 @@ class _Scalars:
     """A struct's other fields, which are few enough to compare at every step."""
 
     def __init__(self, path: str, struct: msgspec.Struct, names: list[str]) -> None:
-        self.path, self._struct, self._names = path, struct, names
-        self._read = attrgetter(*names, "__class__")  # With a single name it would not give a tuple.
-        self._last = self._read(struct)
+        self.path, self.struct, self._names = path, struct, names
+        self.read = attrgetter(*names, "__class__")  # With a single name it would not give a tuple.
+        self.last: tuple[object, ...] = self.read(struct)
 
-    def take(self) -> dict[str, object]:
-        last, self._last = self._last, self._read(self._struct)
-        if last == self._last:
-            return {}
-        return {
-            name: new for name, old, new in zip(self._names, last, self._last, strict=False) if new != old
-        }
+    def take(self, now: tuple[object, ...]) -> dict[str, object]:
+        """The fields that differ between the `last` reading and this one."""
+        last, self.last = self.last, now
+        return {name: new for name, old, new in zip(self._names, last, now, strict=False) if new != old}

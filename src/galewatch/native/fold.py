@@ -43,12 +43,17 @@ class Routes:
         self.tables: list[Table] = []
         self.pointers = np.zeros(0, np.int64)
         """To each signal's tables, and then a null."""
+        self._locate()
+
+    def _locate(self) -> None:
+        self.addresses = self.pointers.ctypes.data, self.by_series.ctypes.data
 
     def add_signal(self, tables: Iterable[Table], series: Integers) -> int:
         """`series` has one for each of the tables' slots. Returns the `table` that leads a route to them."""
         number, added = len(self.pointers), list(tables)
         self.tables += added
         self.pointers = np.append(self.pointers, [*(table.address for table in added), 0])
+        self._locate()
         self.by_series["slot"][series] = np.arange(len(series))
         return number
 
@@ -75,15 +80,11 @@ class Fold:
         spans: Sequence[tuple[int, float]],
     ) -> None:
         """The optional columns are the variants, the pods and the kinships."""
-        variants, pods, kinships = optional_columns
         if not spans:
             raise Malformed("samples came without their log time")
         times, count = np.array(spans, _SPAN), len(columns[0])
         self._kept_alive = columns, optional_columns, times
-        optional = (
-            None if column is None else address(column, np.int64, count)
-            for column in (variants, pods, kinships)
-        )
+        optional = [None if its is None else address(its, np.int64, count) for its in optional_columns]
         self.cursor = _Cursor(
             None, None, 0, *addresses(columns), *optional, count, times.ctypes.data, len(times)
         )
@@ -92,7 +93,7 @@ class Fold:
     def aim(self, routes: Routes, before: int) -> None:
         """It will stop short of this position."""
         self._routes, cursor = routes, self.cursor
-        cursor.tables, cursor.routes = routes.pointers.ctypes.data, routes.by_series.ctypes.data
+        cursor.tables, cursor.routes = routes.addresses
         cursor.series_count, cursor.before = len(routes.by_series), before
 
     def go(self) -> int:

@@ -41,8 +41,11 @@ def constants(name: str, count: int) -> list[int]:
 
 def address(array: NDArray[Any], dtype: type[np.generic], size: int) -> int:
     """Of an array that has at least `size` items. The caller keeps the array alive."""
-    if array.dtype != dtype or array.size < size or not (array.flags.c_contiguous and array.flags.aligned):
+    flags = array.flags
+    if array.dtype != dtype or array.size < size or not (flags.c_contiguous and flags.aligned):
         raise TypeError(f"expected {size} contiguous {dtype.__name__}, and got {array.size} {array.dtype}")
+    if flags.writeable and array.size:
+        return ctypes.addressof(ctypes.c_char.from_buffer(array))  # It takes a third of the time of the next.
     return array.ctypes.data
 
 

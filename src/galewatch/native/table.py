@@ -36,6 +36,7 @@ EARLIER_MIN, EARLIER_MAX = 4, 60
 """How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
 RUNS_COUNTED = 4
 _SLOTS_PER_BLOCK = 64
+_NO_SLOTS = np.zeros(0, np.int64)
 
 
 class Rule(NamedTuple):
@@ -268,7 +269,8 @@ class Table:
 
     def expire(self, time: float) -> Integers:
         """The result lasts until the next call."""
-        return self._changed[: _expire(self.address, time, self._changed_at)]
+        count = _expire(self.address, time, self._changed_at)
+        return self._changed[:count] if count else _NO_SLOTS
 
     def unjudge_alerts(self, time: float, position: int) -> Integers:
         """Gives every alert a notification with no value. The result lasts until the next call."""

@@ -115,9 +115,10 @@ class Unlisted:
         """Takes the strays of these signals among some rows, which have been resolved."""
         if not world.topology.listed:
             return
-        rows = start + np.flatnonzero(samples.series[start:stop] == STRAY)
+        (rows,) = (samples.series[start:stop] == STRAY).nonzero()
         if not len(rows):
             return
+        rows += start
         bounds = samples.positions[rows].searchsorted([first for first, _ in samples.spans]).tolist()
         for (_, time), (first, end) in zip(samples.spans, pairwise([*bounds, len(rows)]), strict=True):
             for row, name, host in _named(samples, rows[first:end].tolist(), signals, world):

@@ -319,19 +319,17 @@ class Resolver:
 
     def _put_right(self, first: int, stop: int, version: int, world: World) -> None:
         sent, series = self._sent, self._sent.series[first:stop]
-        was_freed = np.zeros(len(series), np.bool_)
+        doubtful, was_freed = ~world.present.take(series), np.zeros(len(series), np.bool_)
         if version < world.catalog.epoch_start:
-            was_freed = world.catalog.freed_at(series) > version
-        doubtful = was_freed | ~world.present.take(series)
+            doubtful |= (was_freed := world.catalog.freed_at(series) > version)
         if sent.pods is not None:
-            unnamed = np.flatnonzero((sent.pods[first:stop] == NO_INSTANCE) & ~doubtful)
+            (unnamed,) = ((sent.pods[first:stop] == NO_INSTANCE) & ~doubtful).nonzero()
             doubtful[unnamed] = world.share_a_host(series[unnamed])
-        if not doubtful.any():
+        if not len(found := doubtful.nonzero()[0]):
             return
-        rows = (first + np.flatnonzero(doubtful)).tolist()
-        sent.annotate((first + np.flatnonzero(was_freed | (series == STRAY))).tolist(), world.policy.signals)
-        for row in rows:
-            self._forward(row, version, bool(was_freed[row - first]), world)
+        sent.annotate((first + (was_freed | (series == STRAY)).nonzero()[0]).tolist(), world.policy.signals)
+        for at in found.tolist():
+            self._forward(first + at, version, was_freed.item(at), world)
 
     def _forward(self, row: int, version: int, was_freed: bool, world: World) -> None:
         sent, position = self._sent, self._sent.positions.item(row)

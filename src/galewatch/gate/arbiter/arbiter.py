@@ -83,12 +83,19 @@ class Arbiter:
 
         The batches are those of one step, in any order, from every partition that has news.
         """
+        if batches:
+            self._hear_batches(batches)
+        if self.targets.timers.next_at <= self._clock.time:
+            self._due.update(self.targets.timers.due(self._clock.time))
+        self.review_targets()
+
+    def _hear_batches(self, batches: list[Batch]) -> None:
         if late := [batch for batch in batches if batch.position != self._clock.position]:
             raise AssertionError(f"a batch of position {late[0].position} came at {self._clock.position}")
         levels = {need: level for batch in batches for need, level in batch.levels.items()}
         for need in sorted(levels):
             self._hear_level(need, levels[need])
-        for host, is_silent in sorted(pair for batch in batches for pair in batch.silent_hosts.items()):
+        for host, is_silent in sorted([pair for batch in batches for pair in batch.silent_hosts.items()]):
             if is_silent:
                 self.state.silent_hosts[host] = None
             else:
@@ -97,8 +104,6 @@ class Arbiter:
         for batch in batches:
             if batch.silence:
                 self._notice(batch.silence)
-        self._due.update(self.targets.timers.due(self._clock.time))
-        self.review_targets()
 
     def _hear_level(self, need: Need, level: Level) -> None:
         old, level = self.cases[need].level, self._after_redeploys(level)
@@ -213,7 +218,8 @@ class Arbiter:
     def settle(self) -> None:
         """Decides all that can be decided at this position."""
         cases = self.cases
-        cases.due.update(cases.timers.due(self._clock.time))
+        if cases.timers.next_at <= self._clock.time:
+            cases.due.update(cases.timers.due(self._clock.time))
         self.review_targets()
         while due := cases.take_due(self._rules.room):
             for need in due:

@@ -153,7 +153,7 @@ class Cases:
 
     def take_due(self, room: Callable[[str, Need, str], float]) -> list[Need]:
         """In an order that every gate shares: those that have waited first, the oldest of them first."""
-        for name in self._woken:
+        for name in self._woken if self._queues else ():
             if queue := self._queues.get(name):
                 _, first = queue[0]
                 places = int(min(len(queue), max(0, room(self[first].places[name], first, name))))
@@ -161,8 +161,11 @@ class Cases:
                 if not places and is_budget_queue(name):
                     self.due.add(first)  # It pages for a budget that older needs have now filled.
         self._woken.clear()
+        if not self.due:
+            return []
+        by_need = self.by_need
         due = sorted(
-            (not case.has_waited, case.ticket, need) for need in self.due if (case := self.by_need.get(need))
+            [(not its.has_waited, its.ticket, need) for need in self.due if (its := by_need.get(need))]
         )
         self.due.clear()
         return [need for _, _, need in due]

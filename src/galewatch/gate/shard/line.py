@@ -18,6 +18,8 @@ class Line(msgspec.Struct):
     """The oldest first."""
 
     def take(self, time: float) -> list[Need]:
+        if not self.needs:
+            return []
         taken = list(islice(self.needs, self.allowance.take(len(self.needs), time)))
         for need in taken:
             del self.needs[need]

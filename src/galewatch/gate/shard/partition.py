@@ -128,17 +128,19 @@ class Partition:
 
     def step(self, position: int) -> dict[Need, Level]:
         """The levels that the arbiter should hear of."""
-        due, voted, undos = self.due, self._voted, self._shard.seen.world.undos
-        due.update(self.timers.due(self._shard.time))
+        due, voted = self.due, self._voted
+        if self.timers.next_at <= self._shard.time:
+            due.update(self.timers.due(self._shard.time))
         if not (due or voted):
             return {}
+        undos = self._shard.seen.world.undos
         due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
         if len(drains := self._shard.seen.world.drains) > 1:  # Each one's undo waits for the others' causes.
             returns = {undos[kind] for kind in drains}
             due.update([Need(undo, host) for kind, host in due if kind in returns for undo in returns])
         self.due, self._voted = set(), set()
-        reviewed = ((need, self._review(need, position, need in due)) for need in sorted(due | voted))
-        levels = {need: level for need, level in reviewed if level}
+        needs = sorted(due | voted)
+        levels = {need: level for need in needs if (level := self._review(need, position, need in due))}
         self._retold.clear()
         return levels
 
