@@ -44,8 +44,8 @@ def address(array: NDArray[Any], dtype: type[np.generic], size: int) -> int:
     flags = array.flags
     if array.dtype != dtype or array.size < size or not (flags.c_contiguous and flags.aligned):
         raise TypeError(f"expected {size} contiguous {dtype.__name__}, and got {array.size} {array.dtype}")
-    if flags.writeable and array.size:
-        return ctypes.addressof(ctypes.c_char.from_buffer(array))  # It takes a third of the time of the next.
+    if flags.writeable and array.size:  # This way is three times as quick.
+        return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
     return array.ctypes.data
 
 
