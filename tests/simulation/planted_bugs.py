@@ -236,7 +236,7 @@ BUGS = [
         "overdraw a budget",
         "system",
         "P2 COMPATIBLE",
-        "gate/arbiter/rules.py",
+        "gate/arbiter/commons/commons.py",
         {"is_shadow)\n        if used < limit:": "is_shadow)\n        if used <= limit:"},
     ),
     Bug(
@@ -354,7 +354,7 @@ BUGS = [
                 "        self._due: set[str] = set()\n"
                 "        for key in list(state.targets):\n"
                 "            self.expiry.review(key)\n"
-                "            self.holdings.update(key)\n"
+                "            self.commons.holdings.update(key)\n"
             )
         },
     ),
@@ -364,9 +364,11 @@ BUGS = [
         RESTORES_WRONGLY,
         "gate/arbiter/cases.py",
         {
-            "if case.has_waited):": "if case.has_waited)[::-1]:",
-            # Or it would only crash, in a search of what is no longer sorted.
-            "del queue[bisect_left(queue, (ticket, need))]": "queue.remove((ticket, need))",
+            "            self._follow(need, NO_CASE, case)\n": (
+                "            if its := case.waiting:\n"
+                "                case = case.with_rest(replace(its, ticket=-its.ticket))\n"
+                "            self._follow(need, NO_CASE, case)\n"
+            )
         },
     ),
     Bug(

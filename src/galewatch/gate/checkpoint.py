@@ -3,19 +3,16 @@
 from typing import Final, Literal
 
 import msgspec
-from msgspec.structs import replace
 
 from galewatch.capture import Parts, capture
 from galewatch.cluster.config import Machine
 from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.arbiter.arbiter import ArbiterState
-from galewatch.gate.arbiter.cases import Case
+from galewatch.gate.arbiter.cases import Case, Escalated
 from galewatch.gate.lasting import Watch
-from galewatch.gate.levels import QUIET
 from galewatch.gate.shard.shard import ShardState
 from galewatch.gate.state.memory import Memory
-from galewatch.gate.timers import NEVER
 from galewatch.policy.slots import Numbering
 
 FORMAT: Final = 5
@@ -91,6 +88,6 @@ def watch(memory: Memory, arbiter: ArbiterState) -> Watch:
 
 def lasting_part(case: Case) -> Case | None:
     """That a need rests after a decision, and its place in a queue. Else it would be decided again."""
-    if not (case.rests or case.escalations):
-        return None
-    return replace(case, level=QUIET, slot=None, awaits={}, wake_at=NEVER)
+    if case.rests:
+        return Case(state=case.state)
+    return Case(state=case.interrupted().state) if isinstance(case.rest, Escalated) else None

@@ -1,6 +1,7 @@
 """The gate's state, arranged for a person."""
 
 from galewatch.gate.api import BudgetUse, Departed, InForce, Overview, WorkerView
+from galewatch.gate.arbiter.cases import Blocked
 from galewatch.gate.gate import Gate
 from galewatch.policy.world import split_key
 
@@ -15,7 +16,7 @@ def overview(gate: Gate) -> Overview:
             for name, worker in memory.roster.workers.items()
         ],
         open_slots=len(arbiter.cases.open),
-        blocked=sum(case.rests == "blocked" for case in arbiter.state.cases.values()),
+        blocked=sum(isinstance(case.state, Blocked) for case in arbiter.state.cases.values()),
         silent_series=arbiter.state.silent_series,
         unfinished=list(arbiter.targets.live.values()),
         in_force=[
@@ -30,9 +31,9 @@ def overview(gate: Gate) -> Overview:
             )
             for key, state in arbiter.state.targets.items()
             for kind, force in state.in_force.items()
-            if kind in gate.world.undos or arbiter.holdings.is_counted(kind)
+            if kind in gate.world.undos or arbiter.commons.holdings.is_counted(kind)
         ],
-        budgets=[BudgetUse(*use) for use in arbiter.holdings.budgets_in_use()],
+        budgets=[BudgetUse(*use) for use in arbiter.commons.holdings.budgets_in_use()],
         departed=[
             Departed(one.kind, split_key(key)[1], one.action, one.holds_budget)
             for key, state in arbiter.state.targets.items()

@@ -53,9 +53,9 @@ def test_no_mix_of_kinds_departures_and_renames_passes_a_timed_budget(seed):
             rig.record(records.SetMode(cordon, "live"))
         rig.gate = Gate(rig.gate.checkpoint())
     assert len(taken) == (2 if per == "fleet" else 4)
-    assert all(used == 2 for _, _, used, _ in rig.gate.arbiter.holdings.budgets_in_use())
+    assert all(used == 2 for _, _, used, _ in rig.gate.arbiter.commons.holdings.budgets_in_use())
     rig.wait(3601)
-    assert not rig.gate.arbiter.holdings._used
+    assert not rig.gate.arbiter.commons.holdings._used
     assert rig.request("drain_host", "h39").action
 
 
@@ -116,7 +116,7 @@ def test_a_kind_that_gets_another_target_does_not_bring_its_past_into_that_targe
     rig.finish()
     rule = "few: {type: budget, action: restart, per: rack, share: 0.2, within_s: 3600}"
     assert rig.configure(policy_with(actions=[restart("host")], rules=[rule])).error is None
-    assert not list(rig.gate.arbiter.holdings.budgets_in_use())
+    assert not list(rig.gate.arbiter.commons.holdings.budgets_in_use())
 
 
 @pytest.mark.parametrize("waits_for", ["approval", "its end", "its end, having left"])

@@ -5,8 +5,8 @@ import msgspec
 from galewatch.gate import records
 from galewatch.gate.arbiter.aftercare import Aftercare
 from galewatch.gate.arbiter.cases import Case, Cases
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.expiry import Expiry
-from galewatch.gate.arbiter.holdings import Holdings
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
@@ -45,12 +45,12 @@ class Arbiter:
         clock, controls = memory.clock, memory.controls
         self._world, self._clock, self._controls, self.state = world, clock, controls, state
         self.targets = targets = Targets(state.targets, world, controls)
-        self.cases = cases = Cases(state.cases)
-        self.holdings = Holdings(world, targets, state.silent_hosts)
+        self.commons = commons = Commons(world, clock, controls, targets, state.silent_hosts)
+        self.cases = cases = Cases(state.cases, commons)
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
         self.pages = pages = Pages(memory.pages, clock)
         self.vetoes = vetoes = Vetoes(world, clock, controls, targets, cases)
-        self._rules = rules = Rules(world, targets, cases, self.holdings, controls, clock)
+        self._rules = rules = Rules(world, targets, cases, commons, controls, clock)
         plans = Plans(world, clock)
         lifecycle = Lifecycle(world, memory, targets, cases, plans, rules, vetoes, sequence, pages)
         self._lifecycle = lifecycle
@@ -66,6 +66,7 @@ class Arbiter:
             targets,
             plans,
             rules,
+            commons,
             lifecycle,
             sequence,
             pages,
@@ -100,7 +101,7 @@ class Arbiter:
                 self.state.silent_hosts[host] = None
             else:
                 self.state.silent_hosts.pop(host, None)
-            self.cases.wake(self.holdings.update(target_key("host", host)))
+            self.commons.recount(target_key("host", host))
         for batch in batches:
             if batch.silence:
                 self._notice(batch.silence)
@@ -180,11 +181,12 @@ class Arbiter:
             if (key := target_key(of, name)) in targets.states:
                 self._due.add(key)
                 if name not in self._world.targets[of]:
-                    spent = self.expiry.spent(key, self.holdings.rack_of(key), self._world.policy.actions)
+                    rack = self.commons.holdings.rack_of(key)
+                    spent = self.expiry.spent(key, rack, self._world.policy.actions)
                     targets.leave(key, self._clock.now, spent)
                 else:
                     self.retitled.add(key)  # It may be back, or have other replicas.
-        cases.wake(self.holdings.follow(touched))
+        self.commons.follow(touched)
         self.vetoes.follow(touched)
         cases.due.update(needs_touched(self._world, touched, cases.by_need))
         for need in needs_touched(self._world, touched, self.state.bad_deploys):
@@ -221,7 +223,7 @@ class Arbiter:
         if cases.timers.next_at <= self._clock.time:
             cases.due.update(cases.timers.due(self._clock.time))
         self.review_targets()
-        while due := cases.take_due(self._rules.room):
+        while due := cases.take_due():
             for need in due:
                 self.slots.consider(need)
                 self.review_targets()
@@ -229,7 +231,7 @@ class Arbiter:
     def postpone(self) -> None:
         """In place of `settle`: leaves what is due to the next step."""
         self.review_targets()
-        for need in self.cases.take_due(self._rules.room):
+        for need in self.cases.take_due():
             self.cases.put(need, msgspec.structs.replace(self.cases[need], wake_at=self._clock.time))
 
     def wind_down(self, reason: str) -> None:
@@ -242,7 +244,7 @@ class Arbiter:
         for need in sorted(cases.open):
             case = msgspec.structs.replace(cases[need], wake_at=time)
             is_dropped = self._controls.is_halted  # Its votes are, too.
-            cases.put(need, msgspec.structs.replace(case, slot=None, awaits={}) if is_dropped else case)
+            cases.put(need, case.interrupted() if is_dropped else case)
         targets.changed.clear()
         cases.due.clear()
 
@@ -251,7 +253,7 @@ class Arbiter:
         targets = self.targets
         if self._controls.is_halted:  # Only the counts, which the overview shows.
             for key in targets.changed:
-                self.holdings.update(key)
+                self.commons.holdings.update(key)
             self.retitled |= targets.changed
             targets.changed.clear()
             return
@@ -276,7 +278,7 @@ class Arbiter:
         returns, expires_at = self.expiry.review(key)
         self.pages.give(f"target {key}", causes + later_causes + returns)
         if has_changed or targets[key] is not unexpired:
-            self.cases.wake(self.holdings.update(key))
+            self.commons.recount(key)
         targets.wake(key, soonest(self._clock.time, act_wakes_at, wakes_at, excused_until, expires_at))
 
 

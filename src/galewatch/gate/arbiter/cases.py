@@ -1,171 +1,207 @@
-"""The needs that the arbiter follows, and the queues in which the blocked ones wait.
+"""The needs that the arbiter follows, each in one state. `slots.py` moves them along.
 
-A blocked need costs nothing until its blocker changes. A freed budget then wakes only as many as it has room
-for, the oldest first. Those keep their places until they act or give up, so the next is not woken in vain.
+| from        | to          | when                                                                  |
+|-------------|-------------|-----------------------------------------------------------------------|
+| any         | Idle        | its action is not admissible, is committed, or its deploy is excused  |
+| any         | LookAlike   | a declared fact explains the symptom                                  |
+| any         | Blocked     | a rule objects                                                        |
+| any         | Dismissed   | the replicas are against it                                           |
+| Open        | Escalated   | they have not agreed in time                                          |
+| Escalated   | Open        | its review is due, or the votes are enough after all                  |
+| the others  | Open        | nothing of the above holds, and the votes have yet to decide          |
+| Open        | Interrupted | its votes are dropped, by a halt or a change of rules                 |
 
-Every queue is in one order, that of the tickets, and a need keeps its ticket from queue to queue. So a need
-only ever waits for older ones, and no two can hold each other up.
+LookAlike, Blocked, Dismissed and Escalated are *rests*: each follows a decision, which is not made again
+while it lasts. Another deploy ends all but Blocked.
 
-A need that gets no votes holds its room for nothing. So when one is escalated, the next ones open their slots
-*ahead* of their turns, side by side, and still commit in turn.
+A need that gets no votes holds its room in a budget for nothing. So when one is escalated, the next ones open
+their slots *ahead* of their turns, side by side, and still commit in turn.
 """
 
-from bisect import bisect_left, insort
 from collections import defaultdict
-from collections.abc import Callable
 from itertools import islice
-from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
-from galewatch.gate.arbiter.holdings import is_budget_queue
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.state.sequence import Slot
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.world import Need
 
-Rest = Literal["blocked", "look_alike", "dismissed", "escalated"]
+
+class _State(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, tag=True):
+    pass
 
 
-class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """While its action is admissible, it has an open slot, or rests after a decision not to act."""
+class Idle(_State, frozen=True):
+    pass
 
-    level: Level = QUIET
-    slot: Slot | None = None
-    rests: Rest | None = None
+
+class LookAlike(_State, frozen=True):
+    pass
+
+
+class Blocked(_State, frozen=True):
     rule: str = ""
     queue: str = ""
     ticket: int = 0
     """The position at which it was first blocked."""
-    wants: dict[str, str] = {}
-    """If it has waited and its slot is open: the queue of each budget that it is to take, with its rule."""
+    since: float = NEVER
+    """By something that a person should hear of."""
+    parked: bool = False
+    """It may stay blocked for long, so the replicas need not keep their votes fresh."""
     is_ahead: bool = False
     """It may have a slot before its turn, because an older need has wasted its own."""
     was_backed: bool = False
     """Its votes have been enough while it waited. They may have lapsed since."""
-    parked: bool = False
-    """It may stay blocked for long, so the replicas need not keep their votes fresh."""
-    blocked_since: float = NEVER
-    """By something that a person should hear of."""
-    dismissed_since: float = NEVER
+
+
+class Dismissed(_State, frozen=True):
+    since: float
     """It lasts through the reviews."""
-    escalations: int = 0
-    review_at: float = 0
+
+
+class Escalated(_State, frozen=True):
+    count: int
+    review_at: float
+
+
+Rest = LookAlike | Blocked | Dismissed | Escalated
+
+
+class Open(_State, frozen=True):
+    slot: Slot
+    after: Rest | None = None
+    """The rest that it came from. If it goes back to one of that sort, it carries on from there."""
     awaits: dict[str, int] = {}
     """Its votes are enough, and it waits only for a fresh prefix from these workers: at least this one."""
+    wants: dict[str, str] = {}
+    """If it has waited: the queue of each budget that it is to take, with its rule."""
+
+
+class Interrupted(_State, frozen=True):
+    after: Rest | None = None
+
+
+class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    level: Level = QUIET
+    state: Idle | Open | Interrupted | Rest = Idle()
     wake_at: float = NEVER
 
     @property
-    def has_waited(self) -> bool:
-        """Before 0.7.0, each queue's tickets began at 0."""
-        return bool(self.ticket or self.queue)
+    def slot(self) -> Slot | None:
+        return self.state.slot if isinstance(self.state, Open) else None
 
     @property
-    def places(self) -> dict[str, str]:
-        """The queues in which it has one, each with its rule."""
-        if self.is_ahead and not self.was_backed:
-            return {}  # The replicas have had a slot's time for it too, so nobody waits for it any longer.
-        return ({self.queue: self.rule} if self.queue else {}) | (self.wants if self.slot else {})
+    def rests(self) -> bool:
+        return isinstance(self.state, Rest)
+
+    @property
+    def parked(self) -> bool:
+        return isinstance(self.state, Blocked) and self.state.parked
+
+    @property
+    def rest(self) -> Rest | None:
+        """The one that it is in, or that its slot came after."""
+        if isinstance(state := self.state, Idle):
+            return None
+        return state.after if isinstance(state, (Open, Interrupted)) else state
+
+    @property
+    def waiting(self) -> Blocked | None:
+        """If it has a ticket, which it keeps until its slot closes. Before 0.7.0, tickets began at 0."""
+        return rest if isinstance(rest := self.rest, Blocked) and (rest.ticket or rest.queue) else None
+
+    def with_rest(self, rest: Rest) -> "Case":
+        """In place of `rest`."""
+        state = self.state
+        return replace(
+            self, state=replace(state, after=rest) if isinstance(state, Open | Interrupted) else rest
+        )
+
+    def interrupted(self) -> "Case":
+        return replace(self, state=Interrupted(self.rest)) if self.slot else self
 
 
 NO_CASE = Case()
 
 
 class Cases:
-    def __init__(self, cases: dict[Need, Case]) -> None:
-        self.by_need, self.timers = cases, Timers(cases)
+    def __init__(self, cases: dict[Need, Case], commons: Commons) -> None:
+        self.by_need, self.timers, self._commons = cases, Timers(cases), commons
         self.due: set[Need] = set()
         self.asked: set[Need] = set()
         """Needs whose slot or parking the replicas have yet to hear of."""
         self.open = {need for need, case in cases.items() if case.slot}
         self._awaiting = defaultdict[str, dict[Need, int]](dict)
         for need, case in cases.items():
-            for worker, prefix in case.awaits.items():
-                self._awaiting[worker][need] = prefix
-        self._queues: dict[str, list[tuple[int, Need]]] = {}
-        self._woken: set[str] = set()
-        for place in sorted((case.ticket, need) for need, case in cases.items() if case.has_waited):
-            for name in cases[place[1]].places:
-                self._queues.setdefault(name, []).append(place)
+            self._follow(need, NO_CASE, case)
 
     def __getitem__(self, need: Need) -> Case:
         return self.by_need.get(need, NO_CASE)
 
     def hear(self, need: Need, level: Level) -> None:
         case = self[need]
-        if case.rests not in (None, "blocked") and level.is_of_another_version(case.level):
-            case = Case()  # What was decided was about the last deploy.
-        self.by_need[need] = msgspec.structs.replace(case, level=level)
+        if isinstance(case.state, (LookAlike, Dismissed, Escalated)) and level.is_of_another_version(
+            case.level
+        ):
+            case = NO_CASE  # What was decided was about the last deploy.
+        self.by_need[need] = Case(level, case.state, case.wake_at)
         self.due.add(need)
 
     def put(self, need: Need, case: Case | None) -> None:
         """None forgets it."""
         old, new = self.by_need.get(need, NO_CASE), case or NO_CASE
-        if case == old and old is not NO_CASE and not old.awaits:
+        if new.state != old.state:
+            self._follow(need, old, new)
+            if (new.slot is None, new.parked) != (old.slot is None, old.parked):
+                self.asked.add(need)
+                (self.open.add if new.slot else self.open.discard)(need)
+        elif case == old and old is not NO_CASE:
             return
-        if old.has_waited or new.has_waited:
-            self._move(need, old, new)
-        if (new.slot is None, new.parked) != (old.slot is None, old.parked):
-            self.asked.add(need)
-            (self.open.add if new.slot else self.open.discard)(need)
-        for worker in old.awaits:
-            del self._awaiting[worker][need]
-        for worker, prefix in new.awaits.items():
-            self._awaiting[worker][need] = prefix
         if case is None:
             self.by_need.pop(need, None)
         else:
             self.by_need[need] = new
             self.timers.changed(need, old.wake_at)
 
-    def _move(self, need: Need, old: Case, new: Case) -> None:
-        before, now = ({(name, case.ticket) for name in case.places} for case in (old, new))
-        for name, ticket in before - now:
-            queue = self._queues[name]
-            del queue[bisect_left(queue, (ticket, need))]
-            if not queue:
-                del self._queues[name]
-            self._woken.add(name)
-        for name, ticket in now - before:
-            insort(self._queues.setdefault(name, []), (ticket, need))
+    def _follow(self, need: Need, old: Case, new: Case) -> None:
+        """Keeps up whose reports it awaits, and its places in the queues."""
+        for worker in old.state.awaits if isinstance(old.state, Open) else ():
+            del self._awaiting[worker][need]
+        for worker, prefix in new.state.awaits.items() if isinstance(new.state, Open) else ():
+            self._awaiting[worker][need] = prefix
+        waiting = new.waiting
+        # Once the replicas have had a slot's time for one that went ahead, nobody waits for it any longer.
+        if waiting and (waiting.was_backed or not waiting.is_ahead):
+            rules = {waiting.queue: waiting.rule} if waiting.queue else {}
+            rules |= new.state.wants if isinstance(new.state, Open) else {}
+            self._commons.queues.place(need, waiting.ticket, rules)
+        elif old.waiting:
+            self._commons.queues.place(need, 0, {})
 
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
 
-    @property
-    def has_queues(self) -> bool:
-        return bool(self._queues)
-
-    def older_in(self, name: str, need: Need) -> int:
-        """How many in that queue have waited longer. It need not be there itself."""
-        queue, case = self._queues.get(name, []), self[need]
-        return bisect_left(queue, (case.ticket, need)) if case.has_waited else len(queue)
-
-    def call_ahead(self, name: str, most: int) -> None:
+    def call_ahead(self, queue: str, most: int) -> None:
         """Lets the first so many in a queue that have no slot open one."""
-        waiting = (need for _, need in self._queues.get(name, ()) if need not in self.open)
-        for need in list(islice(waiting, most)):
-            self.put(need, msgspec.structs.replace(self[need], is_ahead=True))
-            self.due.add(need)
+        closed = (need for need in self._commons.queues.needs_in(queue) if need not in self.open)
+        for need in list(islice(closed, most)):
+            if waiting := self[need].waiting:
+                self.put(need, self[need].with_rest(replace(waiting, is_ahead=True)))
+                self.due.add(need)
 
     def wake(self, queues: list[str]) -> None:
-        self._woken.update(queues)
+        self._commons.queues.wake(queues)
 
-    def take_due(self, room: Callable[[str, Need, str], float]) -> list[Need]:
+    def take_due(self) -> list[Need]:
         """In an order that every gate shares: those that have waited first, the oldest of them first."""
-        for name in self._woken if self._queues else ():
-            if queue := self._queues.get(name):
-                _, first = queue[0]
-                places = int(min(len(queue), max(0, room(self[first].places[name], first, name))))
-                self.due.update(need for _, need in queue[:places] if need not in self.open)
-                if not places and is_budget_queue(name):
-                    self.due.add(first)  # It pages for a budget that older needs have now filled.
-        self._woken.clear()
+        if self._commons.queues.has_woken:
+            self.due.update(self._commons.take_called(self.open))
         if not self.due:
             return []
-        by_need = self.by_need
-        due = sorted(
-            [(not its.has_waited, its.ticket, need) for need in self.due if (its := by_need.get(need))]
-        )
+        waits = [(case.waiting, need) for need in self.due if (case := self.by_need.get(need))]
         self.due.clear()
-        return [need for _, _, need in due]
+        return [need for _, need in sorted([(its.ticket if its else NEVER, need) for its, need in waits])]

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
-from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.cases import Blocked, Cases
+from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.rules import OTHER_CAUSE, SOURCE_QUEUE, STOP_QUEUE
+from galewatch.gate.arbiter.rules import OTHER_CAUSE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import check_tenants
@@ -152,7 +153,8 @@ class Orders:
         self._cases.due.update(
             need
             for need, case in self._cases.by_need.items()
-            if case.rests and (need.kind in kinds or case.rule == OTHER_CAUSE)
+            if (case.rests and need.kind in kinds)
+            or (isinstance(case.state, Blocked) and case.state.rule == OTHER_CAUSE)
         )
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():

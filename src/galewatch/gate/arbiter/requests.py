@@ -6,8 +6,9 @@ from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.deploys.releases import UNKNOWN, Release, current_release
 from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.rules import Block, Rules
+from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.records import Request

@@ -1,26 +1,25 @@
-"""Compatibility: whether an action may commit beside everything already decided, in any group."""
+"""Compatibility: whether an action may commit beside everything already decided, in any group.
+
+The rules about its own target are here, and come first. For the others it asks the commons.
+"""
 
 import math
 
-import msgspec
-
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.holdings import Holdings, keep_queue, service_queue
+from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.arbiter.vetoes import is_unapproved
 from galewatch.gate.levels import Persistence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Params, Rate, Target, bears_on
+from galewatch.policy.schema import HoldDown, Params, Rate, Target
 from galewatch.policy.world import Need, World
 
 STOP_QUEUE = "stop"
-SOURCE_QUEUE = "source"
 OTHER_CAUSE = "other_cause"
-PAGE_AFTER_S = 60.0
-SOURCE_UNREAD_S_MAX = 60.0
 
 _PERSISTS = {
     Persistence.FIRES: "still fires",
@@ -29,52 +28,31 @@ _PERSISTS = {
 }
 
 
-class Block(msgspec.Struct, frozen=True, gc=False):
-    """Why an action must wait. Any change to its own target wakes it, and so may a queue or a timer."""
-
-    rule: str
-    reason: str
-    queue: str = ""
-    wait_s: float = math.inf
-    page_key: str = ""
-    """Needs that are blocked for one cause share it."""
-    page_after_s: float = math.inf
-    is_brief: bool = False
-    """It will soon pass, so the replicas should have their votes ready."""
-    is_fleet_wide: bool = False
-    """It blocks every need of its kind, so one page covers them all."""
-
-
 class Rules:
     def __init__(
         self,
         world: World,
         targets: Targets,
         cases: Cases,
-        holdings: Holdings,
+        commons: Commons,
         controls: Controls,
         clock: Clock,
     ) -> None:
-        self._world, self._targets, self._cases, self._holdings = world, targets, cases, holdings
+        self._world, self._targets, self._cases, self._commons = world, targets, cases, commons
         self._controls, self._clock = controls, clock
         rules = world.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
-        # The fleet's budget goes first, so that an alarm which fills every rack's too is one cause.
-        in_order = sorted(
-            rules, key=lambda named: not (isinstance(named[1], Budget) and named[1].per == "fleet")
-        )
-        self._of_others = {
-            kind: [
-                (name, rule)
-                for name, rule in in_order
-                if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind, world.rules.values())
-            ]
-            for kind in world.policy.actions
-        }
 
     def at_commit(
-        self, need: Need, params: Params, *, by_person: bool = False, override_hold_down: bool = False
+        self,
+        need: Need,
+        params: Params,
+        ticket: float | None = None,
+        *,
+        by_person: bool = False,
+        override_hold_down: bool = False,
     ) -> Block | None:
+        """`ticket` is as in `Ask`."""
         if block := self.objection(need, by_person):
             return block
         state, is_shadow = self._targets[self._world.key_of(need)], self._targets.is_shadow(need)
@@ -86,16 +64,15 @@ class Rules:
         if state.past:
             taken = [past for past in state.past if is_shadow or not past.shadow]
             block = self._on_target(need, params, taken, override_hold_down)
-        return block or self.on_others(need, is_shadow, by_person)
+        return block or self._commons.ask(Ask(need, is_shadow, by_person, ticket))
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
         if act.by == AGENT and (block := self._other_cause(act.need, False)):
             return block
         taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
-        return self._on_target(act.need, act.params, taken, act.by != AGENT) or self.on_others(
-            act.need, False, act.by != AGENT
-        )
+        block = self._on_target(act.need, act.params, taken, by_person := act.by != AGENT)
+        return block or self._commons.ask(Ask(act.need, by_person=by_person))
 
     def _other_cause(self, need: Need, is_shadow: bool) -> Block | None:
         """An undo that returns a host to service waits while anything else should keep the host out.
@@ -158,64 +135,6 @@ class Rules:
             return Block("operator", reason)
         return None
 
-    def on_others(self, need: Need, is_shadow: bool, by_person: bool) -> Block | None:
-        """The rules about other targets. They leave this one out, so they read the same after its commit."""
-        if self._holdings.takes_out(need.kind) and (block := self._unread_source()):
-            return block
-        for name, rule in self._of_others[need.kind]:
-            if isinstance(rule, Exclusive):
-                block = self._exclusive(name, rule, need)
-            elif isinstance(rule, Budget):
-                block = self._budget(name, rule, need, is_shadow)
-            else:
-                block = self._keep(name, rule, need, is_shadow, by_person)
-            if block:
-                return block
-        return None
-
-    def room(self, rule: str, need: Need, queue: str) -> float:
-        """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
-        declared = self._world.rules.get(rule)  # An edit may have given its name to another.
-        if isinstance(declared, Exclusive) and need.kind in declared.actions and self._world.knows(need):
-            block = self._exclusive(rule, declared, need)
-            return 0 if block and block.queue == queue else math.inf
-        if not (isinstance(declared, Budget) and self._world.knows(need)):
-            return math.inf
-        if (rule, declared) not in self._of_others[need.kind]:
-            return math.inf
-        is_shadow = self._targets.is_shadow(need)
-        if queue != self._holdings.budget_queue(rule, need.target, is_shadow):
-            return math.inf  # It no longer belongs there, so its room says nothing of the others'.
-        used, limit = self._holdings.budget(rule, need.target, is_shadow)
-        return limit - used
-
-    def budget_queues(self, need: Need) -> list[tuple[str, str]]:
-        """Each budget that bears on it, with the queue in which it would wait."""
-        is_shadow = self._targets.is_shadow(need)
-        return [
-            (name, self._holdings.budget_queue(name, need.target, is_shadow))
-            for name, rule in self._of_others[need.kind]
-            if isinstance(rule, Budget)
-        ]
-
-    def behind_older(self, name: str, need: Need) -> Block | None:
-        """For when those before it in a budget's queue are enough to take all the room."""
-        if not isinstance(rule := self._world.rules.get(name), Budget):
-            return None
-        reason = (
-            f"older needs wait for what {self._holdings.scope(rule, need.target)} allows of {rule.action}"
-        )
-        return self._queued(name, rule, need, self._targets.is_shadow(need), reason)
-
-    def _unread_source(self) -> Block | None:
-        """The follower says when it has read the source, so this also holds if it hangs or dies."""
-        clock, read = self._clock, self._controls.source_read
-        unread_s = max(clock.time - read.time, clock.steady - read.steady)
-        if unread_s <= SOURCE_UNREAD_S_MAX or not self._controls.setting("inventory"):
-            return None
-        reason = "the inventory's source has not been read for a minute, so nobody knows what runs there"
-        return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)
-
     def _hold_down(self, name: str, rule: HoldDown, last: Past) -> Block | None:
         if last.finished is None or (left_s := self._clock.left_s(last.finished, rule.seconds)) <= 0:
             return None
@@ -235,41 +154,3 @@ class Rules:
             return None
         reason = f"{need.target} has had {need.kind} {rule.times} times in {rule.per_s:g} s"
         return Block(name, reason, "", left_s, f"{name} {need.kind} {need.target}", 0)
-
-    def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
-        rival, of = rule.actions[rule.actions[0] == need.kind], self._world.policy.actions[need.kind].target
-        service = self._holdings.service_with_unfinished(rival, of, need.target)
-        if service is None:
-            return None
-        reason = f"a {rival} that touches {service} is unfinished"
-        return Block(
-            name, reason, service_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S, True
-        )
-
-    def _budget(self, name: str, rule: Budget, need: Need, is_shadow: bool) -> Block | None:
-        used, limit = self._holdings.budget(name, need.target, is_shadow)
-        if used < limit:
-            return None
-        scope = self._holdings.scope(rule, need.target)
-        taken = (
-            f"had {used} of {rule.action} in {rule.within_s:g} s"
-            if rule.within_s
-            else f"{used} under {rule.action}"
-        )
-        return self._queued(name, rule, need, is_shadow, f"{scope} has {taken}, and allows {limit}")
-
-    def _queued(self, name: str, rule: Budget, need: Need, is_shadow: bool, reason: str) -> Block:
-        scope, page_after_s = self._holdings.scope(rule, need.target), 0 if rule.page else PAGE_AFTER_S
-        page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
-        queue = self._holdings.budget_queue(name, need.target, is_shadow)
-        return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
-
-    def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool, by_person: bool) -> Block | None:
-        """A person can see whether instances serve that answer no scrape."""
-        if service := self._holdings.service_short_of_hosts(need.target, rule.hosts, is_shadow):
-            reason = f"{service} would be left with too few hosts in service"
-        elif not by_person and (service := self._holdings.unconfirmed_service(need.target)):
-            reason = f"no instance of {service} is seen to serve, so this may be its last host in service"
-        else:
-            return None
-        return Block(name, reason, keep_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S)

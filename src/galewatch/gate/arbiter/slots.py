@@ -14,11 +14,13 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
-from galewatch.gate.arbiter.cases import Case, Cases
+from galewatch.gate.arbiter.cases import Blocked, Case, Cases, Dismissed, Escalated, LookAlike, Open
+from galewatch.gate.arbiter.commons.asks import LAST, Block
+from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.plans import Plans
-from galewatch.gate.arbiter.rules import PAGE_AFTER_S, Block, Rules
+from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.unremedied import Unremedied
 from galewatch.gate.decisions import Ordered, Outcome, Voter
@@ -66,6 +68,7 @@ class Slots:
         targets: Targets,
         plans: Plans,
         rules: Rules,
+        commons: Commons,
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
         pages: Pages,
@@ -75,7 +78,7 @@ class Slots:
         self._world, self._clock, self._roster, self._cases = world, clock, roster, cases
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
-        self._plans, self._outages = plans, outages
+        self._plans, self._commons, self._outages = plans, commons, outages
 
     def consider(self, need: Need) -> None:
         case = self._cases[need]
@@ -86,18 +89,18 @@ class Slots:
                 self._close(need, case, "no_action", "its premises no longer hold")
             case = Case(case.level)
         elif because := case.level.look_alike or grounds.plan.look_alike:
-            if case.rests != "look_alike":
+            if not isinstance(case.state, LookAlike):
                 self._close(need, case, "no_action", because, grounds, rule="unless")
-            case = Case(case.level, rests="look_alike")
-        elif block := self._rules.at_commit(need, grounds.plan.params) or self._out_of_turn(case, grounds):
+            case = Case(case.level, LookAlike())
+        elif block := self._rules.at_commit(need, grounds.plan.params, self._ticket(case, grounds)):
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
-            if case.escalations:
+            if isinstance(rest := case.rest, Escalated):
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
-            elif not case.level.notices:  # A dismissed rollback has its deploy's page.
-                case, causes = self._tell_of_dismissal(need, case)
+            elif isinstance(rest, Dismissed) and not case.level.notices:  # A rollback has its deploy's page.
+                case, causes = self._tell_of_dismissal(need, case, rest.since)
         if case.level.notices:
             more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
             causes += more
@@ -106,25 +109,20 @@ class Slots:
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
         self._cases.put(need, case if self._is_worth_keeping(need, case.level) else None)
 
-    def _tell_of_dismissal(self, need: Need, case: Case) -> tuple[Case, list[Cause]]:
+    def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[Cause]]:
         """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
-        if self._clock.time < (page_at := case.dismissed_since + DISMISSAL_PAGES_AFTER_S):
+        if self._clock.time < (page_at := since + DISMISSAL_PAGES_AFTER_S):
             return replace(case, wake_at=page_at) if page_at < case.wake_at else case, []
         summary = f"The policy calls for {need.kind} of {need.target}, and the replicas are against it"
         return case, [Cause(f"dismissed {need.kind}", summary, {"target": need.target})]
 
-    def _out_of_turn(self, case: Case, grounds: Grounds) -> Block | None:
+    def _ticket(self, case: Case, grounds: Grounds) -> float | None:
         """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
-        need = grounds.need
-        if case.slot and not case.has_waited:
-            return None  # Whoever waits now came after it.
-        if case.is_ahead and not self._is_backed(case, grounds):
+        if (waiting := case.waiting) is None:
+            return None if case.slot else LAST  # Whoever waits now came after a slot that is open.
+        if waiting.is_ahead and not self._is_backed(case, grounds):
             return None  # It cannot commit yet.
-        for rule, queue in self._rules.budget_queues(need) if self._cases.has_queues else ():
-            if (older := self._cases.older_in(queue, need)) and older >= self._rules.room(rule, need, queue):
-                block = self._rules.behind_older(rule, need)
-                return block and replace(block, page_after_s=PAGE_AFTER_S)  # The budget is not full.
-        return None
+        return waiting.ticket
 
     def _is_backed(self, case: Case, grounds: Grounds) -> bool:
         return (tally := case.level.tally) is not None and tally.carries(self._ayes(tally, grounds))
@@ -173,33 +171,33 @@ class Slots:
 
     def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[Cause]]:
         need, time = grounds.need, self._clock.time
+        earlier = rest if isinstance(rest := case.rest, Blocked) else Blocked()
         # One that was woken from a queue, only for another to take its place, has been decided already.
-        has_lost_its_turn = case.slot and case.queue and block.queue and block.page_key
-        if case.rests != "blocked" and not has_lost_its_turn:
+        has_lost_its_turn = case.slot and earlier.queue and block.queue and block.page_key
+        if not (isinstance(case.state, Blocked) or has_lost_its_turn):
             self._close(need, case, "blocked", block.reason, grounds, rule=block.rule)
-        since = min(case.blocked_since, time) if block.page_key else NEVER
+        since = min(earlier.since, time) if block.page_key else NEVER
         page_at, causes = since + block.page_after_s, []
         if time >= page_at:
             summary = f"{need.kind} of {need.target} is blocked: {block.reason}"
             details = {"rule": block.rule, "target": need.target}
             cause = Cause(block.page_key, summary, details, block.is_fleet_wide, not block.is_fleet_wide)
             page_at, causes = NEVER, [cause]
-        blocked = Case(
-            case.level,
-            rests="blocked",
-            rule=block.rule,
-            queue=block.queue,
-            ticket=case.ticket if case.has_waited else self._clock.position,
-            was_backed=case.was_backed or self._is_backed(case, grounds),
+        blocked = Blocked(
+            block.rule,
+            block.queue,
+            earlier.ticket if case.waiting else self._clock.position,
+            since,
             parked=not block.is_brief,
-            blocked_since=since,
-            wake_at=soonest(time, time + block.wait_s, page_at, grounds.plan.expires),
+            was_backed=earlier.was_backed or self._is_backed(case, grounds),
         )
-        return blocked, causes
+        wake_at = soonest(time, time + block.wait_s, page_at, grounds.plan.expires)
+        return Case(case.level, blocked, wake_at), causes
 
     def _count(self, case: Case, grounds: Grounds) -> Case:
         need, time, tally = grounds.need, self._clock.time, case.level.tally
-        open_s = time - case.slot.opened if case.slot else 0.0
+        state, rest, slot = case.state, case.rest, case.slot
+        open_s = time - slot.opened if slot else 0.0
         ayes = self._ayes(tally, grounds) if tally else []
         is_enough = tally is not None and tally.carries(ayes)
         backers = self._current(ayes, case, grounds, open_s) if is_enough else []
@@ -220,27 +218,36 @@ class Slots:
             self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
             return Case(case.level)
         if tally and tally.is_dismissed:
-            if case.rests != "dismissed":
+            if not isinstance(state, Dismissed):
                 reason = f"the replicas are against it, {len(tally.noes)} to {len(tally.ayes)}"
                 self._close(
                     need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds)
                 )
-            return Case(case.level, rests="dismissed", dismissed_since=min(case.dismissed_since, time))
-        if case.slot and time >= self._escalates_at(case.slot.opened):
-            self._close(need, case, "escalated", "the replicas did not agree in time", grounds)
-            for queue in case.wants:
-                self._cases.call_ahead(queue, CALLED_AHEAD)
-            review_at = time + min(REVIEW_FIRST_S * 4 ** min(case.escalations, 8), REVIEW_LAST_S)
-            case = Case(case.level, rests="escalated", escalations=case.escalations + 1, review_at=review_at)
-        if case.rests == "escalated" and time < case.review_at and not (is_enough or blaming):
-            return replace(case, wake_at=soonest(time, case.review_at))
-        slot = case.slot or self._sequence.open_slot(self._world.owner(need))
-        wake_at = soonest(time, self._escalates_at(slot.opened))
+            return Case(case.level, Dismissed(min(rest.since, time) if isinstance(rest, Dismissed) else time))
+        if isinstance(state, Open) and time >= self._escalates_at(state.slot.opened):
+            state = rest = self._escalate(case, state, grounds)
+            slot = None
+        if isinstance(state, Escalated) and time < state.review_at and not (is_enough or blaming):
+            return Case(case.level, state, soonest(time, state.review_at))
+        slot = slot or self._sequence.open_slot(self._world.owner(need))
         awaited = [vote.worker for vote in (ayes if is_enough else blaming)]
         awaits = dict.fromkeys(awaited, _changed_at(case, grounds)) if awaited else {}
-        wants = {queue: rule for rule, queue in self._rules.budget_queues(need)} if case.has_waited else {}
-        case = replace(case, was_backed=True) if is_enough and case.has_waited else case
-        return replace(case, slot=slot, rests=None, parked=False, awaits=awaits, wants=wants, wake_at=wake_at)
+        wants = {}
+        if isinstance(rest, Blocked) and case.waiting:
+            wants = self._commons.wants(need, self._targets.is_shadow(need))
+            rest = replace(rest, was_backed=True) if is_enough else rest
+        return Case(
+            case.level, Open(slot, rest, awaits, wants), soonest(time, self._escalates_at(slot.opened))
+        )
+
+    def _escalate(self, case: Case, state: Open, grounds: Grounds) -> Escalated:
+        self._close(grounds.need, case, "escalated", "the replicas did not agree in time", grounds)
+        for queue in state.wants:
+            self._cases.call_ahead(queue, CALLED_AHEAD)
+        count = state.after.count if isinstance(state.after, Escalated) else 0
+        return Escalated(
+            count + 1, self._clock.time + min(REVIEW_FIRST_S * 4 ** min(count, 8), REVIEW_LAST_S)
+        )
 
     def _escalates_at(self, opened: float) -> float:
         return max(opened + ESCALATE_AFTER_S, self._clock.resumed + ESCALATE_AFTER_RESUMING_S)

@@ -13,7 +13,7 @@ import msgspec
 
 from galewatch.evidence.deploys.releases import UNKNOWN, Release
 from galewatch.evidence.premises import window
-from galewatch.gate.arbiter.cases import Case
+from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Open
 from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
@@ -90,8 +90,8 @@ class Unremedied:
             )
         ):
             return [], bad_at
-        if case.slot or case.rests == "blocked":  # A slot ends within seconds, and a block has its own page.
-            return [], NEVER
+        if isinstance(case.state, Open | Blocked):
+            return [], NEVER  # A slot ends within seconds, and a block has its own page.
         objection = self._rules.objection(need, by_person=False)
         is_held = objection is not None and not objection.page_key  # By a person, who then knows.
         if is_held or (not level.is_stalled and self._outages.touch(need.target)):
@@ -131,7 +131,7 @@ class Unremedied:
             return "no good version", "there is no earlier good version to go back to"
         if because := level.look_alike or next(no_better, None):
             return "look-alike", because
-        if case.rests == "dismissed":
+        if isinstance(case.state, Dismissed):
             return "dismissed", "the replicas do not blame it"
         if level.failing_since == NEVER:
             return "no errors", "too few of its instances show errors"

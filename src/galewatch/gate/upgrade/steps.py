@@ -44,6 +44,8 @@ def drop_working_state(state: Plain) -> None:
     for case in state["arbiter"]["cases"].values():
         for name in "level", "slot", "awaits", "wake_at":
             case.pop(name, None)
+        if (its := case.get("state")) and its["type"] == "Open":
+            case["state"] = {"type": "Interrupted", "after": its.get("after")}
 
 
 def _from_0_5_0(state: Plain) -> None:
@@ -72,6 +74,8 @@ def _from_0_6_0(state: Plain) -> None:
 
 def _from_0_7_0(state: Plain) -> None:
     drop_working_state(state)
+    cases = state["arbiter"]["cases"]
+    cases.update({need: {"state": _state_of_case(case)} for need, case in cases.items()})
     controls = state["memory"]["controls"]
     controls["reused"] = dict.fromkeys([*controls.pop("renewed", ()), *controls.pop("lifted", ())])
     # Where a generation began was not noted. A stop of the agent's own may be the one that it began with.
@@ -81,6 +85,24 @@ def _from_0_7_0(state: Plain) -> None:
     # Nor were absences, and snapshots from before an upgrade are the likeliest to be put back. So the log
     # counts as having been away since its generation began, and a refused fence is heeded.
     state["memory"]["totals"]["away_from"] = generation + 0.5
+
+
+def _state_of_case(case: Plain) -> Plain:
+    """Up to 0.7.0 a case had the fields of every state."""
+    count = case.get("escalations", 0)
+    escalated = {"type": "Escalated", "count": count, "review_at": case.get("review_at", 0)}
+    match case.get("rests"):
+        case "blocked":
+            names = "rule", "queue", "ticket", "is_ahead", "was_backed", "parked"
+            kept = {name: case[name] for name in names if name in case}
+            return {"type": "Blocked", "since": case.get("blocked_since", NEVER), **kept}
+        case "look_alike":
+            return {"type": "LookAlike"}
+        case "dismissed":
+            return {"type": "Dismissed", "since": case.get("dismissed_since", NEVER)}
+        case "escalated":
+            return escalated
+    return {"type": "Interrupted", "after": escalated} if count else {"type": "Idle"}
 
 
 def name_actuators(state: Plain) -> None:

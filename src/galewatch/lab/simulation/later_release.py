@@ -6,7 +6,7 @@ decided on, clients would see two histories.
 
 import contextlib
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -29,9 +29,10 @@ def _close_in_other_words(sequence: DecisionSequence, *arguments: Any, **options
     return _close(sequence, slot, need, outcome, reason + WORDING, **options)
 
 
-def _take_due_backwards(cases: Cases, room: Callable[[str, Need, str], float]) -> list[Need]:
-    due = _take_due(cases, room)
-    return [need for need in due if cases[need].queue] + [need for need in due[::-1] if not cases[need].queue]
+def _take_due_backwards(cases: Cases) -> list[Need]:
+    due = _take_due(cases)
+    queued = [need for need in due if (waiting := cases[need].waiting) and waiting.queue]
+    return queued + [need for need in due[::-1] if need not in queued]
 
 
 def _wrapped(content: bytes) -> dict[str, Any]:

@@ -1,0 +1,37 @@
+"""What a target asks of the commons before it acts, and the answer if it must wait."""
+
+import math
+
+import msgspec
+
+from galewatch.policy.world import Need
+
+PAGE_AFTER_S = 60.0
+LAST = math.inf
+"""In place of a ticket, for a need that has yet to wait."""
+
+
+class Ask(msgspec.Struct, frozen=True, gc=False):
+    """Whether a need's action may be taken now, beside those on all other targets."""
+
+    need: Need
+    is_shadow: bool = False
+    by_person: bool = False
+    ticket: float | None = None
+    """It may have only the room that needs with earlier tickets leave. None if it waits for nobody's turn."""
+
+
+class Block(msgspec.Struct, frozen=True, gc=False):
+    """Why an action must wait. Any change to its own target wakes it, and so may a queue or a timer."""
+
+    rule: str
+    reason: str
+    queue: str = ""
+    wait_s: float = math.inf
+    page_key: str = ""
+    """Needs that are blocked for one cause share it."""
+    page_after_s: float = math.inf
+    is_brief: bool = False
+    """It will soon pass, so the replicas should have their votes ready."""
+    is_fleet_wide: bool = False
+    """It blocks every need of its kind, so one page covers them all."""

@@ -1,0 +1,172 @@
+"""The rules that span targets. `ask` is the one way to learn whether they allow an action.
+
+Its answer leaves out the target that asks, so it reads the same after that target's commit. A freed budget
+wakes only as many needs as it has room for, the oldest first. Those keep their places until they act or give
+up, so the next is not woken in vain.
+"""
+
+import math
+from collections.abc import Container
+from itertools import islice
+
+from msgspec.structs import replace
+
+from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
+from galewatch.gate.arbiter.commons.holdings import Holdings, is_budget_queue, keep_queue, service_queue
+from galewatch.gate.arbiter.commons.queues import Queues
+from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
+from galewatch.policy.schema import Budget, Exclusive, Keep, bears_on
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Need, World
+
+SOURCE_QUEUE = "source"
+SOURCE_UNREAD_S_MAX = 60.0
+
+
+class Commons:
+    def __init__(
+        self, world: World, clock: Clock, controls: Controls, targets: Targets, silent_hosts: dict[str, None]
+    ) -> None:
+        self._world, self._clock, self._controls, self._targets = world, clock, controls, targets
+        self.holdings, self.queues = Holdings(world, targets, silent_hosts), Queues()
+        rules = world.rules.items()
+        # The fleet's budget goes first, so that an alarm which fills every rack's too is one cause.
+        in_order = sorted(
+            rules, key=lambda named: not (isinstance(named[1], Budget) and named[1].per == "fleet")
+        )
+        self._rules = {
+            kind: [
+                (name, rule)
+                for name, rule in in_order
+                if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind, world.rules.values())
+            ]
+            for kind in world.policy.actions
+        }
+
+    def ask(self, ask: Ask) -> Block | None:
+        """None if the action may be taken."""
+        need = ask.need
+        if self.holdings.takes_out(need.kind) and (block := self._unread_source()):
+            return block
+        for name, rule in self._rules[need.kind]:
+            if isinstance(rule, Exclusive):
+                block = self._exclusive(name, rule, need)
+            elif isinstance(rule, Budget):
+                block = self._budget(name, rule, need, ask.is_shadow)
+            else:
+                block = self._keep(name, rule, need, ask.is_shadow, ask.by_person)
+            if block:
+                return block
+        if ask.ticket is None or not self.queues:
+            return None
+        return self._out_of_turn(need, ask.is_shadow, ask.ticket)
+
+    def wants(self, need: Need, is_shadow: bool) -> dict[str, str]:
+        """The queue in which it would wait for each budget that bears on it, with that budget's name."""
+        return {
+            self.holdings.budget_queue(name, need.target, is_shadow): name
+            for name, rule in self._rules[need.kind]
+            if isinstance(rule, Budget)
+        }
+
+    # News
+
+    def recount(self, key: str) -> None:
+        """Call it when a target's state has changed, before anything more is asked."""
+        self.queues.wake(self.holdings.update(key))
+
+    def follow(self, touched: Touched) -> None:
+        self.queues.wake(self.holdings.follow(touched))
+
+    def take_called(self, asking: Container[Need]) -> list[Need]:
+        """Those whose turn may have come. The ones that are `asking` already take room, and need no call."""
+        called: list[Need] = []
+        for queue, rule, first in self.queues.take_woken():
+            room = max(0, self._room(rule, first, queue))
+            needs = islice(self.queues.needs_in(queue), None if room == math.inf else int(room))
+            called += [need for need in needs if need not in asking]
+            if not room and is_budget_queue(queue):
+                called.append(first)  # It pages for a budget that older needs have now filled.
+        return called
+
+    # The rules
+
+    def _out_of_turn(self, need: Need, is_shadow: bool, ticket: float) -> Block | None:
+        """If those before it in a budget's queue are enough to take all the room."""
+        for name, rule in self._rules[need.kind]:
+            if not isinstance(rule, Budget):
+                continue
+            queue = self.holdings.budget_queue(name, need.target, is_shadow)
+            if (older := self.queues.older_in(queue, ticket, need)) and older >= self._room(
+                name, need, queue
+            ):
+                scope = self.holdings.scope(rule, need.target)
+                reason = f"older needs wait for what {scope} allows of {rule.action}"
+                block = self._queued(name, rule, need, is_shadow, reason)
+                return replace(block, page_after_s=PAGE_AFTER_S)  # The budget is not full.
+        return None
+
+    def _room(self, rule: str, need: Need, queue: str) -> float:
+        """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
+        declared = self._world.rules.get(rule)  # An edit may have given its name to another.
+        if isinstance(declared, Exclusive) and need.kind in declared.actions and self._world.knows(need):
+            block = self._exclusive(rule, declared, need)
+            return 0 if block and block.queue == queue else math.inf
+        if not (isinstance(declared, Budget) and self._world.knows(need)):
+            return math.inf
+        if (rule, declared) not in self._rules[need.kind]:
+            return math.inf
+        is_shadow = self._targets.is_shadow(need)
+        if queue != self.holdings.budget_queue(rule, need.target, is_shadow):
+            return math.inf  # It no longer belongs there, so its room says nothing of the others'.
+        used, limit = self.holdings.budget(rule, need.target, is_shadow)
+        return limit - used
+
+    def _unread_source(self) -> Block | None:
+        """The follower says when it has read the source, so this also holds if it hangs or dies."""
+        clock, read = self._clock, self._controls.source_read
+        unread_s = max(clock.time - read.time, clock.steady - read.steady)
+        if unread_s <= SOURCE_UNREAD_S_MAX or not self._controls.setting("inventory"):
+            return None
+        reason = "the inventory's source has not been read for a minute, so nobody knows what runs there"
+        return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)
+
+    def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
+        rival, of = rule.actions[rule.actions[0] == need.kind], self._world.policy.actions[need.kind].target
+        service = self.holdings.service_with_unfinished(rival, of, need.target)
+        if service is None:
+            return None
+        reason = f"a {rival} that touches {service} is unfinished"
+        return Block(
+            name, reason, service_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S, True
+        )
+
+    def _budget(self, name: str, rule: Budget, need: Need, is_shadow: bool) -> Block | None:
+        used, limit = self.holdings.budget(name, need.target, is_shadow)
+        if used < limit:
+            return None
+        scope = self.holdings.scope(rule, need.target)
+        taken = (
+            f"had {used} of {rule.action} in {rule.within_s:g} s"
+            if rule.within_s
+            else f"{used} under {rule.action}"
+        )
+        return self._queued(name, rule, need, is_shadow, f"{scope} has {taken}, and allows {limit}")
+
+    def _queued(self, name: str, rule: Budget, need: Need, is_shadow: bool, reason: str) -> Block:
+        scope, page_after_s = self.holdings.scope(rule, need.target), 0 if rule.page else PAGE_AFTER_S
+        page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
+        queue = self.holdings.budget_queue(name, need.target, is_shadow)
+        return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
+
+    def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool, by_person: bool) -> Block | None:
+        """A person can see whether instances serve that answer no scrape."""
+        if service := self.holdings.service_short_of_hosts(need.target, rule.hosts, is_shadow):
+            reason = f"{service} would be left with too few hosts in service"
+        elif not by_person and (service := self.holdings.unconfirmed_service(need.target)):
+            reason = f"no instance of {service} is seen to serve, so this may be its last host in service"
+        else:
+            return None
+        return Block(name, reason, keep_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S)
