@@ -134,14 +134,25 @@ def test_a_read_inside_a_round_ends_it():
     assert kinds_after(leader, index) == [Kind.TICK]
 
 
-def test_a_read_does_not_wait_for_the_next_round_but_many_reads_share_heartbeats():
+def test_reads_wait_half_a_round_at_most_and_share_one_heartbeat_between_rounds():
     stage, _ = paced()
-    write = stage.submit(*EVENTS)
-    rest(stage, stage.settings.read_gap_s + 0.001)
-    first, second, third = stage.barrier(), stage.barrier(), stage.barrier()
-    assert first in stage.answers and second not in stage.answers
+    began, write, heard = stage.now, stage.submit(*EVENTS), overhear(stage)
+    early = [stage.barrier(), stage.barrier()]
+    assert not heard
     rest(stage)
-    assert second in stage.answers and third in stage.answers and write not in stage.answers
+    assert stage.now - began == pytest.approx(stage.settings.round_s / 2, abs=0.002)
+    assert all(read in stage.answers for read in early) and write not in stage.answers
+    late = stage.barrier()
+    rest(stage)
+    assert late in stage.answers and write in stage.answers
+    assert sum(isinstance(message, HeartbeatReply) for _, message in heard) == 2
+
+
+def test_a_read_is_answered_although_the_round_that_it_waited_for_never_comes():
+    stage, _ = paced()
+    read = stage.barrier()
+    rest(stage)
+    assert read in stage.answers
 
 
 @pytest.mark.parametrize("trouble", ["handing over", "overloaded", "short of room"])

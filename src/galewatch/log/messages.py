@@ -43,11 +43,11 @@ class TakeOver(_Message, frozen=True):
     """The leader asks a follower to stand for election at once."""
 
     trial_s: float = 0.0
-    """Unless 0, the leader gives way because it is slow. See `sluggishness.py`."""
+    """Unless 0, the leader gives way because it is slow. See `slow_leader.py`."""
 
 
 class Challenge(_Message, frozen=True):
-    """A slow leader asks a follower to send so many bytes to each of the others. See `race.py`."""
+    """A slow leader asks a follower to send so many bytes to each of the others. See `link_race.py`."""
 
     number: int
     size: int

@@ -19,11 +19,9 @@ class Settings:
     """Writes that cannot wait for a round are let in at most this often, on average."""
     rounds_saved_max: int = 8
     """Rounds that went unused can be taken later without a wait, up to this many."""
-    read_gap_s: float = 0.008
-    """Between the heartbeats that confirm reads, while writes wait whose commit would do so too."""
     lull_s: float = 0.05
     """The leader is busy until it has let nothing in for this long. It then spares the slower followers."""
-    hedge_s: float = 0.006
+    hedge_s: float = 0.015
     """If nothing commits for this long, those followers are needed after all."""
     heartbeat_s: float = 0.05
     busy_heartbeat_s: float = 0.1

@@ -23,6 +23,7 @@ from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attestation
+from galewatch.log.settings import Settings
 
 BREATH_S = 0.001
 """Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
@@ -32,9 +33,9 @@ ROUND_GAP_S = 0.002
 UNPACKED_EVENTS_MAX = 1_000_000
 """The gate applies no more until so many have been packed for the feeds."""
 FORETELLING_S, SENDING_S = 0.25, 0.03
-RESERVE_AFTER_S = 0.08
+RESERVE_AFTER_S = 2 * Settings.round_s + 0.03
 """How long a gate leaves some output to the two that marked last. Their marks may take two rounds."""
-UNREAD_S = 0.03
+UNREAD_S = Settings.round_s + 0.005
 """If the entries show nothing of a mark in this time, the gate may have a backlog, and asks the ledger."""
 
 

@@ -51,6 +51,12 @@ class Door:
         self.waiting: list[Write] = []
         self._bytes = 0
         self._haste = Haste.NONE
+        self._was_hurried = False
+
+    @property
+    def is_paced(self) -> bool:
+        """Whether writes have been coming faster than rounds, so that another round can be expected."""
+        return bool(self._rounds.wait_s) and (bool(self.waiting) or not self._was_hurried)
 
     def add(self, write: Write, haste: Haste) -> bool:
         """Returns whether that may have changed when the door opens."""
@@ -72,7 +78,8 @@ class Door:
     def open(self) -> tuple[list[Write], bool]:
         """Returns the writes, and whether the round ends after them."""
         ends_round = self._haste is Haste.ROUND or not self._rounds.wait_s
-        if self._rounds.wait_s:
+        self._was_hurried = bool(self._rounds.wait_s)
+        if self._was_hurried:
             self._hurried.take()
         if ends_round:
             self._rounds.take()

@@ -16,7 +16,7 @@ Invariants:
 
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -138,9 +138,7 @@ class Leader:
     def rest_s(self) -> float:
         """How soon `advance` has something to do, if there are no more inputs."""
         door_s = self._door.wait_s(self._round_is_open)
-        if door_s < math.inf and self._has_unasked_read():
-            return min(door_s, self._read_wait_s())
-        return door_s
+        return min(door_s, self._read_wait_s()) if self._has_unasked_read() else door_s
 
     def _let_in(self) -> None:
         writes, is_last = self._door.open()
@@ -383,31 +381,32 @@ class Leader:
         return read is not None and read.round > self._round and read.next_index > last
 
     def _read_wait_s(self) -> float:
-        """While writes wait, their commit will confirm reads, so heartbeats for reads are kept apart."""
+        """A round's commit confirms reads too, so one heartbeat half way to the next is enough."""
         state = self._state
-        since_s = state.now - self._rounds_at[-1]
-        wait_s = state.settings.read_gap_s - since_s
-        return wait_s if self._door.waiting and since_s >= 0 and wait_s > EARLY_S else 0.0
+        since_s = state.now - max(self._rounds_at[-1], self._let_in_at)
+        wait_s = state.settings.round_s / 2 + EARLY_S - since_s
+        return wait_s if since_s >= 0 and wait_s > EARLY_S and self._door.is_paced else 0.0
 
     def _send_heartbeats(self) -> None:
         """A new round asks for replies. Repeating the last one only spreads the news of a commit."""
-        state, settings = self._state, self._state.settings
-        gap_s = settings.busy_heartbeat_s if self._is_busy else settings.heartbeat_s
+        state, settings, is_busy = self._state, self._state.settings, self._is_busy
+        untold = [stream for stream in self._streams.values() if stream.told_commit < self._announced]
+        gap_s = settings.heartbeat_s
+        if is_busy:  # One that is nearly due goes with the news, which wakes the followers anyway.
+            gap_s = settings.busy_heartbeat_s - settings.round_s * bool(untold)
         is_for_read = self._has_unasked_read() and not self._read_wait_s()
-        is_for_all = state.now - self._all_asked_at >= gap_s or (is_for_read and not self._door.waiting)
-        asked: Collection[Stream] = ()
-        if is_for_all:
-            asked, self._all_asked_at = self._streams.values(), state.now
-        elif is_for_read:
-            asked = self._by_speed[: state.members.majority - 1]
+        is_for_all = state.now - self._all_asked_at >= gap_s or (is_for_read and not is_busy)
         if is_for_all or is_for_read:
             self._round += 1
             self._rounds_at.append(state.now)
             while state.now - self._rounds_at[0] > READING_LASTS_S:
                 self._rounds_at.popleft()
-        for stream in self._streams.values():
-            if stream in asked or stream.told_commit < self._announced:
-                stream.send_heartbeat(self._round)
+        if is_for_all:
+            untold, self._all_asked_at = list(self._streams.values()), state.now
+        elif is_for_read:
+            untold += [one for one in self._by_speed[: state.members.majority - 1] if one not in untold]
+        for stream in untold:
+            stream.send_heartbeat(self._round)
 
     def _heirs(self) -> list[str]:
         """While the reserves are needed, only a member that could do without them is any better."""

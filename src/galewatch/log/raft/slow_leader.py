@@ -7,8 +7,8 @@ for their answers keep a queue short, so an entry is late already at a few times
 took. That one shows what distance costs.
 
 The cause is then the leader's own, or else everybody's. So it challenges one follower after another to carry
-more than it does (`race.py`), and gives way to a winner. A race is short and may mislead, so the heir keeps
-the lead for a trial however it fares. If it has fared no better, the next trial is longer.
+more than it does (`link_race.py`), and gives way to a winner. A race is short and may mislead, so the heir
+keeps the lead for a trial however it fares. If it has fared no better, the next trial is longer.
 
 Nothing safe rests on this: it only asks for an ordinary election.
 """

@@ -62,7 +62,7 @@ class State:
         self.appended_at = self.now
         """The last entry was stamped no later than this, leaving out the leaps of this clock since."""
         self.on_trial_until, self.trial_s = -math.inf, 0.0
-        """See `sluggishness.py`."""
+        """See `slow_leader.py`."""
         self.configured = founders
         self._founders = Members([machine for machine in founders if machine.holds_log])
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
