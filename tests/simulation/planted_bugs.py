@@ -261,6 +261,13 @@ BUGS = [
         {'elif caller is None or hello.instance in ("", site.instance):': "elif True:"},
     ),
     Bug(
+        "send every kind to the default actuator",
+        "system",
+        r"\w+ went to another kind's actuator",
+        "gate/arbiter/orders.py",
+        {"self._controls.named_actuators = new": "pass"},
+    ),
+    Bug(
         "settle at the new actuator",
         "actuator_moves",
         CALLS_AGAIN,
