@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from galewatch.evidence.deploys.releases import changes
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.dealer.feed import Feeds
@@ -98,6 +99,35 @@ def test_a_worker_with_some_groups_knows_which_series_it_reads_after_each_patch(
         found = surroundings.reads(np.arange(world.catalog.size))
         assert np.array_equal(found, world.series_read_by(worker.groups))
     assert kept > 30
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_of_other_groups_services_a_worker_keeps_only_when_they_were_deployed(seed):
+    rig, draw = Followed(), random.Random(seed)
+    (feed, worker), others = rig.worker(), set(rig.gate.world.groups[:2])
+    for number in range(61):
+        own = [group for group in rig.gate.world.groups if group not in others]
+        worker.absorb(msgspec.structs.replace(feed.take(), groups=own))
+        if number < 60:
+            change(rig, draw, number)
+            chatter(rig, draw, rig.index())
+    world, ours, gates = rig.gate.world, worker.beliefs.seen, rig.gate.seen
+    for seen in ours, gates:
+        seen.expire(rig.time, rig.head)
+    its = world.series_read_by(own)
+    assert known(ours, its) == known(gates, its)
+    foreign = [name for name in world.topology if world.topology[name].group in others]
+
+    def deploys(seen):
+        return [(one.ts, one.progress) for name in foreign for one in changes(seen.notices(name))]
+
+    def details(seen):
+        ledgers = (seen.histories.ledgers.get(seen.histories.series_of(name)) for name in foreign)
+        verdicts = [one for name in foreign for one in changes(seen.notices(name)) if one.before]
+        return len(verdicts) + sum(len(ledger.departed) for ledger in ledgers if ledger)
+
+    assert deploys(ours) == deploys(gates)
+    assert details(ours) == 0 < details(gates)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -8,7 +8,7 @@ version that was lately replaced is judged afresh (`verdicts.py`). So their orde
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from typing import TYPE_CHECKING
 
@@ -55,6 +55,8 @@ class Deploys:
     def __init__(self, seen: Observations) -> None:
         self._seen, self._histories, self._world = seen, seen.histories, seen.world
         policy = seen.world.policy
+        self.is_unseen: Callable[[int], bool] = lambda series: False
+        """Whether this fold gets no samples of a service, by its series of deploys. That is never judged."""
         self.shares = rollback_symptoms(policy)
         self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
         self.signals = [
@@ -232,7 +234,7 @@ class Deploys:
             ledger = self._histories.ledgers[series]
             is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
             self._histories.put(series, ledger := replace(ledger, review_at=math.inf))
-            if history := self._histories.by_series.get(series):
+            if (history := self._histories.by_series.get(series)) and not self.is_unseen(series):
                 history, ledger = self._judged(series, history, ledger, time, is_urgent)
                 self._store(series, history, position)
             self._histories.put(series, self._pruned(series, ledger, time))

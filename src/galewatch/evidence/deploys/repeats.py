@@ -30,7 +30,8 @@ def take_if_idle(series: int, new: Notice, position: int, seen: Observations) ->
     history, ledger = seen.histories.by_series.get(series, ()), seen.histories.ledgers.get(series, BLANK)
     if not (_follows_a_repeat(history, new) and _is_in_order(series, last := history[-1], ledger, seen)):
         return False
-    if not (verdict := _same_verdict(seen.world.subject_name(series, "service"), last, new, ledger, seen)):
+    verdict, service = None, seen.world.subject_name(series, "service")
+    if not (seen.deploys.is_unseen(series) or (verdict := _same_verdict(service, last, new, ledger, seen))):
         return False
     repeat = replace(
         new,

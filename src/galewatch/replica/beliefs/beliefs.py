@@ -25,6 +25,7 @@ from galewatch.native.layouts import FIRING
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.beliefs.foresight import SERIES_EXAMINED_MAX, Foresight
+from galewatch.replica.beliefs.others import Others
 from galewatch.replica.causes.surroundings import Surroundings
 from galewatch.replica.lineage import Belief, Recent, Weigher
 
@@ -38,6 +39,8 @@ class Beliefs:
         self.seen = Observations(world, weakref.proxy(self), gives_hints=True)
         self.foresight = Foresight(self.seen)
         self.surroundings = Surroundings(self.seen, zone)
+        self._others = Others(world)
+        self.seen.deploys.is_unseen = self._others.have_series
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
@@ -156,6 +159,11 @@ class Beliefs:
 
     # Changes
 
+    def read_only(self, groups: set[str] | None) -> None:
+        """It has the events of these groups' series alone, or with None of all."""
+        self.surroundings.read_only(groups)
+        self._others.are_all_but(groups)
+
     def moved(self, series: int, position: int) -> None:
         self.stirred.update(self.world.needs_reading(series))
         if self.world.policy.signals[self.world.signal_of(series) or ""].role != "sample":
@@ -198,7 +206,7 @@ class Beliefs:
             yield old
         if edit.patch:
             touched = self.world.apply(edit.patch, edit.time)
-            self.seen.follow(touched, edit.position, edit.time)
+            self.seen.follow(self._others.left_out_of(touched), edit.position, edit.time)
             self.surroundings.follow(touched)
             if touched.grew:
                 self.foresight = Foresight(self.seen, self.foresight)
@@ -211,6 +219,7 @@ class Beliefs:
 
     def _start_afresh(self, earlier: Surroundings | None) -> None:
         self.surroundings = Surroundings(self.seen, self._zone, earlier)
+        self._others.world, self.seen.deploys.is_unseen = self.world, self._others.have_series
         self.foresight = Foresight(self.seen, self.foresight)
         for series in self.seen.notable():
             self.stirred.update(self.world.needs_reading(series))

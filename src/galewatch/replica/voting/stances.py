@@ -173,7 +173,7 @@ class Stances:
         if update.groups is not None:
             self.groups = set(update.groups)
         is_partial = self.options.grafting and len(self.groups) < len(self._world.groups)
-        self.beliefs.surroundings.read_only(self.groups if is_partial else None)
+        self.beliefs.read_only(self.groups if is_partial else None)
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position)
