@@ -52,6 +52,8 @@ __all__ = ["OBSERVED_BULK", "Observations", "Observed", "Reading", "State", "Wat
 T = TypeVar("T")
 
 _BEYOND_ALL = 2**63 - 1
+FEW_SERIES = 4
+"""For so many a loop is quicker than calls into NumPy."""
 LOOKS_PER_WAIT = 5
 """How often in `resolved_for_s` a subject that is out of touch is looked at, while a resolved alert holds."""
 
@@ -177,6 +179,8 @@ class Observations:
 
     def firing(self, series: Iterable[int]) -> list[int]:
         """Those with a variant that was firing when it was last heard. All must be of one signal."""
+        if isinstance(series, list) and len(series) <= FEW_SERIES:
+            return list(filter(self.fires, series))
         chosen = np.fromiter(series, np.int64)
         slots, fires = self.tables.slots_of(chosen), np.zeros(len(chosen), np.bool_)
         for table in self.tables.of_series(chosen.item(0)).values() if len(chosen) else ():

@@ -199,31 +199,48 @@ int64_t read_machines(const struct table *t, const char *rows, int64_t count, st
     return count;
 }
 
-// The past of a copy of a row.
+// The past of a row.
 struct past {
-    int64_t slot, pod, origin, has_ended;
-    double heard, fired_ts, interval_s;
-    struct stretch trace[STRETCHES + DEPTH];  // The newest first, with empty places anywhere.
+    int64_t slot, pod, origin, has_ended, variant, by_host;
+    double heard, fired_ts, interval_s, born;
+    int64_t count;
+    struct stretch trace[STRETCHES + DEPTH];  // So many, the oldest first.
 };
 
+static void read_past(const struct table *t, const struct row *row, struct past *out) {
+    struct stretch trace[STRETCHES + DEPTH] = {0};  // The newest first, with empty places anywhere.
+    struct machine m = row->base;
+    memcpy(trace + DEPTH, row->trace, sizeof row->trace);
+    for (int place = 0; place < DEPTH && ORIGIN(row->variant) != ALERT; place++) {
+        take_place(&m, t, row, place);
+        const double ts = BUFFER_TS(t, row)[place];
+        if (ts > -INFINITY && !isnan(row->value[place])) trace[DEPTH - 1 - place] = stretch_of(&m, ts, row->position[place]);
+    }
+    if (row->heard == -INFINITY && m.stands_in)  // It fires in the place of an instance that left.
+        trace[0] = (struct stretch){row->born, row->born, m.proof_last, 0, t->rule.samples, FIRING, FIRING};
+    out->count = 0;
+    for (int place = STRETCHES + DEPTH - 1; place >= 0; place--)
+        if (trace[place].count) out->trace[out->count++] = trace[place];
+    out->slot = row->slot, out->pod = row->pod, out->origin = ORIGIN(row->variant);
+    out->has_ended = row->flags & ENDED, out->variant = row->variant, out->by_host = row->flags & BY_HOST;
+    out->heard = out->origin == ALERT ? -INFINITY : row->heard;
+    out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
+    out->interval_s = longest_gap(BUFFER_TS(t, row) + DEPTH - 1);
+    out->born = row->born;
+}
+
+// Of some rows that `copy_rows` gave.
 int64_t read_pasts(const struct table *t, const char *rows, int64_t count, struct past *out) {
-    memset(out, 0, count * sizeof *out);
-    for (int64_t at = 0; at < count; at++, out++) {
-        const struct row *row = (const struct row *)(rows + at * t->stride);
-        struct machine m = row->base;
-        memcpy(out->trace + DEPTH, row->trace, sizeof row->trace);
-        for (int place = 0; place < DEPTH && ORIGIN(row->variant) != ALERT; place++) {
-            take_place(&m, t, row, place);
-            const double ts = BUFFER_TS(t, row)[place];
-            if (ts > -INFINITY && !isnan(row->value[place])) out->trace[DEPTH - 1 - place] = stretch_of(&m, ts, row->position[place]);
-        }
-        if (row->heard == -INFINITY && m.stands_in)  // It fires in the place of an instance that left.
-            out->trace[0] = (struct stretch){row->born, row->born, m.proof_last, 0, t->rule.samples, FIRING, FIRING};
-        out->slot = row->slot, out->pod = row->pod, out->origin = ORIGIN(row->variant);
-        out->has_ended = row->flags & ENDED;
-        out->heard = out->origin == ALERT ? -INFINITY : row->heard;
-        out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
-        out->interval_s = longest_gap(BUFFER_TS(t, row) + DEPTH - 1);
+    for (int64_t at = 0; at < count; at++) read_past(t, (const struct row *)(rows + at * t->stride), out + at);
+    return count;
+}
+
+// Of the rows of one slot, as far as there is room. Returns how many it has.
+int64_t read_pasts_at(const struct table *t, int64_t slot, int64_t room, struct past *out) {
+    int64_t count = 0;
+    FOR_ROWS(row, t, slot) {
+        if (count < room) read_past(t, row, out + count);
+        count++;
     }
     return count;
 }

@@ -36,6 +36,8 @@ EARLIER_MIN, EARLIER_MAX = 4, 60
 """How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
 RUNS_COUNTED = 4
 _SLOTS_PER_BLOCK = 64
+_FEW = 16
+"""For so many items a loop is quicker than a call into NumPy."""
 _NO_SLOTS = np.zeros(0, np.int64)
 
 
@@ -82,8 +84,8 @@ if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table
 _READING = struct.Struct("<6qd3q4d2q2dq")
 RawReading = tuple[Any, ...]
 """The fields of `struct reading`."""
-_PAST = struct.Struct(f"<4q3d{(STRETCHES + DEPTH) * STRETCH.size}s")
-RawPast = tuple[int, int, int, int, float, float, float, bytes]
+_PAST = struct.Struct(f"<6q4dq{(STRETCHES + DEPTH) * STRETCH.size}s")
+RawPast = tuple[int, int, int, int, int, int, float, float, float, float, int, bytes]
 """The fields of `struct past`."""
 
 
@@ -100,6 +102,7 @@ _read_pods = _of_table("read_pods", c_int64, c_double, c_void_p)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
 _read_pasts = _of_table("read_pasts", c_void_p, c_int64, c_void_p)
+_read_pasts_at = _of_table("read_pasts_at", c_int64, c_int64, c_void_p)
 _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
 _expire = _of_table("expire", c_double, c_void_p)
 _unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
@@ -121,6 +124,7 @@ class Table:
         self.native = _Table(earlier=earlier, stride=self.row_type.itemsize, used=1, hint_run=1)
         self.address = ctypes.addressof(self.native)
         self._readings = ctypes.create_string_buffer((VARIANTS_MAX + 1) * _READING.size)
+        self._pasts = ctypes.create_string_buffer(_PAST.size)
         self.rows: Records = np.zeros(1, self.row_type)
         """Row 0 is none, and so is any other that is all zeros but for `next`."""
         self.first, self.series = np.zeros(0, np.uint32), np.zeros(0, SERIES)
@@ -149,6 +153,7 @@ class Table:
         series[remembered] = self.series[remembered]
         more, native = (0, slots - len(self.first)), self.native
         self.first, self.firing, self.series = np.pad(self.first, more), np.pad(self.firing, more), series
+        self._sampled = series["sampled"]
         self.owing, self._due = np.pad(self.owing, more), np.pad(self._due, more, constant_values=math.inf)
         self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
         self._changed = np.empty(slots, np.int64)
@@ -176,8 +181,11 @@ class Table:
         return slot
 
     def _on(self, function: Any, slots: Integers, *arguments: Any) -> int:
-        if len(slots):
+        if len(slots) > _FEW:
             self._checked(slots.view(np.uint64).max().item())
+        else:
+            for slot in slots.tolist():
+                self._checked(slot)
         count: int = function(self.address, address(slots, np.int64, len(slots)), len(slots), *arguments)
         return count
 
@@ -186,7 +194,7 @@ class Table:
     ) -> NDArray[Any]:
         """It has as many items as the function wrote."""
         out = np.empty(len(slots), dtype)
-        return out[: self._on(function, slots, *arguments, out.ctypes.data)]
+        return out[: self._on(function, slots, *arguments, address(out, dtype, 0))]
 
     # Reading
 
@@ -233,6 +241,18 @@ class Table:
         rows, out = np.ascontiguousarray(rows, self.row_type), np.empty(len(rows) * _PAST.size, np.uint8)
         _read_pasts(self.address, rows.ctypes.data, len(rows), out.ctypes.data)
         return _PAST.iter_unpack(out.data)
+
+    def pasts_at(self, slot: int) -> Iterator[RawPast]:
+        """Of each of one slot's rows."""
+        room = len(self._pasts) // _PAST.size
+        if (count := _read_pasts_at(self.address, self._checked(slot), room, self._pasts)) > room:
+            self._pasts = ctypes.create_string_buffer(count * _PAST.size)
+            return self.pasts_at(slot)
+        return _PAST.iter_unpack(self._pasts[: count * _PAST.size])  # type: ignore[arg-type]
+
+    def parting(self, slot: int) -> bytes | None:
+        """The newest `struct stretch` among the slot's rows that have been dropped, if any had samples."""
+        return self.series["parting"][slot].tobytes() if self._sampled.item(slot) > 0 else None
 
     def with_late_sample(self, rows: bytes, variant: int, ts: float, value: float, position: int) -> bytes:
         """Some copies of its rows that owe no reset, with one more sample in the row of its variant."""
@@ -300,11 +320,9 @@ class Table:
     # Copies
 
     def count_rows(self, slots: Integers) -> int:
-        return (
-            self._on(_copy_rows, slots, None)
-            if self.native.further
-            else int(np.count_nonzero(self.first[slots]))
-        )
+        if self.native.further or len(slots) <= _FEW:
+            return self._on(_copy_rows, slots, None)
+        return int(np.count_nonzero(self.first[slots]))
 
     def copy_rows(self, slots: Integers, out: NDArray[np.uint8] | None = None) -> Records:
         """In the order of the slots, and then of their chains."""

@@ -363,8 +363,12 @@ class Topology(Mapping[str, Service]):
 
     def _instances_at(self, service: str, host: str) -> list[int]:
         slot, on = self.targets["service"].get(service), self.targets["host"].get(host)
-        running = [] if slot is None or on is None else self.instances["host"].of(on).tolist()
-        return [one for one in running if self.catalog.instance_services[one] == slot]
+        if slot is None or on is None:
+            return []
+        its, there, catalog = self.instances["service"].of(slot), self.instances["host"].of(on), self.catalog
+        if len(its) < len(there):
+            return [one for one in its.tolist() if catalog.instance_hosts[one] == on]
+        return [one for one in there.tolist() if catalog.instance_services[one] == slot]
 
     def instances_of(self, of: Target, slot: int) -> Numbers:
         if of != "tenant":

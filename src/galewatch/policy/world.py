@@ -133,7 +133,11 @@ class World:
         """
         self.topology.aliases.vet(patch)
         policy = policy or self.policy
-        if self.catalog.size_with(policy, self.topology.slots.growth_max(patch)) > SERIES_MAX:
+        growth_max = self.topology.slots.growth_max(patch)
+        size_max = self.catalog.size + len(policy.signals) * sum(growth_max.values())
+        if policy is self.policy and size_max <= SERIES_MAX:
+            return
+        if self.catalog.size_with(policy, growth_max) > SERIES_MAX:
             _, more = self.topology.slots.plan(slots_wanted(self.topology, patch))
             if (size := self.catalog.size_with(policy, more)) > max(SERIES_MAX, self.catalog.size):
                 raise InvalidInput(

@@ -8,7 +8,7 @@ import enum
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import chain, takewhile
+from itertools import chain, starmap, takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.frames.variants import Origin
 from galewatch.evidence.retraction import Retraction
-from galewatch.native.layouts import BY_HOST, CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, UNKNOWN, Records
+from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, UNKNOWN, Records
 from galewatch.native.library import Integers
-from galewatch.native.table import Rule, Table
+from galewatch.native.table import RawPast, Rule, Table
 
 LATE_S = 120.0
 """How long samples, notices and patches are waited for."""
@@ -67,31 +67,35 @@ class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its instance is listed, and its samples do not name it."""
 
 
+def _trace_of(past: RawPast) -> Trace:
+    _, pod, origin, has_ended, variant, by_host, heard, fired_ts, interval_s, born, count, packed = past
+    stretches = tuple(starmap(Stretch, STRETCH.iter_unpack(packed[: count * STRETCH.size])))
+    is_alert = origin == Origin.ALERT
+    return Trace(
+        stretches, heard, pod, interval_s, has_ended != 0, fired_ts, is_alert, variant, born, by_host != 0
+    )
+
+
 def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
     """Of copies of a table's rows, by slot."""
-    found = defaultdict[int, list[Trace]](list)
-    marked = (rows["flags"] & BY_HOST != 0).tolist()
-    columns = rows["variant"].tolist(), rows["born"].tolist(), marked, table.pasts(rows)
-    for variant, born, by_host, past in zip(*columns, strict=True):
-        slot, pod, origin, has_ended, heard, fired_ts, interval_s, packed = past
-        stretches = tuple([Stretch(*one) for one in STRETCH.iter_unpack(packed) if one[4]][::-1])
-        is_alert = origin == Origin.ALERT
-        found[slot].append(
-            Trace(
-                stretches, heard, pod, interval_s, bool(has_ended), fired_ts, is_alert, variant, born, by_host
-            )
-        )
+    found: defaultdict[int, list[Trace]] = defaultdict(list)
+    for past in table.pasts(rows):
+        found[past[0]].append(_trace_of(past))
+    return found
+
+
+def traces_at(table: Table, slot: int) -> list[Trace]:
+    """Of the rows that silence has ended, only the very last stretch is known."""
+    found = list(map(_trace_of, table.pasts_at(slot)))
+    if (parting := table.parting(slot)) and (last := Stretch(*STRETCH.unpack(parting))).count:
+        earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0.0, 1, MIXED, FORGOTTEN)
+        found.append(Trace((earlier, last), last.last, DROPPED, last.gap_s, has_ended=True))
     return found
 
 
 def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
-    """By slot. Of the rows that silence has ended, only the very last stretch is known."""
-    found, dropped = traces_in(table, table.copy_rows(slots)), table.series["sampled"][slots] > 0
-    for slot in slots[dropped].tolist():
-        if (last := Stretch(*STRETCH.unpack(table.series["parting"][slot].tobytes()))).count:
-            earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0.0, 1, MIXED, FORGOTTEN)
-            found[slot].append(Trace((earlier, last), last.last, DROPPED, last.gap_s, has_ended=True))
-    return found
+    """By slot, of those that have any."""
+    return defaultdict(list, {slot: its for slot in slots.tolist() if (its := traces_at(table, slot))})
 
 
 DROPPED = -1

@@ -13,7 +13,6 @@ from functools import cached_property
 from itertools import takewhile
 from typing import TYPE_CHECKING, NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
@@ -39,10 +38,11 @@ from galewatch.evidence.deploys.traces import (
     Word,
     awaited_until,
     continued,
-    traces_of,
+    traces_at,
     word_of,
 )
 from galewatch.native.layouts import FIRING, FORGOTTEN
+from galewatch.native.library import Integers
 from galewatch.native.table import Rule, Table
 
 if TYPE_CHECKING:
@@ -59,42 +59,42 @@ _BadTo = dict[tuple[str, int], float]
 def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
     """Some of a service's instances as they are now, or the service itself for `[WHOLE_SERVICE]`."""
     world, is_whole = seen.world, slots == [WHOLE_SERVICE]
-    subjects = np.array([service] if is_whole else slots, np.int64)
-    traces: dict[str, dict[int, list[Trace]]] = {}
-    series, signs = dict[str, list[int]](), defaultdict[int, list[Trace]](list)
+    of, topology = "service" if is_whole else "instance", world.topology
+    judged: list[tuple[str, Table, Integers]] = []
+    others: list[Table] = []
     for signal, tables in seen.tables.by_signal.items():
-        if world.policy.signals[signal].of != ("service" if is_whole else "instance"):
-            continue
-        for name in (names := [name for name in tables if name in symptoms]):
-            traces[name], series[name] = (
-                traces_of(tables[name], subjects),
-                world.series[signal][subjects].tolist(),
-            )
-        for subject, its in () if names else traces_of(seen.tables.any_of(signal), subjects).items():
-            signs[subject] += its
-    topology = world.topology
-    return [
-        Stay(
+        if world.policy.signals[signal].of == of:
+            its = [(name, table, world.series[signal]) for name, table in tables.items() if name in symptoms]
+            judged += its
+            others += () if its else (seen.tables.any_of(signal),)
+    stays = []
+    for slot in slots:
+        subject, version = (service, None) if is_whole else (slot, topology.instance_version(slot))
+        stay = Stay(
             slot,
-            version=None if is_whole else (version := topology.instance_version(slot)) and bounded(version),
+            version=version and bounded(version),
             is_named=not is_whole and topology.is_listed(slot),
             is_ready=is_whole or topology.is_ready(slot),
-            traces={name: its[subject] for name, its in traces.items()},
-            signs=signs[subject],
-            series={name: its[at] for name, its in series.items()},
+            traces={name: traces_at(table, subject) for name, table, _ in judged},
+            signs=[trace for table in others for trace in traces_at(table, subject)],
+            series={name: series.item(subject) for name, _, series in judged},
         )
-        for at, (slot, subject) in enumerate(zip(slots, subjects.tolist(), strict=True))
-    ]
+        stays.append(stay)
+    return stays
 
 
 def all_traces(stay: Stay) -> list[Trace]:
-    return [*(trace for its in stay.traces.values() for trace in its), *stay.signs]
+    return [trace for its in (*stay.traces.values(), stay.signs) for trace in its]
 
 
 def first_heard(stays: Sequence[Stay]) -> float:
-    traces = (trace for stay in stays for trace in all_traces(stay) if not trace.is_alert)
-    firsts = (one.first for trace in traces for one in trace.stretches[:2])
-    return min((first for first in firsts if first > -math.inf), default=math.inf)
+    first = math.inf
+    for stay in stays:
+        for trace in all_traces(stay):
+            for one in () if trace.is_alert else trace.stretches[:2]:
+                if -math.inf < one.first < first:
+                    first = one.first
+    return first
 
 
 def _last_heard(stay: Stay) -> float:
