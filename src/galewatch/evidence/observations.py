@@ -288,7 +288,8 @@ class Observations:
     def reset(self, series: Sequence[int], deploy: Moment, position: int, spares_named: bool = False) -> None:
         """Gives series of one signal a deploy, when the log is at `position`. A named pod that was firing
         at the deploy is not reset. With `spares_named`, each of these series is a named pod."""
-        chosen, changed = np.array(series, np.int64), set[int]()
+        chosen = np.array(series, np.int64)
+        changed: set[int] = set()
         signal = self.world.signal_of(chosen.item(0)) or "" if len(chosen) else ""
         for table in self.tables.by_signal.get(signal, {}).values():
             slots = table.add_reset(self.tables.slots_of(chosen), deploy, spares_named, position)

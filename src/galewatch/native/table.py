@@ -314,8 +314,8 @@ class Table:
             _stand_in(self.address, self._checked(left), self._checked(joined), variant, time, position)
         )
 
-    def forget(self, slots: Integers) -> None:
-        self._on(_forget, slots)
+    def forget(self, slots: list[int]) -> None:
+        _forget(self.address, struct.pack(f"{len(slots)}q", *map(self._checked, slots)), len(slots))
 
     # Copies
 
@@ -330,6 +330,14 @@ class Table:
         out = np.empty(size, np.uint8) if out is None else out
         self._on(_copy_rows, slots, address(out, np.uint8, size))
         return out[:size].view(self.row_type)
+
+    def parted_rows(self, slot: int) -> bytes:
+        """Copies of one slot's rows that owe no reset, for `with_late_sample`."""
+        slots, stride = struct.pack("q", self._checked(slot)), self.row_type.itemsize
+        out = ctypes.create_string_buffer(_copy_rows(self.address, slots, 1, None) * stride)
+        _copy_rows(self.address, slots, 1, out)
+        np.frombuffer(memoryview(out), self.row_type)["base_resets_owed"] = 0
+        return out.raw
 
     def reload(self, rows: Records) -> None:
         """Replaces its rows. Each series that has some must keep some."""

@@ -68,6 +68,8 @@ def _refuse_doubles(
     owner_of: Callable[[str], str | int | None],
     removed: Iterable[str],
 ) -> None:
+    if not any(claims.values()):
+        return
     claimed, replaced = dict[str, str](), {*claims, *removed}
     for name, aliases in claims.items():
         for alias in aliases:

@@ -100,7 +100,9 @@ class Catalog(msgspec.Struct, dict=True):
         self.instance_ids = self.instance_ids + [""] * (len(self.instance_hosts) - len(self.instance_ids))
 
     def names(self, of: Subject) -> list[str]:
-        return {"host": self.hosts, "tenant": self.tenants, "service": self.services}[of]
+        if of == "instance":
+            raise KeyError("an instance has no name of its own")
+        return self.services if of == "service" else self.hosts if of == "host" else self.tenants
 
     def subjects(self, of: Subject) -> int:
         """How many slots it has, blank ones too."""

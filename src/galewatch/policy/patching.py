@@ -34,9 +34,10 @@ Value = TypeVar("Value")
 def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
     """How many blank slots a patch may need. Refuses one that would leave a reference dangling."""
     targets, wanted, gone = topology.targets, dict.fromkeys(SUBJECTS, 0), patch.removed()
-    given = {of: {item.id for item in items} for of, items in patch.items().items()}
-    for of in TARGETS:
-        wanted[of] = sum(name not in targets[of] for name in given[of])
+    given: dict[Target, set[str]] = {}
+    for of, items in patch.items().items():
+        given[of] = {item.id for item in items} if items else set()
+        wanted[of] = len(given[of].difference(targets[of]))
 
     def require(service: str, of: Target, names: Iterable[str]) -> None:
         for name in names:
@@ -47,7 +48,7 @@ def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
         require(service.id, "tenant", [service.tenant])
         require(service.id, "host", service.hosts)
         wanted["instance"] += _joining(topology, service.id, service.hosts, service.instances)
-    replaced = set[int]()
+    replaced: set[int] = set()
     for update in patch.updates:
         listed = topology.listed.get(targets["service"].get(update.service, BLANK))
         if listed is None or update.service in given["service"] or update.service in gone["service"]:
@@ -73,7 +74,7 @@ def _joining(
         return len(hosts if instances is None else instances)
     if instances is None:
         running = topology.instances["service"].of(slot).tolist()
-        return len(set(hosts).difference(catalog.hosts[catalog.instance_hosts[one]] for one in running))
+        return len(set(hosts).difference([catalog.hosts[catalog.instance_hosts[one]] for one in running]))
     listed = topology.listed[slot]
     return sum(
         one.id not in listed or catalog.hosts[catalog.instance_hosts[listed[one.id]]] != one.host
@@ -121,7 +122,9 @@ class Patcher:
         self._topology, self._touched = topology, touched
         self._catalog, self._columns, self._targets = topology.catalog, topology.columns, topology.targets
         # By key: the items to add to each adjacency, or to remove from it. They are changed last.
-        self._of_service, self._of_host, self._of_tenant = (defaultdict[int, set[int]](set) for _ in range(3))
+        self._of_service: defaultdict[int, set[int]] = defaultdict(set)
+        self._of_host: defaultdict[int, set[int]] = defaultdict(set)
+        self._of_tenant: defaultdict[int, set[int]] = defaultdict(set)
 
     def apply(self, patch: Patch) -> None:
         topology, touched, groups_before = self._topology, self._touched, len(self._topology.groups)
@@ -315,7 +318,9 @@ class Patcher:
         if len(now) - len(move.joined) < len(before):
             staying = set(now)
             move.left.extend(one for one in before if one not in staying)
-        self._columns["rank"][now] = np.arange(len(now))
+        ranks = self._columns["rank"]
+        for rank, one in enumerate(now):
+            ranks[one] = rank
         self._finish_move(slot, move)
         return move
 
@@ -411,7 +416,7 @@ class Patcher:
         for service in {*self._of_service, *flipped}:
             instances = topology.instances["service"].of(service)
             if topology.lists_instances(service):
-                topology.serving_hosts[service] = len(topology.survey(instances))
+                topology.serving_hosts[service] = topology.survey_service(instances)
             else:
                 topology.serving_hosts[service] = len(instances) - len(set(topology.gone.get(service, ())))
 

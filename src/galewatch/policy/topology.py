@@ -22,6 +22,8 @@ from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slots import Numbering, Slots
 
 TARGETS: tuple[Target, ...] = get_args(Target)
+FEW = 24
+"""For so many instances a loop is quicker than calls into NumPy."""
 PARTITIONS = 64
 """It never changes, because a target keeps its partition for life. A shard is any set of them."""
 
@@ -251,6 +253,18 @@ class Topology(Mapping[str, Service]):
         self.shares_host[instances] = False
         self.shares_host[instances[order[repeats]]] = self.shares_host[instances[order[repeats + 1]]] = True
         return distinct(places[self.columns["ready"].take(instances) == 1]) >> 32
+
+    def survey_service(self, instances: Numbers) -> int:
+        """As `survey`, for one service's. Returns on how many hosts it has a ready instance."""
+        if len(instances) > FEW:
+            return len(self.survey(instances))
+        hosts, serving = self.catalog.instance_hosts, set()
+        places = [hosts[one] for one in instances.tolist()]
+        for one, host in zip(instances.tolist(), places, strict=True):
+            self.shares_host[one] = places.count(host) > 1
+            if self.is_ready(one):
+                serving.add(host)
+        return len(serving)
 
     # Targets
 

@@ -121,12 +121,12 @@ class Tables:
         return next(iter(self.by_signal[signal].values()))
 
     def join(self, signal: str, slots: list[int]) -> None:
-        self._targets[self.world.series[signal][slots]] = self._numbers[signal]
+        self._targets[self.world.series[signal].take(slots)] = self._numbers[signal]
 
     def leave(self, signal: str, slots: list[int]) -> None:
-        self._targets[self.world.series[signal][slots]] = self._absent(signal)
+        self._targets[self.world.series[signal].take(slots)] = self._absent(signal)
         for table in self.by_signal[signal].values():
-            table.forget(np.array(slots, np.int64))
+            table.forget(slots)
 
     # Checkpoints
 

@@ -70,7 +70,7 @@ class Rollouts:
     def follow(self) -> None:
         touched, names, signal = self._touched, self._world.catalog.services, self._world.deploy_signal
         moves = {move.service: move for move in touched.moves}
-        reversioned = defaultdict[str, list[int]](list)
+        reversioned: defaultdict[str, list[int]] = defaultdict(list)
         for slot in touched.reversioned:
             reversioned[names[self._world.catalog.instance_services[slot]]].append(slot)
         listing_anew = filter(self._topology.lists_instances, touched.joined["service"])
@@ -82,7 +82,7 @@ class Rollouts:
                     self._follow_history(move, reversioned[service])
                 self._reset(move, reversioned[service])
                 self._pass_on_failures(move)
-        if signal:
+        if signal and touched.host_readiness:
             self._follow_unready_hosts()
 
     def _follow_unready_hosts(self) -> None:
@@ -146,7 +146,8 @@ class Rollouts:
         joined, passed, touched = dict(ledger.joined), dict(ledger.passed), self._touched
         early, heard = dict(ledger.early), self._early_traces(move)
         before = touched.old_census.get(service, self._topology.census(service))
-        totals, stays = {its and bounded(its): count.total for its, count in before.items()}, list[Stay]()
+        totals = {its and bounded(its): count.total for its, count in before.items()}
+        stays: list[Stay] = []
         ended = [*move.left, *reversioned]
         for stay in stays_of(self._seen, service, ended, self._deploys.shares) if ended else ():
             stays.append(
@@ -187,7 +188,7 @@ class Rollouts:
     def _early_traces(self, move: Move) -> dict[int, dict[str, list[Trace]]]:
         """Of those that join, by slot and condition."""
         unlisted, ids = self._seen.histories.unlisted, self._world.catalog.instance_ids
-        found = defaultdict[int, dict[str, list[Trace]]](dict)
+        found: defaultdict[int, dict[str, list[Trace]]] = defaultdict(dict)
         for signal, tables in (
             self._seen.tables.by_signal.items() if unlisted.newcomers or unlisted.gaps else ()
         ):
@@ -208,12 +209,7 @@ class Rollouts:
         )
 
     def _rows_of(self, stay: Stay) -> dict[str, bytes]:
-        found = {}
-        for name in stay.traces:
-            rows = self._seen.tables.by_condition[name].copy_rows(np.array([stay.slot], np.int64))
-            rows["base_resets_owed"] = 0
-            found[name] = rows.tobytes()
-        return found
+        return {name: self._seen.tables.by_condition[name].parted_rows(stay.slot) for name in stay.traces}
 
     def _with_readiness(self, ledger: Ledger, service: int, before: Census) -> Ledger:
         now = self._topology.census(service)
@@ -339,8 +335,9 @@ class Rollouts:
 
         was, now = self._touched.reversioned, self._topology.instance_version
         passing = [slot for slot in reversioned if version(was[slot]) != version(now(slot))]
-        for signal in self._deploys.signals:
-            for moment in resets(history)[-1:] if move.joined else ():
+        moments = resets(history)[-1:] if move.joined else []
+        for signal in self._deploys.signals if moments or passing else ():
+            for moment in moments:
                 self._deploys.reset(self._series(signal, move.joined), moment, position)
             if series := self._series(signal, passing):
                 self._seen.reset(series, (self._time, position), position)

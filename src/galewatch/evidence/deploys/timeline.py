@@ -60,7 +60,8 @@ def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
         if (early := undated.get(shown[at].position)) and not found[place].before:
             found[place] = _with_final_verdict(found[place], early.before)
     # The inventory keeps its order however it lags, so a change came before whatever explains a later one.
-    latest, added = len(dated), list[tuple[int, Notice]]()
+    latest = len(dated)
+    added: list[tuple[int, Notice]] = []
     for at, change in reversed(list(enumerate(shown))):
         if at in explained:
             latest = explained[at]

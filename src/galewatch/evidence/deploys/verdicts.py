@@ -7,7 +7,7 @@ comes before its rollout or after. An instance whose last samples may still be o
 from __future__ import annotations
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import takewhile
@@ -200,9 +200,11 @@ class Judge:
 
     def _verdict_by(self, speakers: list[Stay], first: Notice, notice: Notice, bad_to: _BadTo) -> Verdict:
         start, end = (first.ts, first.position), (notice.ts, notice.position)
-        proofs, unsure, doubts, lasting, unheard, dropped, unwell = (list[Proof]() for _ in range(7))
-        bad, calm_to = set[str](), dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
-        counts = Counter[tuple[str, str | None]]()
+        lists: list[list[Proof]] = [[] for _ in range(7)]
+        proofs, unsure, doubts, lasting, unheard, dropped, unwell = lists
+        bad: set[str] = set()
+        calm_to = dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
+        counts: defaultdict[tuple[str, str | None], int] = defaultdict(int)
         is_heard, may_be_heard, settles_at = False, False, -math.inf
         for stay in *speakers, *self._whole:
             period, is_its = self._period(stay, start, end), stay.version in (None, first.version)
@@ -242,9 +244,11 @@ class Judge:
         all_bad = {name for name in bad if calm_to.get(name) == -math.inf and first.ts > -math.inf}
         unheard = [one for one in unheard if one.condition in all_bad]
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
-        failing = tuple(failures(proofs, headcounts, self._shares))
+        failing = tuple(failures(proofs, headcounts, self._shares)) if proofs else ()
         seeming, doubted, lastingly_doubted, doubted_anyway = (
             tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
+            if more
+            else ()
             for more in (
                 unsure,
                 unsure + doubts + unheard,
@@ -310,7 +314,9 @@ class Judge:
     ) -> list[Stay]:
         """The cohort. But instances that have yet to show anything do not outweigh the version's past."""
         period = (first.ts, first.position), (notice.ts, notice.position)
-        others, tried, new = (list[Stay]() for _ in range(3))
+        others: list[Stay] = []
+        tried: list[Stay] = []
+        new: list[Stay] = []
         for stay in cohort:
             is_its = stay.version in (None, first.version)
             (others if not is_its else new if self._is_untried(stay, *period) else tried).append(stay)
@@ -392,7 +398,8 @@ class Judge:
         The inventory need not have listed just these at that time. So where they are too few, the number is
         made up by those that the rollout had already replaced, and then by those that were listed late.
         """
-        end, by_version = notice.ts, defaultdict[str | None, list[Stay]](list)
+        end = notice.ts
+        by_version: defaultdict[str | None, list[Stay]] = defaultdict(list)
         for stay in self._stays:
             by_version[stay.version].append(stay)
         size = sum(stay.since < end <= stay.left for stay in self._stays)
@@ -402,7 +409,8 @@ class Judge:
         begun = (one for one in self._stays if one.early and self._first_heard[one.slot, one.left] < end)
         caught_up = max((one.since for one in begun), default=-math.inf)
         for version, stays in by_version.items():
-            there, replaced, new, older = list[Stay](), list[Stay](), list[Stay](), list[Stay]()
+            lists: list[list[Stay]] = [[], [], [], []]
+            there, replaced, new, older = lists
             is_its = version in (None, first.version)
             for stay in stays:
                 is_older = not version and stay.left < math.inf and -math.inf < _last_heard(stay) < first.ts
@@ -468,7 +476,7 @@ class Judge:
         table: Table = self._seen.tables.by_condition[condition]
         series, traces, rule = stay.series[condition], stay.traces[condition], table.rule
         retractions = [one for one in self._ledger.retractions if series in one.series]
-        by_pod = defaultdict[int, list[tuple[Word, Trace]]](list)
+        by_pod: defaultdict[int, list[tuple[Word, Trace]]] = defaultdict(list)
         for trace in traces:
             keeps_state = stay.version is None and (stay.is_named or trace.pod > 0)
             word = word_of(trace, rule, start, end, keeps_state or not rule.is_reset_by_deploy, retractions)
