@@ -148,9 +148,15 @@ class Surroundings:
     def reads(self, series: Integers) -> NDArray[np.bool_]:
         if self._groups is None:
             return np.ones(len(series), np.bool_)
-        if self._is_read is None:
-            self._is_read = self._seen.world.series_read_by(self._groups)
-        return self._is_read[series]
+        return self.series_read_by(self._groups)[series]
+
+    def series_read_by(self, groups: Collection[str]) -> NDArray[np.bool_]:
+        """As the world says, and at once for this worker's own groups. The result must not be changed."""
+        world = self._seen.world
+        if groups == self._groups:
+            self._is_read = world.series_read_by(groups) if self._is_read is None else self._is_read
+            return self._is_read
+        return world.present if groups and set(groups) >= set(world.groups) else world.series_read_by(groups)
 
     def unheard(self, series: Integers, within_s: float) -> Integers:
         """Those of other workers, of which none has spoken so lately."""

@@ -87,7 +87,7 @@ class Fingerprints:
             self._layout, self._series, self._prints = layout, series, np.zeros(len(series), "<u4")
             self.beliefs.revised.update(seen.facts, seen.histories.by_series)
         self._retake()
-        return world.series_read_by(groups).take(series)
+        return self.beliefs.surroundings.series_read_by(groups).take(series)
 
     def view(self, prefix: int, groups: Collection[str]) -> View:
         held = self._held(groups)

@@ -81,7 +81,7 @@ def summarised(beliefs: Beliefs, groups: set[str]) -> Integers:
     world = beliefs.world
     signals = beliefs.surroundings.summaries.symptoms
     series = np.concatenate([np.zeros(0, np.int64), *(world.series[signal] for signal in signals)])
-    return series.compress(world.series_read_by(groups)[series])
+    return series.compress(beliefs.surroundings.series_read_by(groups)[series])
 
 
 def distance(beliefs: Beliefs, offers: list[Offer]) -> float:
