@@ -24,7 +24,7 @@ from galewatch.lab.bench import figures
 from galewatch.lab.bench.assignment import Share, processes_needed
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.scenarios import Scenario, make_plan
-from galewatch.lab.bench.usage import gauge, measure_processes
+from galewatch.lab.bench.usage import gauge, measure_processes, timer_delays
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.record import Batch, Patched, Record, Run, start_record
 
@@ -45,7 +45,7 @@ class Sink(asyncio.Protocol):
             self._head = b"" if found else head
             if not found:
                 return
-            self._left = int(_LENGTH.search(head)[1])
+            self._left = int(length[1]) if (length := _LENGTH.search(head)) else 0
         self._left -= len(data)
         if not self._left:
             self._left = None
@@ -71,11 +71,12 @@ async def send(workload, folder, options):
     async with load:
         print(f"{count} processes were ready after {time.time() - began:.1f} s.", flush=True)
         processes, start = [("", "load", psutil.Process(pid)) for pid in load.pids], time.time() + 1
-        _, usage = await asyncio.gather(
-            load.run(start), measure_processes(lambda: iter(processes), start, start + workload.duration_s)
+        end = start + workload.duration_s
+        _, usage, delays_s = await asyncio.gather(
+            load.run(start), measure_processes(lambda: iter(processes), start, end), timer_delays(start, end)
         )
     print(f"The record was written {time.time() - start - workload.end_s:.1f} s after the last event.")
-    return start, usage
+    return start, usage, figures.spread(delays_s)
 
 
 def main():
@@ -99,20 +100,24 @@ def main():
     keys = write_keys(folder) if options.tls else None
     url = f"{'https' if keys else 'http'}://127.0.0.1:{listener.getsockname()[1]}"
     (folder / "client.json").write_text(
-        json.dumps({"urls": {"sink": url}, "token": "t", "ca": keys and "keys/ca.pem"})
+        json.dumps(
+            {"urls": {f"n{n + 1}": url for n in range(ZONES)}, "token": "t", "ca": keys and "keys/ca.pem"}
+        )
     )
     for _ in range(options.sinks):
         multiprocessing.Process(target=serve, args=(listener, keys), daemon=True).start()
 
-    start, usage = uvloop.run(send(workload, folder, options))
+    start, usage, control = uvloop.run(send(workload, folder, options))
     record, end, peak = Record.load(folder), start + workload.duration_s, usage.peaks["load"]
     ingested = figures.ingestion(record.all(Batch), start, end)
     changes = figures.spread(figures.change_lateness(record.all(Patched), end))
-    for name, late in ("Batches", ingested.generator_lateness), ("Changes", changes), ("Acks", ingested.ack):
+    spreads = {"Batches": ingested.generator_lateness, "Changes": changes, "Acks": ingested.ack}
+    for name, late in (spreads | {"An idle process's timer": control}).items():
         print(f"{name}: {late.count:,}, late by {late.p50 * 1e3:.1f} ms at p50, {late.p99 * 1e3:.1f} at p99.")
     print(
         f"events_per_s={ingested.events_per_s:.0f} cores={usage.cpu_s['load'] / workload.duration_s:.2f} "
-        f"peak_cores={peak.cores:.2f} largest_mb={peak.rss_bytes / 1e6:.0f} "
+        f"peak_cores={peak.cores:.2f} waiting={peak.waiting_share:.2f} "
+        f"largest_mb={peak.rss_bytes / 1e6:.0f} "
         f"gauge_ms={gauge_s * 1000:.0f} load_average={usage.load_average:.0f}"
     )
 

@@ -80,9 +80,9 @@ def processes(figures: Figures) -> list[str]:
         kinds.sort(key=lambda kind: -kind[1])
     if harness := figures.harness:
         kinds += [(f"({role})", cpu_s, harness.peaks[role]) for role, cpu_s in harness.cpu_s.items()]
-    return ["process    count  cores  at peak  busiest thread  largest MB"] * bool(kinds) + [
+    return ["process    count  cores  at peak  busiest thread  waiting  largest MB"] * bool(kinds) + [
         f"{role:<10}{peak.processes:>6}{cpu_s / figures.plan.workload.duration_s:>7.2f}{peak.cores:>9.2f}"
-        f"{peak.thread_share:>16.2f}{peak.rss_bytes / 1e6:>12.0f}"
+        f"{peak.thread_share:>16.2f}{peak.waiting_share:>9.2f}{peak.rss_bytes / 1e6:>12.0f}"
         for role, cpu_s, peak in kinds
     ]
 

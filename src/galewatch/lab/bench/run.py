@@ -19,7 +19,15 @@ from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster, statuses
 from galewatch.lab.bench.scenarios import REASONER, Plan, inject_faults
 from galewatch.lab.bench.target_process import Served, TargetMode, follow_rollbacks, target_process
-from galewatch.lab.bench.usage import Usage, combined, disk_bytes, gauge, measure, measure_processes
+from galewatch.lab.bench.usage import (
+    Usage,
+    combined,
+    disk_bytes,
+    gauge,
+    measure,
+    measure_processes,
+    timer_delays,
+)
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.check.record import Run, start_record, write_seen
 from galewatch.lab.fleet.blame import Blame
@@ -33,7 +41,6 @@ FOLLOWED_MAX = 5
 """One process reads every decision from each of these machines. With more, it would be the lag."""
 CLOCK_ERROR_S = 0.05
 """How far apart the clocks of several load machines are taken to be."""
-PULSE_S = 0.02
 
 Say = Callable[[str], None]
 
@@ -217,16 +224,8 @@ async def _send(load: Load, start: float, target_url: str | None) -> None:
 async def _watch_harness(load: Load, target: Served | None, start: float, end: float) -> Harness:
     pids = {"load": load.pids, "target": [target.pid] if target else [], "watcher": [os.getpid()]}
     processes = [("", role, psutil.Process(pid)) for role, some in pids.items() for pid in some]
-
-    async def pulse() -> list[float]:
-        await asyncio.sleep(start - time.time())
-        delays_s = []
-        while (due := time.time() + PULSE_S) < end:
-            await asyncio.sleep(PULSE_S)
-            delays_s.append(round(max(0, time.time() - due), 4))
-        return delays_s
-
-    return Harness(*await asyncio.gather(measure_processes(lambda: iter(processes), start, end), pulse()))
+    measuring = measure_processes(lambda: iter(processes), start, end)
+    return Harness(*await asyncio.gather(measuring, timer_delays(start, end)))
 
 
 def _shard_receipt(record: Path, index: int) -> Path:

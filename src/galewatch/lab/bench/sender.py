@@ -14,6 +14,7 @@ import sys
 import time
 from pathlib import Path
 
+import aiohttp
 import msgspec
 import uvloop
 
@@ -29,6 +30,7 @@ from galewatch.lab.check.record import write_seen
 from galewatch.lab.fleet.churn import Change
 
 REQUEST_TIMEOUT_S = 5.0
+CONNECT_AHEAD_S, CONNECTIONS_EACH = 1.0, 3
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -76,6 +78,7 @@ async def send(job: Job, start: float) -> None:
             asyncio.timeout(start + job.give_up_s - time.time()),
             asyncio.TaskGroup() as tasks,
         ):
+            await _connect(session, [access.urls[name] for name in _preference(job, access.urls, 0)], start)
             for producer in _senders(job):
                 if job.columns and isinstance(producer, Flooder):
                     tasks.create_task(_send_columns(job, producer, start))
@@ -86,6 +89,20 @@ async def send(job: Job, start: float) -> None:
                     tasks.create_task(producer.run(courier, start))
     following.cancel()
     reacting.cancel()
+
+
+async def _connect(session: aiohttp.ClientSession, urls: list[str], start: float) -> None:
+    """Real producers have long been connected. Handshakes would make the first second's batches late."""
+
+    async def ask(url: str) -> None:
+        with contextlib.suppress(aiohttp.ClientError):
+            async with session.get(f"{url}/v1/head") as response:
+                await response.read()
+
+    await asyncio.sleep(start - CONNECT_AHEAD_S - time.time())
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(start - time.time()):
+            await asyncio.gather(*map(ask, urls * CONNECTIONS_EACH))
 
 
 def _senders(job: Job) -> list[Producer | Changer]:

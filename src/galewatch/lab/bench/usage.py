@@ -8,6 +8,7 @@ import time
 import timeit
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -15,6 +16,7 @@ import psutil
 from galewatch.lab.bench.local import LocalCluster
 
 SAMPLE_S = 0.5
+TIMER_S = 0.02
 BUSY_WINDOW_S = 10.0
 """As long as a storm."""
 ROLES = ("log", "gate", "replicas", "executor", "gateway")
@@ -36,6 +38,8 @@ class Peak(msgspec.Struct):
     """The share of a core that one thread used."""
     rss_bytes: int = 0
     """Of one process."""
+    waiting_share: float = 0.0
+    """The share of time in which one process's main thread had work, and no core."""
 
 
 class Usage(msgspec.Struct):
@@ -72,6 +76,7 @@ def combined(parts: Sequence[Usage]) -> Usage:
                 rest.cores + peak.cores,
                 max(rest.thread_share, peak.thread_share),
                 max(rest.rss_bytes, peak.rss_bytes),
+                max(rest.waiting_share, peak.waiting_share),
             )
     return whole
 
@@ -79,6 +84,16 @@ def combined(parts: Sequence[Usage]) -> Usage:
 def gauge() -> float:
     """How fast this host's cores are: up to 0.07 s on ordinary ones, and 0.03 s on fast ones."""
     return statistics.median(timeit.repeat("sum(i*i for i in range(10**6))", number=1, repeat=15))
+
+
+async def timer_delays(start: float, end: float) -> list[float]:
+    """How late a timer rings between two Unix times: the control for a claim that something else was late."""
+    await asyncio.sleep(start - time.time())
+    delays_s = []
+    while (due := time.time() + TIMER_S) < end:
+        await asyncio.sleep(TIMER_S)
+        delays_s.append(round(max(0, time.time() - due), 4))
+    return delays_s
 
 
 class _Rate:
@@ -105,8 +120,8 @@ class _Meter:
         self.usage = Usage()
         self._processes = processes
         self._spent: dict[psutil.Process, float] = {}
-        self._rates: dict[int | str, _Rate] = defaultdict(lambda: _Rate(window_s))
-        """By thread, and by role."""
+        self._rates: dict[int | str | psutil.Process, _Rate] = defaultdict(lambda: _Rate(window_s))
+        """CPU time by thread and by role, and waiting by process."""
         self._is_first = True
         """The first sample counts no CPU time, since start-up is not part of the run."""
 
@@ -132,10 +147,18 @@ class _Meter:
         self.usage.cpu_s[role] = self.usage.cpu_s.get(role, 0) + since_last
         self._spent[process] = total
         peak.rss_bytes = max(peak.rss_bytes, rss)
+        peak.waiting_share = max(peak.waiting_share, self._rates[process].read(_waited_s(process)))
         for thread in threads:
             share = self._rates[thread.id].read(thread.user_time + thread.system_time)
             peak.thread_share = max(peak.thread_share, share)
         return rss
+
+
+def _waited_s(process: psutil.Process) -> float:
+    """Only Linux tells."""
+    with contextlib.suppress(OSError):
+        return int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1]) / 1e9
+    return 0.0
 
 
 async def measure_processes(processes: Processes, start: float, end: float) -> Usage:

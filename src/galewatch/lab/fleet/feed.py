@@ -64,6 +64,7 @@ _ONCE = 1e12
 """The period of a mark, which is rendered as a series that sends one sample."""
 MAKE_BEATS_MIN = 0.3
 """Making a few events costs nearly as much as making thousands. A rollback is known further ahead."""
+_GOLDEN_RATIO = 0.618
 
 Taken = tuple[Ints, Ints, Floats]
 """The row, ending and beat of each event."""
@@ -129,6 +130,8 @@ class Feed:
         self._end_beat = np.where(np.isinf(ends_s), math.inf, pace.beats(ends_s))
         self._next_beat = np.where(self._is_dormant, math.inf, self._phase + self._sent * self._period)
         self._made_beat = 0.0
+        self._make_beats = MAKE_BEATS_MIN * (seed * _GOLDEN_RATIO % 1)
+        """The first step is shorter, so that a process's feeds do not all make events in the same tick."""
         self._made: Taken = np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0)
         """The events before that beat which have not been taken."""
         owners = [stint.owner if stint.subject == script.fleet.names[stint.owner] else -1 for stint in stints]
@@ -173,7 +176,8 @@ class Feed:
         """The events before that beat which were not yet taken."""
         rows, endings, beats = self._made
         if until_beat > self._made_beat:
-            more = self._make(max(until_beat, self._made_beat + MAKE_BEATS_MIN))
+            more = self._make(max(until_beat, self._made_beat + self._make_beats))
+            self._make_beats = MAKE_BEATS_MIN
             rows, endings = np.concatenate([rows, more[0]]), np.concatenate([endings, more[1]])
             beats = np.concatenate([beats, more[2]])
         count = beats.searchsorted(until_beat)
