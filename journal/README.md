@@ -90,6 +90,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. In 0.1.0, 100 machines were twice as slow as 25 |
 | [Real partitions](real-partitions.md) | Tell an undo's level when it changes, and forget it | 1, 2 and 64 partitions decide the same; 60,000 new hosts cost 0.9 s, not minutes | Production still runs one, and a storm's profile is flat |
 | [Rounds in the gate](rounds-in-the-gate.md) | Decide only where a tick or an order ends a round | A few points a second at which shards can meet the arbiter | One more epoch before a bad entry is set aside |
+| [Rivals to free shards](rivals-to-free-shards.md) | Shards run ahead of one arbiter | No round waits for its slowest shard | One arbiter is the next limit |
 | [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
 
 ## In and out
@@ -108,6 +109,8 @@ services, and the *reference world* is that fleet under the default policy.
 | [Trying a policy](policy-replay.md) | Replay both policies through the real gate and replicas | 348 days of a fault trace in 4 to 8 CPU-seconds | Twice the time of one replay, and blind to facts from before the window |
 | [The console](console.md) | Build elements under Trusted Types, and poll | A sender's text can only become a text node | Half a second slower than a stream |
 | [What the console may claim](what-the-console-claims.md) | Lift only the order that was shown, and paint green only what is done | A dialog cannot lift a newer stop | 15 small calls a poll |
+| [A runner for commands](a-runner-for-commands.md) | A separate webhook server, which syncs an attempt before it starts the command | Nobody has to write a correct webhook | An attempt whose runner was killed is `unknown` |
+| [An actuator for each kind](an-actuator-for-each-kind.md) | Name actuators in the settings, and let a kind name one | Scripts beside Kubernetes | A kind is in shadow while its actuator is unset |
 
 ## Knowing that it works
 
@@ -164,6 +167,7 @@ Redesigns and checks that came of them:
 - [Holes in a service's history](holes-in-a-history.md)
 - [Labels that disagree about the subject](labels-that-disagree.md)
 - [A moved exporter, or a second one](second-exporters.md)
+- [Model-run testers of effects and orders](testers-of-effects-and-orders.md), and [of evidence](testers-of-evidence.md)
 - [Checking the rules that 0.8.0 changes](checking-the-rules-of-0-8-0.md)
 - [A verdict on each failure that 0.6.0 admitted](admitted-failures.md)
 
@@ -543,6 +547,7 @@ Redesigns and checks that came of them:
 | [535](bug-535-restart-ships-a-bad-image.md) | a bad image that was shipped by `rollout restart` brought no decision and no page |
 | [536](bug-536-fs-group.md) | Kubernetes's `fsGroup` put intact disks in doubt |
 | [537](bug-537-remote-write-2.md) | remote write 2.0 was refused, and nobody was told |
+| [538](bug-538-pages-share-one-incident.md) | with Alertmanager's usual grouping, all pages share one PagerDuty incident |
 | [539](bug-539-busy-api-server-is-listed-again.md) | discovery answered a 429 by listing all pods again |
 | [540](bug-540-ollama-ignores-the-token-limit.md) | `output_tokens_max` did nothing on Ollama |
 | [540](bug-540-slow-bodies-and-exponents.md) | a slow body got 408, and OTLP's times with an exponent got 400 |
@@ -550,9 +555,23 @@ Redesigns and checks that came of them:
 | [620](bug-620-gate-and-checker-disagree.md) | the gate and the checker read some random histories differently |
 | [621](bug-621-deploy-ends-a-veto.md) | a deploy's reset ends the veto of an action that is no rollback |
 | [623](bug-623-a-new-hosts-healthy-sample-is-not-noticed.md) | a new host's first healthy sample did not hold a rollback back |
+| [630](bug-630-garbled-202.md) | a 202 with a garbled body got further attempts |
+| [631](bug-631-409-for-a-second-copy.md) | an action that ran was said not to have, if a proxy sent its call twice |
+| [632](bug-632-snapshots-from-before-an-upgrade.md) | snapshots from before an upgrade repeated an action |
+| [633](bug-633-late-orders-after-a-recovery.md) | some orders from a lost history still passed |
+| [634](bug-634-going-back-doubts-disks.md) | going back from an unfinished upgrade put the disks in doubt |
+| [635](bug-635-accept-across-an-upgrade.md) | after an upgrade, `inventory accept` removed more than was paged |
+| [636](bug-636-accept-applies-twice.md) | a late copy of `inventory accept` took effect a second time |
+| [637](bug-637-removed-worker-takes-requests.md) | a removed worker with no successor still takes requests |
+| [638](bug-638-empty-object-as-a-decision.md) | the client returns a proxy's `{}` as an action's decision |
 | [645](bug-645-ha-pair-taken-for-two-exporters.md) | behind an HA pair, a repaired host whose exporter had moved stayed drained |
 | [646](bug-646-ha-pair-breaks-its-own-runs.md) | an HA pair's servers broke each other's runs for ever |
 | [647](bug-647-idle-device-resumes.md) | a GPU that failed soon after its job began was never undrained |
 | [648](bug-648-old-policy-cannot-be-edited.md) | an upgraded cluster could not edit a policy that named a signal `*_total` |
 | [649](bug-649-collector-scrapes-its-own-host-by-name.md) | a Collector that scraped its own host by its full name blamed nobody |
 | [650](bug-650-pools-were-too-wide.md) | pools took more from the `keep` rule than storage daemons need |
+| [651](bug-651-policy-test-pages-for-its-own-end.md) | `policy test` paged a reporting host as silent |
+| [652](bug-652-stamped-host-beside-a-bare-instance.md) | a scraper's `host` label took the blame for a target whose `instance` had no port |
+| [653](bug-653-veto-outlasts-a-recovery.md) | a veto outlasted a recovery while another condition on the same signal fired |
+| [654](bug-654-short-lived-series-show-no-touch.md) | a resolved look-alike never ends on a host whose series are all short-lived (open) |
+| [680](bug-680-password-that-cannot-be-sent.md) | a webhook's password outside Latin-1 is accepted, and cannot be sent |

@@ -40,10 +40,14 @@ def check_the_past(cluster, told):
         assert includes(now := cluster.json("GET", f"/v1/{route}"), told[route]), (now, told[route])
 
 
-def check_what_stands(cluster, told):
+def check_what_stands(cluster, told, is_recovered=False):
+    """A recovery raises each hold's prefix, so that no order from before it lifts one."""
     seen, was = cluster.json("GET", "/v1/overview"), told["overview"]
     holds = [hold for hold in seen["controls"]["holds"] if hold["target"] != "s44"]
-    assert includes(holds, told["controls"]["holds"]), holds
+    held = told["controls"]["holds"]
+    if is_recovered:
+        held = [{name: value for name, value in hold.items() if name != "prefix"} for hold in held]
+    assert includes(holds, held), holds
     assert includes(seen["controls"]["modes"], told["controls"]["modes"])
     assert {one["target"] for one in was["in_force"]} <= {one["target"] for one in seen["in_force"]}
     pages = " ".join(page["summary"] for page in seen["pages"])

@@ -39,7 +39,7 @@ def test_its_backup_is_recovered(tmp_path):
         with later_target(told, target_port(folder)) as target, started(folder) as cluster:
             assert is_stopped(cluster) and cluster.status()["generation"] == load_cluster(folder).generation
             checks.check_the_past(cluster, told)
-            checks.check_what_stands(cluster, told)
+            checks.check_what_stands(cluster, told, is_recovered=True)
             assert {cluster.ask("GET", "/v1/head", token=one)[0] for one in told["secrets"].values()} == {401}
             succeeds("resume", "-c", folder)
             checks.check_that_it_goes_on(cluster, told, target)

@@ -1,6 +1,8 @@
 """llama.cpp and Ollama take our questions, and their answers are votes. They need not be right."""
 
 import asyncio
+import itertools
+from functools import partial
 
 import pytest
 
@@ -36,9 +38,16 @@ def test_real_servers(urls, tmp_path):
         assert 200 < tokens["input"] < 600 and 0 < tokens["output"] < 500
     assert "401: check its key" in str(ask(2, [urls["llama.cpp"], "wrong"], servers.NAME)[0])
     assert "404" in str(ask(3, [urls["ollama"]], "no-such-model")[0])
-    for number, url in enumerate(urls.values(), 4):
-        said, tokens = ask(number, [url], servers.NAME, output_tokens_max=16)
-        assert "cut short" in str(said) and tokens["output"] <= 16, url
+    numbers = itertools.count(4)
+
+    def is_cut_short(url):
+        """The model sometimes ends by itself within the limit."""
+        said, tokens = ask(next(numbers), [url], servers.NAME, output_tokens_max=16)
+        assert tokens["output"] <= 16, url
+        return "cut short" in str(said)
+
+    for url in urls.values():
+        eventually(partial(is_cut_short, url), f"{url} to reach the limit")
 
     zones = [word for url in (with_key(urls["llama.cpp"]), urls["ollama"]) for word in ("--reasoner", url)]
     with running_cluster(tmp_path, extra=[*zones, "--reasoner-model", servers.NAME]) as cluster:

@@ -128,11 +128,12 @@ def test_an_action_still_waits_for_its_approval_and_can_then_be_claimed(folder):
     claim = Claim(waiting.id, 1, "executor", 0, actuator="http://target")
     for record in claim, Approve(waiting.id, True), claim:
         log.append(Kind.RECORD, pack_record(record))
+    log.append(Kind.TICK, b"")
     states = []
     for entry in log.all[log.last_old.index :]:
         gate.apply([entry])
         states.append(gate.arbiter.targets.live[waiting.id].state)
-    assert (waiting.target, states) == ("s44", ["pending", "pending", "pending", "claimed"])
+    assert (waiting.target, states) == ("s44", ["pending"] * 4 + ["claimed"])
 
 
 def test_an_entry_that_killed_the_old_gate_starts_the_cluster_stopped(folder, tmp_path, monkeypatch):

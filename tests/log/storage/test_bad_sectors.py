@@ -41,7 +41,7 @@ def test_a_member_with_an_unreadable_file_is_repaired_by_its_peers(tmp_path, mon
     async def scene():
         async with Processes(tmp_path, segment_entries=200) as cluster:
             producer = Producer(cluster.client("n5"), "p")
-            await producer.send(230)
+            await producer.send(115)  # Each is followed by a tick.
 
             async def has_begun_its_second_file():  # A majority may have answered without it.
                 return any(cluster.data("n5").glob("*201.open"))
