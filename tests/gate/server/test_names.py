@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 import random
 import shutil
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from galewatch.bell import Bell
 from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer import names
 from galewatch.gate.dealer.names import RecentNames
+from galewatch.gate.server.queries import Queries
 from galewatch.gateway.backend.names import Names
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Latest
@@ -139,6 +142,79 @@ def test_a_copy_starts_afresh_in_a_new_generation_of_the_log_or_epoch_of_the_mar
     gates.recent = RecentNames(rig.gate, epoch=1)
     asyncio.run(copy.keep_up_with(replace(gates.head(), latest=Latest(generation=7))))
     assert [(bool(told.whole), told.aliases.is_whole) for told in gates.told] == [(True, True)] * 3
+
+
+def queries_of(rig, monkeypatch):
+    """A gate's answers, with marks that confirm everything at once."""
+    confirmer = SimpleNamespace(epoch=0, confirmed=10**9, released=10**9)
+    follower = SimpleNamespace(
+        fold=SimpleNamespace(gate=rig.gate, confirmer=confirmer), bell=Bell(), sound=True
+    )
+    queries, apply = Queries("n1", follower, None), rig.gate.apply
+    monkeypatch.setattr(rig.gate, "apply", lambda *given: follower.on_output(out := apply(*given)) or out)
+    return queries
+
+
+async def first_news(queries):
+    encoded = await queries.answer(api.NEWS, api.NewsWanted(api.Cursor(), 0, 0))
+    return msgspec.msgpack.decode(encoded, type=api.News).names
+
+
+def test_a_gate_answers_others_while_it_lists_a_large_fleet_and_lists_it_once_for_all(rig, monkeypatch):
+    assert not rig.patch(hosts=hosts("many", count := 20_000)).error
+    queries, topology = queries_of(rig, monkeypatch), type(rig.gate.world.topology)
+    listed_in_turn, host_aliases = [0], topology.host_aliases
+
+    def counted(*given):
+        listed_in_turn[-1] += 1
+        return host_aliases(*given)
+
+    async def scene():
+        asked = asyncio.gather(*(first_news(queries) for _ in range(5)))
+        while not asked.done():
+            listed_in_turn.append(0)
+            await asyncio.sleep(0)
+        return asked.result()
+
+    monkeypatch.setattr(topology, "host_aliases", counted)
+    assert all(len(told.aliases.hosts) > count for told in asyncio.run(scene()))
+    assert max(listed_in_turn) < count / 2
+    assert sum(listed_in_turn) < 2 * count
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_listing_that_patches_interrupt_is_that_of_its_last_moment(rig, monkeypatch, seed):
+    monkeypatch.setattr(names, "NAMES_PER_STEP", 10)
+    rng, queries, listing = random.Random(seed), queries_of(rig, monkeypatch), {"group": "g0", "tenant": "t0"}
+
+    def change_something():
+        host, service, aliases = f"x{rng.randrange(8)}", rng.choice("abcd"), [f"10.0.0.{rng.randrange(6)}"]
+        pod = {"id": f"pod{rng.randrange(4)}", "host": rng.choice(["h1", host]), "aliases": aliases}
+        patches = [
+            {"hosts": [{"id": host, "rack": "new", "aliases": aliases}]},
+            {"services": [{"id": service, "instances": [pod], "version": "v1", **listing}]},
+            {"updates": [{"service": service, "instances": [pod]}]},
+            {"updates": [{"service": service, "remove": [pod["id"]]}]},
+            {"remove": rng.choice([{"hosts": [host]}, {"services": [service]}])},
+        ]
+        return not rig.patch(**rng.choice(patches)).error
+
+    async def ask():
+        told = await first_news(queries)
+        assert told.cursor.aliases == rig.gate.clock.index
+        assert told.aliases == copy_of(RecentNames(rig.gate, 0).after(api.Cursor(), 0)[0].aliases)
+
+    async def scene():
+        for _ in range(30):
+            change_something()
+        asked, changes = asyncio.gather(ask(), ask(), ask()), 0
+        while not asked.done():
+            changes += change_something()
+            await asyncio.sleep(0)
+        await asked
+        return changes
+
+    assert asyncio.run(scene()) > 3
 
 
 async def catalog_at(gates, index):

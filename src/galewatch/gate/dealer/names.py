@@ -5,7 +5,9 @@ Aliases are told as soon as they are folded. Numbers are told only once marks co
 was set aside would take them back, and frames that used them would then mean other series.
 """
 
+import contextlib
 from collections import deque
+from collections.abc import Collection, Iterator
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -15,10 +17,13 @@ from galewatch.gate import api
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
 from galewatch.policy.schema import Target
+from galewatch.policy.topology import Topology
 from galewatch.policy.world import Edit
 
 CHANGES_KEPT = 100_000
 """Of subjects. A gateway that is further behind gets everything afresh."""
+NAMES_PER_STEP = 5000
+"""Listing so many takes the gate about 10 ms."""
 
 
 class _Revision(NamedTuple):
@@ -37,6 +42,59 @@ class _Revision(NamedTuple):
         return 1 + len(self.subjects) + len(self.renamed) + slots
 
 
+class Listing:
+    """Every alias, gathered a step at a time while the gate goes on folding.
+
+    Listing a large fleet at once would silence the gate for seconds, and its callers would take it for dead.
+    Subjects that change meanwhile are listed again at the end, so the result is that of a single moment.
+    """
+
+    def __init__(self, gate: Gate) -> None:
+        self._gate, self._aliases = gate, api.Aliases(True, {}, {}, {}, [])
+        topology = gate.world.topology
+        self._unlisted: dict[Target, Iterator[str]] = {
+            "host": iter(list(topology.targets["host"])),
+            "service": iter(list(topology)),
+        }
+        self._changed: dict[tuple[Target, str], None] = {}
+
+    def step(self) -> bool:
+        """Lists some more. Returns False once every subject has had its turn."""
+        topology, room = self._gate.world.topology, NAMES_PER_STEP
+        for of, names in self._unlisted.items():
+            for name in names:
+                if (room := room - 1 - len(_tell(self._aliases, topology, of, name) or ())) <= 0:
+                    return True
+        return False
+
+    def note(self, revision: _Revision) -> None:
+        self._changed.update(dict.fromkeys(revision.subjects))
+        self._changed.update((("service", service), None) for service, _ in revision.renamed)
+
+    def finish(self) -> api.Aliases:
+        """The aliases as they are now. A later call changes them in place."""
+        while self.step():
+            pass
+        aliases, topology = self._aliases, self._gate.world.topology
+        for of, name in self._changed:
+            if of == "host" and _tell(aliases, topology, of, name) is None:
+                del aliases.hosts[name]
+            elif of == "service" and _tell(aliases, topology, of, name) is None:
+                del aliases.services[name], aliases.instances[name]
+        self._changed.clear()
+        return aliases
+
+
+def _tell(aliases: api.Aliases, topology: Topology, of: Target, name: str) -> Collection[str] | None:
+    """Adds one subject's present names, and returns them. None means that it is not in the inventory."""
+    if of == "host":
+        aliases.hosts[name] = topology.host_aliases(name)
+        return aliases.hosts[name]
+    aliases.services[name] = topology.service_aliases(name)
+    aliases.instances[name] = topology.instance_aliases(name)
+    return aliases.services[name]
+
+
 class RecentNames:
     def __init__(self, gate: Gate, epoch: int) -> None:
         """`epoch` is that of the marks. What was told in an earlier one may have been set aside."""
@@ -46,6 +104,8 @@ class RecentNames:
         self._since, self._weight = gate.clock.index, 0
         self.changed_index = gate.clock.index
         """There has been no revision after this entry."""
+        self._listing: Listing | None = None
+        self._listers = 0
 
     def publish(self, output: Output) -> None:
         for (index, version, touched), edit in zip(output.revisions, _edits_of(output), strict=True):
@@ -60,9 +120,26 @@ class RecentNames:
                     subjects += [(of, item.id) for item in items]
             self._revisions.append(revision := _Revision(index, edit.time, numbering, subjects, renamed))
             self.changed_index, self._weight = index, self._weight + revision.weight
+            if self._listing:
+                self._listing.note(revision)
         while self._weight > CHANGES_KEPT:
             dropped = self._revisions.popleft()
             self._since, self._weight = dropped.log_index, self._weight - dropped.weight
+
+    def needs_listing(self, cursor: api.Cursor) -> bool:
+        """Whether a gateway with this cursor must be told every alias."""
+        return cursor.epoch != self._epoch or cursor.aliases < self._since
+
+    @contextlib.contextmanager
+    def listing(self) -> Iterator[Listing]:
+        """Within the block, `after` uses what this has listed. Callers that overlap share one."""
+        self._listing, self._listers = self._listing or Listing(self._gate), self._listers + 1
+        try:
+            yield self._listing
+        finally:
+            self._listers -= 1
+            if not self._listers:
+                self._listing = None
 
     def after(self, cursor: api.Cursor, confirmed: int) -> tuple[api.Names, int]:
         """Numbers go as far as `confirmed` where they can. Also returns the index that must be, first."""
@@ -89,21 +166,16 @@ class RecentNames:
         return list(takewhile(lambda revision: revision.log_index > index, reversed(self._revisions)))[::-1]
 
     def _aliases(self, revisions: list[_Revision] | None) -> api.Aliases:
-        topology = self._gate.world.topology
         if revisions is None:
-            hosts, services = list(topology.targets["host"]), list(topology)
-        else:
-            subjects = dict.fromkeys(subject for revision in revisions for subject in revision.subjects)
-            hosts = [name for of, name in subjects if of == "host"]
-            services = [name for of, name in subjects if of == "service"]
-        told_whole, renamed = set(services), dict.fromkeys(one for r in revisions or () for one in r.renamed)
-        return api.Aliases(
-            revisions is None,
-            {host: topology.host_aliases(host) for host in hosts},
-            {service: topology.service_aliases(service) for service in services},
-            {service: topology.instance_aliases(service) for service in services},
-            [(*one, *topology.instance_called(*one)) for one in renamed if one[0] not in told_whole],
-        )
+            return (self._listing or Listing(self._gate)).finish()
+        topology, aliases = self._gate.world.topology, api.Aliases(False, {}, {}, {}, [])
+        for of, name in dict.fromkeys(subject for revision in revisions for subject in revision.subjects):
+            if of != "tenant":
+                _tell(aliases, topology, of, name)
+        for service, name in dict.fromkeys(one for revision in revisions for one in revision.renamed):
+            if service not in aliases.services:
+                aliases.renamed.append((service, name, *topology.instance_called(service, name)))
+        return aliases
 
 
 def _edits_of(output: Output) -> list[Edit]:

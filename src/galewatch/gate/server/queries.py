@@ -24,6 +24,9 @@ from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.wire.rpc import Method
 
+BETWEEN_WHOLE_ANSWERS_S = 0.01
+"""Encoding all of a fleet's names blocks the gate. Probes are answered in this pause between two of those."""
+
 
 class Queries:
     def __init__(self, name: str, follower: Follower, reader: Reader) -> None:
@@ -31,6 +34,7 @@ class Queries:
         self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
         self._dispatcher = Dispatcher(self._gate)
         self._names = RecentNames(self._gate, self._fold.confirmer.epoch)
+        self._listing_turn = asyncio.Lock()
         self._ordered_index = self._gate.clock.index
         follower.on_output = self._publish
 
@@ -172,18 +176,30 @@ class Queries:
         return self._gate.memory.answers.get(lookup.number)
 
     async def _news(self, wanted: api.NewsWanted) -> msgspec.Raw:
+        await self._reach(max(wanted.index, wanted.cursor.aliases))
+        if self._names.needs_listing(wanted.cursor):
+            with self._names.listing() as listing:
+                async with self._listing_turn:
+                    while listing.step():
+                        await asyncio.sleep(0)
+                    await asyncio.sleep(BETWEEN_WHOLE_ANSWERS_S)
+                    encoded, must_be_confirmed, must_be_released = self._present_news(wanted)
+        else:
+            encoded, must_be_confirmed, must_be_released = self._present_news(wanted)
+        self._ask_for_marks(self._names.changed_index)  # So that the next answer has those numbers.
+        await self._confirmed(must_be_confirmed)
+        await self._released(must_be_released)
+        return encoded
+
+    def _present_news(self, wanted: api.NewsWanted) -> tuple[msgspec.Raw, int, int]:
+        """Also returns the indexes that must be confirmed and released before it may leave."""
         cursor, confirmer = wanted.cursor, self._fold.confirmer
-        await self._reach(max(wanted.index, cursor.aliases))
         names, must_be_confirmed = self._names.after(cursor, max(confirmer.confirmed, wanted.numbers))
         names = replace(names, cursor=replace(names.cursor, settings=self._gate.clock.index))
         ordered = self._ordered_index
         has_settings = cursor.epoch == confirmer.epoch and cursor.settings >= ordered
         news = api.News(names, None if has_settings else self._present_settings())
-        encoded = msgspec.Raw(msgspec.msgpack.encode(news))
-        self._ask_for_marks(self._names.changed_index)  # So that the next answer has those numbers.
-        await self._confirmed(must_be_confirmed)
-        await self._released(0 if has_settings else ordered)
-        return encoded
+        return msgspec.Raw(msgspec.msgpack.encode(news)), must_be_confirmed, 0 if has_settings else ordered
 
     async def _closed_catalog(self, version: int) -> bytes | None:
         """Any version that a frame can name has been confirmed, and later entries only add names to it."""
