@@ -7,7 +7,7 @@ the like. With its changes in the log, a later release can rebuild it without kn
 A row is addressed as in a checkpoint: by the dotted path of a struct or a dictionary, and a key in that.
 
 Invariant: a watched field is a dictionary or holds a frozen value, and a dictionary's values are frozen too.
-A change in place would go unseen.
+A change in place would go unseen. So would a dictionary that is replaced: use `refill`.
 """
 
 from collections.abc import Callable, Collection, Mapping, MutableMapping
@@ -106,6 +106,13 @@ class Table(dict[Any, Any], MutableMapping[Any, Any]):
     # A dictionary's own versions of these would bypass the three above.
     clear, popitem = MutableMapping.clear, MutableMapping.popitem
     setdefault, update = MutableMapping.setdefault, MutableMapping.update
+
+
+def refill(table: dict[Any, Any], rows: Mapping[Any, Any]) -> None:
+    """Gives a watched dictionary just these rows."""
+    if list(table.items()) != list(rows.items()):
+        table.clear()
+        table.update(rows)
 
 
 class Watch:

@@ -13,8 +13,10 @@ from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.lab.simulation import later_release
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested
+from galewatch.policy.parse import default_policy_text
 from galewatch.policy.slots import Slots
 from galewatch.policy.world import World
+from tests.gate.orders.test_named_actuators import naming
 
 
 def mark_of(entries):
@@ -129,3 +131,22 @@ def test_the_rows_of_any_change_give_the_same_table_in_the_same_order(change):
     msgspec.msgpack.decode(msgspec.msgpack.encode(watch.take()), type=Rows).apply_to(copy)
     assert msgspec.json.encode(copy["state"]) == msgspec.json.encode(state)
     assert watch.take() == Rows()
+
+
+def test_the_marks_carry_the_tables_that_an_order_gives_whole(rig):
+    def as_reopened():
+        ours, theirs = rig.gate.memory.controls, reopened(rig.entries)[0].memory.controls
+        assert (theirs.named_actuators, theirs.scrape_intervals_s) == (
+            ours.named_actuators,
+            ours.scrape_intervals_s,
+        )
+        return list(theirs.named_actuators), theirs.scrape_intervals_s
+
+    rig.configure(naming("rollback_deploy"))
+    rig.record(records.Setting("inventory", "http://prometheus"))
+    rig.record(records.Follow("n1", "session", "http://prometheus", None))
+    rig.record(records.SourceRead("session", scrape_intervals_s={"node": 15.0}))
+    assert as_reopened() == (["rollback_deploy"], {"node": 15.0})
+    rig.configure(default_policy_text())
+    rig.record(records.Setting("inventory", "http://another"))
+    assert as_reopened() == ([], {})

@@ -12,6 +12,7 @@ from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.rules import OTHER_CAUSE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.lasting import refill
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
@@ -61,7 +62,7 @@ class Orders:
                     self._memory.roster.end_sessions()  # A worker learns of it when it joins.
                 elif order.name == "inventory":
                     controls.follower, controls.source_notes = None, b""
-                    controls.scrape_intervals_s = {}
+                    controls.scrape_intervals_s.clear()
                     self._note_source_read()
             case records.Follow():
                 controls.follow(order)
@@ -69,7 +70,7 @@ class Orders:
                 if order.session != controls.following:
                     raise Refusal("stale", "its sender no longer follows the inventory's source")
                 controls.source_notes = order.notes
-                controls.scrape_intervals_s = order.scrape_intervals_s
+                refill(controls.scrape_intervals_s, order.scrape_intervals_s)
                 self._note_source_read()
             case records.Approve():
                 self._approve(order)
@@ -141,8 +142,8 @@ class Orders:
 
     def follow_actuators(self) -> None:
         """After a new policy. A kind that it gives another actuator may enter or leave shadow mode."""
-        old, new = self._controls.named_actuators, self._world.policy.named_actuators()
-        self._controls.named_actuators = new
+        old, new = dict(self._controls.named_actuators), self._world.policy.named_actuators()
+        refill(self._controls.named_actuators, new)
         if moved := {kind for kind in self._world.policy.actions if old.get(kind) != new.get(kind)}:
             self._follow_modes(moved)
 

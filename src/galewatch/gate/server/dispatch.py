@@ -73,7 +73,7 @@ class Dispatcher:
             paged_index=self._paged_index,
             zones=sorted({w.machine.zone for w in workers.values() if w.groups and w.is_heard(gate.clock)}),
             machines=len(workers),
-            named_actuators=gate.memory.controls.named_actuators,
+            named_actuators=dict(gate.memory.controls.named_actuators),
         )
 
     def pages(self, wanted: PagesWanted) -> Pages:
