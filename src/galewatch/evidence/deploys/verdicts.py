@@ -2,6 +2,7 @@
 
 An instance that has left counts like one that is still there, so it makes no difference whether a notice
 comes before its rollout or after. An instance whose last samples may still be on their way is in doubt.
+So is one that sent no sample, unless all those that did were well.
 """
 
 from __future__ import annotations
@@ -202,7 +203,6 @@ class Judge:
         start, end = (first.ts, first.position), (notice.ts, notice.position)
         lists: list[list[Proof]] = [[] for _ in range(7)]
         proofs, unsure, doubts, lasting, unheard, dropped, unwell = lists
-        bad: set[str] = set()
         calm_to = dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
         counts: defaultdict[tuple[str, str | None], int] = defaultdict(int)
         is_heard, may_be_heard, settles_at = False, False, -math.inf
@@ -229,8 +229,6 @@ class Judge:
                         proofs.append(proof)
                     elif word.standing is Standing.UNHEARD:
                         unheard.append(proof)
-                    if is_its and word.standing in _BAD and word.fired_ts >= start[0]:
-                        bad.add(name)
                     if keeps_version and word.fired_ts < start[0]:
                         is_old = True
                     elif is_its:
@@ -241,20 +239,16 @@ class Judge:
                 is_heard = any(_has_samples(trace, *period) for trace in stay.signs)
                 if (until := self._awaits_signs(stay, period[1][0])) > self._time:
                     may_be_heard, settles_at = True, max(settles_at, until)
-        all_bad = {name for name in bad if calm_to.get(name) == -math.inf and first.ts > -math.inf}
-        unheard = [one for one in unheard if one.condition in all_bad]
+        # Where errors come only as alerts, silence is how an instance says that it is well.
+        silent = [one for one in unheard if one.condition in calm_to]
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
         failing = tuple(failures(proofs, headcounts, self._shares)) if proofs else ()
+        doubtful = unsure + doubts, unsure + lasting + dropped, unsure + lasting
         seeming, doubted, lastingly_doubted, doubted_anyway = (
             tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
             if more
             else ()
-            for more in (
-                unsure,
-                unsure + doubts + unheard,
-                unsure + lasting + dropped + unheard,
-                unsure + lasting,
-            )
+            for more in (unsure, *(its + _suspects(silent, proofs + its, first.ts) for its in doubtful))
         )
         heard: bool | None = is_heard or not self.reported < first.ts
         may_be_older = first.sent_ts is None and first.version != UNKNOWN  # The inventory gives no date.
@@ -296,7 +290,7 @@ class Judge:
 
     def _speakers(self, first: Notice, notice: Notice) -> list[Stay]:
         """Each with the traces of only those conditions on which it speaks."""
-        cohort = list(self._cohort(first, notice))
+        cohort = _without_superseded(list(self._cohort(first, notice)), first.version, notice.ts)
         if len(self._shares) < 2:
             return self._speakers_among(cohort, self._stays, first, notice)
         found: dict[tuple[int, float, float], Stay] = {}
@@ -420,7 +414,7 @@ class Judge:
                     replaced += [stay] * (stay.left > first.ts - LATE_S * (version == first.version))
                 elif is_older:
                     older += [stay] * (stay.left >= end)
-                elif self._first_heard[stay.slot, stay.left] < end or stay.since + USUAL_SCRAPE_S < end:
+                elif self._had_spoken(stay, end) or stay.since + USUAL_SCRAPE_S < end:
                     there.append(stay)
                 elif stay.since < end + LATE_S * is_its:
                     new.append(stay)
@@ -436,14 +430,24 @@ class Judge:
                 wanted = max(len(there), min(wanted, last_size))
             yield from [*there, *replaced, *sorted(new, key=lambda stay: stay.since), *older][:wanted]
 
+    def _had_spoken(self, stay: Stay, end: float) -> bool:
+        """Samples from before it got its version or its name are those of an earlier stay, which has its own
+        place in the count."""
+        return max(self._first_heard[stay.slot, stay.left], self._own_from(stay)[0]) < end
+
+    def _own_from(self, stay: Stay) -> Moment:
+        if stay.version is None:
+            return _LONG_AGO
+        start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
+        return max(start, (stay.passed_at, 0))
+
     def _period(self, stay: Stay, start: Moment, end: Moment) -> tuple[Moment, Moment]:
         """In which its samples count. One with a listed version ran that whatever the notices say."""
         if stay.version is not None:
             was_listed_late = start[0] > -math.inf and stay.since + USUAL_SCRAPE_S > end[0]
             if was_listed_late and not self._first_heard[stay.slot, stay.left] < end[0]:
                 end = end[0] + LATE_S, 0  # Its earlier samples found no series.
-            start = (stay.since, 0) if stay.since > self._first_since[stay.slot] else _LONG_AGO
-            start = max(start, (stay.passed_at, 0))
+            start = self._own_from(stay)
         return start, min(end, (stay.left, 2**62))
 
     def _awaits_first_sample(self, stay: Stay, start: float, end: float) -> float:
@@ -499,6 +503,35 @@ class Judge:
             if is_overdue and (stay.is_lost or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
+
+
+def _suspects(silent: list[Proof], unwell: list[Proof], start: float) -> list[Proof]:
+    """Instances that sent no sample may have been failing, if another of their version was or may have been.
+    A pod that has fired since before `start` ran an older one."""
+    versions: defaultdict[str, set[str | None]] = defaultdict(set)
+    for one in unwell if silent else ():
+        if one.fired_ts >= start:
+            versions[one.condition].add(one.version)
+    return [
+        one
+        for one in silent
+        if (its := versions[one.condition]) and (one.version is None or its & {one.version, None})
+    ]
+
+
+def _without_superseded(cohort: list[Stay], version: str, end: float) -> list[Stay]:
+    """A service may change between listing versions and listing none, as when pods take the place of its
+    `hosts`. Those that never reported, and had left when the others came, are not further instances."""
+    came = {
+        its: max((one.since for one in cohort if one.version == its and one.since < end), default=-math.inf)
+        for its in (None, version)
+    }
+    superseded_by = {None: came[version], version: came[None]}
+    return [
+        one
+        for one in cohort
+        if one.left > superseded_by.get(one.version, -math.inf) or _last_heard(one) > -math.inf
+    ]
 
 
 def _where_they_agree(by_all: Verdict, by_newcomers: Verdict) -> Verdict:

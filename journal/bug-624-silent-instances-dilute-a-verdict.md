@@ -1,0 +1,19 @@
+# Bug 624: instances that never reported make a failing version look well
+
+**Found by** a model-run engineer, on seed 302 `instances` of `tests.check.rehearsed`. The gate rolled back to a version that had fired on two of three pods. 0.7.0 does the same.
+
+**Cause.** An instance with no sample counted as well, unless every other sample was bad and the version had a date. Three kinds of them reached the count:
+
+| silent | now |
+|---|---|
+| An instance that really ran the version | In doubt, if any other of that version fired or is in doubt. The version is unknown if that would decide |
+| An entry of `hosts` that pods had replaced before it reported | Not counted |
+| A pod that passed in place to the next version and back. Its old samples made it count twice (seed 302) | Counted once |
+
+**Options.** Leaving all silent instances out would call two failing, one well and two silent "failing", and go back past a version that may have been good.
+Doubting them always would page for one well instance and three silent, where nothing speaks against the version. A first try doubted them only beside an instance that had fired,
+and otherwise left them out. It was dropped on reading: a verdict could be "well" while bad samples were still on their way, and it needed a second count.
+
+**Test.** `tests/gate/deploys/test_silent_instances.py`.
+
+**Cost.** A version with a failing instance and enough silent ones now pages where it was gone back to.
