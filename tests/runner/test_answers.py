@@ -164,8 +164,8 @@ def test_it_serves_https_and_renews_its_certificate_at_sighup(unstarted):
     eventually(lambda: runner.execute() == 202, "the new certificate")
 
 
-def test_an_executor_gets_in_with_an_awkward_password_from_a_windows_file(unstarted):
-    password = "a:b@c/d %41+="
+@pytest.mark.parametrize("password", ["a:b@c/d %41+=", "blåbær", "пароль"])
+def test_an_executor_gets_in_with_an_awkward_password_from_a_windows_file(unstarted, password):
     (unstarted.folder / "password").write_bytes(f"\ufeff{password}\r\nanother line".encode())
     unstarted.start()
 

@@ -58,7 +58,6 @@ def test_a_bad_file_is_refused_with_the_place_and_the_cause(tmp_path, entry, sai
         (b"", "is empty"),
         (b"\nsesame", "is empty"),
         (b"sesame \n", "a space at one end"),
-        ("blåbær".encode(), "only ASCII"),
         ("sesame".encode("utf-16"), "not UTF-8"),
         ("sesame".encode("utf-16-le"), "cannot be seen"),
     ],

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from email.utils import mktime_tz, parsedate_tz
+from urllib.parse import unquote_to_bytes
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
@@ -64,8 +65,7 @@ class Answer:
             for part in (value, *_RUN.findall(value))
             if len(part) >= SECRET_CHARS_MIN
         }
-        for encoding in ("latin-1", "utf-8") if any(login) else ():
-            secrets.add(base64.b64encode(":".join(login).encode(encoding, "replace")).decode().rstrip("="))
+        secrets |= {header.removeprefix("Basic ").rstrip("=") for header in _login_of(url).values()}
         patterns = [
             re.escape(secret) if len(secret) >= SECRET_CHARS_MIN else rf"(?<!\w){re.escape(secret)}(?!\w)"
             for secret in sorted(secrets - {""}, key=len, reverse=True)
@@ -141,6 +141,17 @@ def parse_http_url(text: str, role: str) -> URL:
     return url
 
 
+def _login_of(url: URL) -> dict[str, str]:
+    """HTTP Basic, with the bytes that the URL spells: UTF-8 for any letter, as RFC 7617 has it.
+
+    aiohttp would send Latin-1, which has no way to write most letters.
+    """
+    if url.raw_user is None and url.raw_password is None:
+        return {}
+    login = unquote_to_bytes(f"{url.raw_user or ''}:{url.raw_password or ''}")
+    return {"Authorization": f"Basic {base64.b64encode(login).decode()}"}
+
+
 class Caller:
     """Makes each call on a new connection, follows no redirect and uses no proxy.
 
@@ -186,12 +197,13 @@ class Caller:
             headers = {"Host": url.with_user(None).raw_authority, **(headers or {})}
         if self._session is None:
             self._session = self._new_session()
+        headers = _login_of(url) | dict(headers or {})
         try:
             async with (
                 asyncio.timeout(self._total_s),  # aiohttp's own swallows a cancellation that comes with it.
                 self._session.request(
                     method,
-                    where,
+                    where.with_user(None),
                     json=None if permitted else body,
                     data=permitted,
                     headers=headers,
@@ -209,7 +221,7 @@ class Caller:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: {error.__cause__}") from error
         except aiohttp.ConnectionTimeoutError as error:
             raise NoAnswer(Outcome.UNSENT, f"cannot connect to {url.origin()}: timed out") from error
-        # A `ValueError` is a URL that cannot go on the wire, such as one with a password outside Latin-1.
+        # A `ValueError` is a URL that cannot go on the wire, such as one whose host is no valid name.
         except (aiohttp.ClientError, OSError, ValueError) as error:
             if permitted and permitted.refusal:
                 raise permitted.refusal from None

@@ -53,10 +53,6 @@ class Files:
         if password != password.strip() or not password.isprintable():
             cause = "the password has a space at one end, or a character that cannot be seen"
             raise InvalidInput(f"{self.password}: {cause}")
-        if not password.isascii():
-            raise InvalidInput(
-                f"{self.password}: use only ASCII. HTTP clients differ on how to send the rest"
-            )
         return password.encode()
 
     def read_certificate(self) -> ssl.SSLContext | None:
@@ -117,7 +113,7 @@ class _Server:
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if not hmac.compare_digest(_password_in(request), self._password):
-            challenge = {"WWW-Authenticate": 'Basic realm="galewatch runner"'}
+            challenge = {"WWW-Authenticate": 'Basic realm="galewatch runner", charset="UTF-8"'}
             return web.Response(status=HTTPStatus.UNAUTHORIZED, text="wrong password", headers=challenge)
         try:
             return await handler(request)
