@@ -1,10 +1,14 @@
 """An answer that a proxy has cut short or replaced is treated as one that was lost."""
 
+import re
+
 import pytest
 from aiohttp import web
 
 from galewatch.client import Producer
+from galewatch.client.answers import mark_of
 from galewatch.errors import Unavailable
+from galewatch.gateway.api.openapi import JSON, OPERATIONS
 from tests.client.test_client import Gateway, note, run
 
 UNDELIMITED = b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n"
@@ -13,7 +17,12 @@ DAMAGED = [
     UNDELIMITED,
     b"HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\n<html>",
     b'HTTP/1.1 409 X\r\nContent-Type: application/json\r\nConnection: close\r\n\r\n{"error": "ga',
+    UNDELIMITED + b"{}",
+    b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}",
+    b'HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n{"status":"ok"}',
+    UNDELIMITED + b"null",
 ]
+TRUE_ANSWER = {"position": 7, "outcome": "act", "attempt": 1}
 
 
 @pytest.fixture
@@ -23,7 +32,7 @@ def answers(monkeypatch):
 
     async def through_a_proxy(gateway, request):
         is_known = request.path in ("/v1/events", "/v1/decisions")
-        answer = await handle(gateway, request) if is_known else web.json_response({"position": 7})
+        answer = await handle(gateway, request) if is_known else web.json_response(TRUE_ANSWER)
         if script:
             request.transport.write(script.pop(0))
             request.transport.close()
@@ -33,7 +42,7 @@ def answers(monkeypatch):
     return script
 
 
-@pytest.mark.parametrize("damaged", [*DAMAGED, UNDELIMITED + b"{}"])
+@pytest.mark.parametrize("damaged", DAMAGED)
 def test_a_batch_is_stored_once(tmp_path, answers, damaged):
     async def scenario(gateway, client):
         answers.append(damaged)
@@ -65,3 +74,25 @@ def test_a_list_that_may_have_lost_lines_is_asked_for_again(tmp_path, answers, d
         assert await client.decisions() == gateway.decisions
 
     run(tmp_path, scenario)
+
+
+@pytest.mark.parametrize("damaged", DAMAGED)
+def test_an_action_and_its_state_are_asked_for_again(tmp_path, answers, damaged):
+    async def scenario(_, client):
+        answers.append(damaged)
+        assert await client.act("drain_host", "h1", prefix=1) == TRUE_ANSWER
+        answers.append(damaged)
+        assert await client.action("a-1") == TRUE_ANSWER
+
+    run(tmp_path, scenario)
+
+
+def test_every_route_that_answers_in_json_has_a_mark_that_its_answers_must_have():
+    set_by_others = "POST /v1/metrics", "POST /v1/logs", "POST /v1/alerts"
+    for route, operation in OPERATIONS.items():
+        if operation.gives and operation.gives.media == JSON and route not in set_by_others:
+            mark, shape = mark_of(*re.sub(r"{\w+}", "1", route).split()), operation.gives.shape
+            if hasattr(shape, "__struct_fields__"):
+                assert mark in shape.__struct_fields__, route
+            else:
+                assert mark and (mark is list) == (shape.__origin__ is list), route

@@ -14,7 +14,7 @@ from typer import Argument, Option
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
-from galewatch.client.answers import as_json
+from galewatch.client.answers import as_answer_to
 from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
@@ -161,9 +161,13 @@ def apply_inventory(
 
 
 def _get(cluster: Path, token: str | None, path: str) -> bytes:
+    def as_written(body: bytes, delimited: bool) -> bytes:
+        as_answer_to("GET", path)(body, delimited)
+        return body
+
     async def get() -> bytes:
         async with connect(cluster, token) as client:
-            return bytes(await client.request("GET", path, expect_s=10))
+            return bytes(await client.request("GET", path, expect_s=10, read=as_written))
 
     return asyncio.run(get())
 
@@ -208,7 +212,7 @@ def _apply(
                 body=text,
                 repeatable=True,
                 expect_s=30,
-                read=as_json(Any),
+                read=as_answer_to("PUT", f"/v1/{what}"),
                 generation=generation,
             )
 

@@ -1,5 +1,6 @@
 """Reads the body of a successful answer, which a proxy may have cut short or replaced."""
 
+import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -9,6 +10,40 @@ Reader = Callable[[bytes, bool], Any]
 """Is given a body, and whether HTTP marked its end. It raises `ValueError` unless the body is whole."""
 
 _decode_lines = msgspec.json.Decoder(dict[str, Any]).decode_lines
+
+_ID = "[^/]+"
+MARKS: dict[str, str | type] = {
+    "POST /v1/events": "first",
+    "POST /v1/series|GET /v1/(retractions|tokens|machines)": list,
+    "GET /v1/status": "head",
+    f"GET /v1/head|PATCH /v1/inventory|POST /v1/retractions|GET /v1/retractions/{_ID}": "position",
+    f"GET /v1/decisions/{_ID}/why": "decision",
+    "POST /v1/actions": "outcome",
+    f"GET /v1/actions/{_ID}|POST /v1/actions/{_ID}/(approve|cancel|resolve)": "attempt",
+    "GET /v1/overview": "decisions",
+    "GET /v1/controls": "holds",
+    "POST /v1/(stop|resume)": "stopped",
+    "POST /v1/(hold|release)": "held",
+    "POST /v1/mode": "mode",
+    "GET /v1/settings": "pager",
+    "POST /v1/settings": "author",
+    "POST /v1/tokens|GET /v1/credentials": "token",
+    "POST /v1/tokens/revoke": "revoked",
+    "GET /v1/policy": "text",
+    "PUT /v1/(policy|inventory)": "changed",
+    "GET /v1/inventory": "services",
+    f"POST /v1/inventory/accept|DELETE /v1/machines/{_ID}": "removed",
+    "POST /v1/machines": "holds_log",
+    f"POST /v1/machines/{_ID}/successor": "replaced",
+    "GET /v1/openapi.json": "paths",
+}
+"""By a pattern of routes: a field that each answer has, or that it is a list. That tells it from a proxy's
+own JSON, and lets an older or a newer cluster give other fields."""
+
+
+def mark_of(method: str, path: str) -> str | type | None:
+    route = f"{method.upper()} {path.partition('?')[0]}"
+    return next((mark for routes, mark in MARKS.items() if re.fullmatch(routes, route)), None)
 
 
 def is_delimited(headers: Mapping[str, str]) -> bool:
@@ -24,10 +59,23 @@ def whole(body: bytes, delimited: bool) -> bytes:
     return body
 
 
-def as_lines(body: bytes, delimited: bool) -> list[dict[str, Any]]:
-    return _decode_lines(whole(body, delimited))
+def as_lines(field: str) -> Reader:
+    """For JSON Lines, of which each has this field."""
+    return lambda body, delimited: [_with(field, line) for line in _decode_lines(whole(body, delimited))]
 
 
 def as_json(shape: Any) -> Reader:
     """An object or an array shows its own end."""
     return lambda body, _: msgspec.json.decode(body, type=shape)
+
+
+def as_answer_to(method: str, path: str) -> Reader:
+    if not isinstance(mark := mark_of(method, path), str):
+        return as_json(mark or Any)
+    return lambda body, _: _with(mark, msgspec.json.decode(body, type=dict[str, Any]))
+
+
+def _with(field: str, answer: dict[str, Any]) -> dict[str, Any]:
+    if field not in answer:
+        raise ValueError(f"it has no `{field}`, so a proxy may have replaced it")
+    return answer

@@ -16,7 +16,7 @@ import aiohttp
 import msgspec
 
 from galewatch.client.access import Access, AccessFiles
-from galewatch.client.answers import Reader, as_json, as_lines, is_delimited, whole
+from galewatch.client.answers import Reader, as_answer_to, as_json, as_lines, is_delimited, whole
 from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Unavailable
 
 Json = dict[str, Any]
@@ -129,7 +129,7 @@ class Client:
         """One machine's own view."""
         try:
             async with asyncio.timeout(self._patience_s + FOLLOW_WAIT_S):
-                status: Json = await self._try(machine, "GET", "/v1/status", as_json(Json))
+                status: Json = await self._get_from(machine, "/v1/status")
         except TimeoutError:
             raise Unavailable(f"{machine}: no answer") from None
         return status
@@ -138,20 +138,23 @@ class Client:
         """Whether that machine shows in time that it knows of every token granted or revoked so far."""
         try:
             async with asyncio.timeout(self._patience_s):
-                await self._try(machine, "GET", "/v1/tokens", as_json(object))
+                await self._get_from(machine, "/v1/tokens")
         except Rejected as error:
             return error.code == "unauthorized"  # It judges a token only once it has caught up.
         except (Unavailable, TimeoutError):
             return False
         return True
 
+    async def _get_from(self, machine: str, path: str) -> Any:
+        return await self._try(machine, "GET", path, as_answer_to("GET", path))
+
     async def log(self, start: int = 1, limit: int = 1000) -> list[Json]:
-        query = {"from": start, "limit": limit}
-        return list(await self.request("GET", "/v1/log", query=query, expect_s=limit / 1e5, read=as_lines))
+        query, read = {"from": start, "limit": limit}, as_lines("position")
+        return list(await self.request("GET", "/v1/log", query=query, expect_s=limit / 1e5, read=read))
 
     async def decisions(self, after: int = 0, limit: int = 1000, wait_s: float = 0) -> list[Json]:
-        query = {"after": after, "limit": limit, "wait": wait_s}
-        return list(await self.request("GET", "/v1/decisions", query=query, expect_s=wait_s, read=as_lines))
+        query, read = {"after": after, "limit": limit, "wait": wait_s}, as_lines("number")
+        return list(await self.request("GET", "/v1/decisions", query=query, expect_s=wait_s, read=read))
 
     async def follow(self, after: int | Json = 0) -> AsyncIterator[Json]:
         """Every later decision, once and in order. It waits out any outage, and logs that it does.
@@ -248,9 +251,9 @@ class Client:
         return numbers
 
     async def call(
-        self, method: str, path: str, json: object = None, *, shape: Any = Any, **options: Any
+        self, method: str, path: str, json: object = None, *, shape: Any = None, **options: Any
     ) -> Any:
-        """`request`, with JSON both ways. The answer is decoded as the type `shape`.
+        """`request`, with JSON both ways. The answer must be the route's own, or of the type `shape`.
 
         An order that lets the agent do more names the head and its generation, so that a late copy can
         neither lift a later order nor take effect after a recovery. With your own `prefix`, give its
@@ -262,7 +265,8 @@ class Client:
             options.setdefault("generation", head.get("generation"))
             json = order | {"prefix": head["position"]} if path in _NAME_THE_HEAD else json
         body = None if json is None else msgspec.json.encode(json)
-        return await self.request(method, path, body=body, read=as_json(shape), **options)
+        read = as_answer_to(method, path) if shape is None else as_json(shape)
+        return await self.request(method, path, body=body, read=read, **options)
 
     async def request(
         self,
