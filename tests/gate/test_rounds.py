@@ -82,6 +82,29 @@ def test_an_order_needs_no_tick_and_comes_after_the_claims_of_its_round(rig):
     assert (claimed.state, bool(claimed.abort), unclaimed.state) == ("claimed", True, "cancelled")
 
 
+@pytest.mark.parametrize("last_step", ["none", "claim", "void"])
+def test_half_a_round_before_a_recovery_cancels_no_action(rig, last_step):
+    """The lost half may have ended the look-alike, and the action may then have run."""
+    act = pending_drain(rig)
+    if last_step == "void":
+        rig.claim(act)
+    with rig.round(ends_with=records.NewGeneration(5, "it was recovered", [])):
+        if last_step == "claim":
+            rig.claim(act)
+        elif last_step == "void":
+            rig.result(act, "void")
+        rig.send("burn_in", 1, host="h5")
+    rig.wait(1)
+    assert (act.finished, act.off_limits, act.may_hide_attempts) == (None, True, True)
+
+
+def test_a_result_in_the_half_round_before_a_recovery_counts(rig):
+    rig.claim(act := pending_drain(rig))
+    with rig.round(ends_with=records.NewGeneration(5, "it was recovered", [])):
+        rig.result(act, "done")
+    assert act.state == "done"
+
+
 def test_each_patch_of_a_round_is_judged_alone_and_an_event_reads_the_ones_before_it(rig):
     with rig.round():
         answers = [

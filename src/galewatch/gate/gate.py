@@ -256,7 +256,10 @@ class Gate:
         if self.memory.stop_seen_at:
             self._date_the_stop()
         self._do_chores()
-        if record:
+        if isinstance(record, records.NewGeneration):
+            # The rest of this round may be lost, so the part that is left must not cancel an action that ran.
+            self._tell_arbiter(record)
+        elif record:
             if self._waiting:  # They came before this record, so it has no bearing on them.
                 self._rule_on_waiting()
             self._take(record)
