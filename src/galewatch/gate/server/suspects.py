@@ -41,7 +41,7 @@ class Suspects:
             self._file = os.open(data / "gate" / "folding", os.O_RDWR | os.O_CREAT, 0o600)
             note = os.pread(self._file, _NOTE.size, 0)
         first, last, self._deaths = _NOTE.unpack(note.ljust(_NOTE.size, b"\0"))
-        self.indexes = range(first, last + 1)
+        self.indexes = self._unfolded = range(first, last + 1)
 
     def is_fatal(self, index: int) -> bool:
         """Says so once, after which the entry gets another try."""
@@ -52,7 +52,8 @@ class Suspects:
 
     def note(self, unfolded: range) -> None:
         """These have been read, and are about to be unpacked and folded."""
-        if unfolded and unfolded.stop > self.indexes.stop:
+        if unfolded:
+            self._unfolded = unfolded
             self._write(unfolded, 0)
 
     @contextlib.contextmanager
@@ -63,8 +64,8 @@ class Suspects:
         try:
             yield
         finally:
-            if alone:
-                self._write(self.indexes, 0)
+            if alone:  # The process may yet die on any other entry that it has read.
+                self._write(self._unfolded, 0)
 
     def _write(self, indexes: range, deaths: int) -> None:
         if self._file is not None:
