@@ -87,7 +87,7 @@ def stages(options):
     """Each is a name, a unit, the floor and the cost."""
     busy = run(options, "ordinary", *STILL, share=4)
     still, usual = run(options, "ordinary", *STILL), run(options, "ordinary")
-    storm = run(options, "storm")
+    storm = run(options, "hard-storm")
     instant = run(options, "ordinary", "--reasoner-median", "0.001", "--reasoner-p99", "0.001")
     for name, one in ("All, with no noise or churn", still), ("All, with both", usual):
         yield (

@@ -21,21 +21,18 @@ import json
 import os
 import pickle
 import pstats
-import random
 import statistics
-import subprocess
 import sys
 import time
 import zlib
 from collections import Counter, deque
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.replay.race import Turns, run_in_turns
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
@@ -55,7 +52,7 @@ from galewatch.replica.reasoner import SeededReasoner
 from galewatch.replica.repair import exchange
 from galewatch.replica.voting.stances import Stances
 
-START, ROUND_S, TURN_S, BATCHES_PER_ROUND = 1_800_000_000.0, 0.025, 0.2, 5
+START, ROUND_S, BATCHES_PER_ROUND = 1_800_000_000.0, 0.025, 5
 PARTS = {"ordinary": (20, 30), "storm": (30, 40)}
 
 
@@ -186,7 +183,8 @@ class Player:
 
 def play(options):
     tape, decode = options.tape.open("rb"), msgspec.msgpack.Decoder(api.Update).decode
-    player, spent, profile, turn = Player(pickle.load(tape), options.share), Counter(), cProfile.Profile(), -1
+    player, spent, profile = Player(pickle.load(tape), options.share), Counter(), cProfile.Profile()
+    wait_for_turn = Turns()
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
     while tape.peek(1):
@@ -195,9 +193,8 @@ def play(options):
             encoded = msgspec.msgpack.encode(player.peers.deal(update))
         time_s = update.time - START
         part = next((name for name, (first, stop) in PARTS.items() if first <= time_s < stop), "rest")
-        if options.in_turns and turn != (turn := time_s // TURN_S):
-            print(flush=True)
-            input()
+        if options.in_turns:
+            wait_for_turn(time_s)
         if part == options.profile:
             profile.enable()
         began, player.untimed_s = time.thread_time(), 0.0
@@ -214,26 +211,11 @@ def play(options):
     print(json.dumps({**costs, **player.counts, "mb": resident_mb, "votes": votes}))
 
 
-def race_once(options, core):
-    command = ["taskset", "-c", core, sys.executable, __file__, "play", options.tape, "--in-turns"]
-    start = partial(subprocess.Popen, [*command, f"--share={options.share}"], stdin=-1, stdout=-1, text=True)
-    running = {
-        src: start(env=os.environ | {"PYTHONPATH": src, "PYTHONHASHSEED": "0"}) for src in options.sources
-    }
-    for process in running.values():
-        process.stdout.readline()
-    figures = {}
-    while waiting := [src for src in running if src not in figures]:
-        for src in random.sample(waiting, len(waiting)):
-            print(file=running[src].stdin, flush=True)
-            if (line := running[src].stdout.readline()) != "\n":
-                figures[src] = json.loads(line)
-    return figures
-
-
 def race(options):
-    with ThreadPoolExecutor() as pool:
-        runs = list(pool.map(partial(race_once, options), options.cores.split(",")))
+    command = [sys.executable, "-m", __spec__.name, "play", str(options.tape), f"--share={options.share}"]
+    sources, cores = [*map(Path, options.sources)], [*map(int, options.cores.split(","))]
+    raced = run_in_turns([*command, "--in-turns"], sources, cores)
+    runs = [dict(zip(options.sources, run, strict=True)) for run in raced]
     base = options.sources[0]
     for src in options.sources:
         line, its = [src], runs[0][src]

@@ -3,7 +3,7 @@
 In each run, one process for each checkout shares a core with the others, and they take turns at each 0.2 s of
 log. So whatever slows the host slows them alike, and their ratio holds although their times do not.
 
-A process waits for its turn by printing an empty line and reading one. Its last line is a `Result`, as JSON.
+A process waits for its turn by printing an empty line and reading one. Its last line is JSON.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from subprocess import PIPE, Popen
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 TURN_S = 0.2
 RUNS = 3
@@ -42,14 +42,19 @@ class Turns:
                 raise SystemExit("the race has ended")
 
 
-def race(command: list[str], sources: list[Path], cores: list[int] | None) -> None:
-    """The runs go side by side, each on its own core."""
+def run_in_turns(command: list[str], sources: list[Path], cores: list[int] | None) -> list[list[Any]]:
+    """Each process's last line, by run and source. The runs go side by side, each on its own core."""
     for source in sources:
         if not (source / "galewatch" / "__init__.py").exists():
             raise SystemExit(f"{source} is not a checkout's src folder")
     cores = cores or sorted(os.sched_getaffinity(0))[:RUNS]
     with ThreadPoolExecutor(len(cores)) as pool:
-        runs = list(pool.map(partial(_run, command, sources), cores))
+        return list(pool.map(partial(_run, command, sources), cores))
+
+
+def race(command: list[str], sources: list[Path], cores: list[int] | None) -> None:
+    """For a command whose last line is a `Result`."""
+    runs = [[Result(**said) for said in run] for run in run_in_turns(command, sources, cores)]
     for number, source in enumerate(sources):
         own, base = runs[0][number], runs[0][0]
         differing = [name for name, digest in own.digests.items() if digest != base.digests[name]]
@@ -63,8 +68,8 @@ def race(command: list[str], sources: list[Path], cores: list[int] | None) -> No
     print(f"load average {os.getloadavg()[0]:.0f}")
 
 
-def _run(command: list[str], sources: list[Path], core: int) -> list[Result]:
-    results: dict[int, Result] = {}
+def _run(command: list[str], sources: list[Path], core: int) -> list[Any]:
+    results: dict[int, Any] = {}
     with contextlib.ExitStack() as stack:
         processes = []
         for source in sources:
@@ -78,7 +83,7 @@ def _run(command: list[str], sources: list[Path], core: int) -> list[Result]:
             for number in random.sample(waiting, len(waiting)):
                 print(file=processes[number].stdin, flush=True)
                 if (line := _said(processes[number])) != "\n":
-                    results[number] = Result(**json.loads(line))
+                    results[number] = json.loads(line)
     return [results[number] for number in range(len(sources))]
 
 

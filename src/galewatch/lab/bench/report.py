@@ -76,7 +76,9 @@ def processes(figures: Figures) -> list[str]:
     """A line for each kind of process, under a heading. Short, so that the end of a log holds them all."""
     kinds: list[tuple[str, float, Peak]] = []
     if cost := figures.cost:
-        kinds += [(role, cpu_s, cost.peaks[role]) for role, cpu_s in cost.cpu_s_by_process.items()]
+        kinds += [
+            (role, cpu_s, cost.peaks.get(role, Peak())) for role, cpu_s in cost.cpu_s_by_process.items()
+        ]
         kinds.sort(key=lambda kind: -kind[1])
     if harness := figures.harness:
         kinds += [(f"({role})", cpu_s, harness.peaks[role]) for role, cpu_s in harness.cpu_s.items()]
