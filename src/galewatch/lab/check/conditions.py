@@ -7,14 +7,14 @@ all do.
 """
 
 import enum
-import heapq
 import math
 from bisect import bisect_left, insort
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import islice
 from typing import NamedTuple
 
 from galewatch.lab.check.policy import Condition
+from galewatch.lab.check.stretch import LOG_END, Happened, Reset, Stretch
 
 WINDOW = 4
 """The last few samples, among which a late one takes its place and a repeat is recognised."""
@@ -28,29 +28,7 @@ class State(enum.IntEnum):
     UNKNOWN = 4
 
 
-class Reset(enum.Enum):
-    """What a deploy does to a series, under a condition that deploys reset."""
-
-    ALWAYS = enum.auto()
-    UNLESS_FIRING = enum.auto()
-    """A named pod with no listed version, which stays with the old one if it is firing."""
-    NEVER = enum.auto()
-    """An instance with a listed version."""
-
-
 _NO_DOUBT = 0
-
-
-class Happened(NamedTuple):
-    """A sample, a deploy, the start of a silence, or a *lag*: a silence that the samples' own dates do not
-    show. What has the same date counts in log order."""
-
-    date: float
-    position: int
-    what: str = "sample"
-    value: float = math.nan
-    sent_ts: float = math.nan
-    reset: Reset = Reset.NEVER
 
 
 class Fired(NamedTuple):
@@ -90,10 +68,14 @@ class SeriesHistory:
         self._variants: dict[int, SeriesHistory] = {}
         """By labels. The first to report is this one itself."""
         self._was_retracted = False
+        self._arrived: list[Happened] = []
+        """The samples of all variants, in log order. The variants share this list."""
+        self._stretches: dict[tuple[int, int], Stretch] = {}
 
     def variant(self, labels: int) -> "SeriesHistory":
         if labels not in self._variants:
             new = self._variants[labels] = SeriesHistory(self._folds) if self._variants else self
+            new._arrived = self._arrived
             for each in self._happened if new is not self else ():
                 if each.what == "deploy":
                     new._insert(each)
@@ -123,9 +105,12 @@ class SeriesHistory:
     def is_live(self) -> bool:
         return self.newest > -math.inf and not self.silent
 
-    def samples(self) -> Iterator[Happened]:
-        happened = heapq.merge(*(each._happened for each in self.variants))
-        return (each for each in happened if each.what == "sample")
+    def samples(self, after: int = 0, before: int = LOG_END) -> Stretch:
+        """Those of all its variants that lie between these positions."""
+        if (stretch := self._stretches.get((after, before))) is None:
+            stretch = self._stretches[after, before] = Stretch(after, before)
+        stretch.catch_up(self._arrived)
+        return stretch
 
     def may_fire_before(self, date: float, position: int) -> bool:
         return any(self[condition].before(date, position)[0] & State.FIRING for condition in self._folds)
@@ -151,6 +136,7 @@ class SeriesHistory:
                 date=sample.date, what="lag" if is_lag else self._silence.what
             )
             self._insert(self._silence)
+        self._arrived.append(sample)
         return self._insert(sample) or is_lag
 
     def deploy(
@@ -183,7 +169,8 @@ class SeriesHistory:
         for other in self.variants[1:]:
             other.retract(first, last, position)
         self._was_retracted = True
-        for samples in self._happened, self._window:
+        self._stretches.clear()
+        for samples in self._happened, self._window, self._arrived:
             samples[:] = [
                 each._replace(value=math.nan) if first <= each.position <= last else each for each in samples
             ]
@@ -243,10 +230,12 @@ class Fold:
 
     def before(self, date: float, position: int) -> tuple[int, Fired]:
         """`possible` and `fired` just before a deploy with this date, whose notice is at this position."""
-        readings = self._readings[: bisect_left(self._happened, (date, position)) + 1]
-        reading, doubts = readings[-1], self._doubts_at.get(position, _NO_DOUBT)
+        at = bisect_left(self._happened, (date, position))
+        reading, doubts = self._readings[at], self._doubts_at.get(position, _NO_DOUBT)
         # One that fired and fell silent has not recovered. That is in doubt once it has spoken again.
-        known = next((each for each in reversed(readings) if each.state is not State.UNKNOWN), reading)
+        while at and self._readings[at].state is State.UNKNOWN:
+            at -= 1
+        known = self._readings[at]
         if known.state is State.FIRING and known is not reading:
             reading, doubts = known, doubts | (_NO_DOUBT if reading is _SILENT else State.UNKNOWN)
         return reading.state | doubts, self._fired(reading)

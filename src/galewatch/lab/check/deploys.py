@@ -1,18 +1,20 @@
 """Which version each series speaks of, and from that which versions failed, never served, or are good."""
 
 import math
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import islice, product, takewhile
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Retract
-from galewatch.lab.check.conditions import Fired, Fold, Happened, Reset, SeriesHistory, State
+from galewatch.lab.check.conditions import Fired, Fold, SeriesHistory, State
 from galewatch.lab.check.doubts import LATE_S, Tells, tells
 from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch.lab.check.instances import EITHER, LONG_AGO, NEVER, Answers, Member, Moment, Roster, answers
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
+from galewatch.lab.check.stretch import LOG_END, Reset, Stretch, count_before, count_between
 from galewatch.lab.check.versions import Release, Versions
 
 STATES = {"firing": State.FIRING, "clear": State.CLEAR}
@@ -168,8 +170,8 @@ class Deploys:
         low, high = condition.fires.interval
 
         def is_failing(member: Member) -> bool:
-            are_bad = [low < each.value < high for each in self._kept(service, condition.signal, member)]
-            return bool(are_bad) and all(are_bad[-condition.samples :])
+            last = self._kept(service, condition.signal, member).all[-condition.samples :]
+            return bool(last) and all(low < each.value < high for each in last)
 
         new = _newcomers(list(self.roster(service).present.values()), versions, versions.latest)
         if self._is_ordinary_move(service, condition, new, surely=True):
@@ -184,14 +186,15 @@ class Deploys:
             return False
         joined, (low, high) = new[0].joined, condition.fires.interval
 
-        def are_bad(member: Member, until: float = math.inf) -> list[bool]:
-            samples = self._kept(service, condition.signal, member)
-            return [low < each.value < high for each in samples if each.date <= until]
+        def kept(member: Member) -> Stretch:
+            return self._kept(service, condition.signal, member)
 
-        lasts = [are_bad(each)[-1:] for each in roster.ever if each.left == joined]
+        gone = (each for each in roster.ever if each.left == joined)
+        lasts = [[low < last.value < high for last in kept(each).all[-1:]] for each in gone]
         others = [each for each in roster.present.values() if each is not new[0]]
         if not surely:
-            return any(last != [True] for last in lasts) and any(any(are_bad(e, joined.date)) for e in others)
+            first_errors = (first for each in others for first in kept(each).within((low, high))[:1])
+            return any(last != [True] for last in lasts) and any(e.date <= joined.date for e in first_errors)
         folds = [self.history(service, condition.signal, each)[condition] for each in others]
         return (
             lasts == [[False]]
@@ -210,20 +213,18 @@ class Deploys:
             return (
                 member.joined.position > versions.latest.position
                 and not history[condition].is_unwell(surely=False)
-                and not any(low < each.value < high for each in history.samples())
+                and not history.samples().within((low, high))
             )
 
         def is_spared(member: Member) -> bool:
             """Its silence says nothing if it came only after the errors had begun."""
+            kept = (self._kept(service, condition.signal, other) for other in self.roster(service).ever)
             errors = (
-                each.date
-                for other in self.roster(service).ever
-                for each in self._kept(service, condition.signal, other)
-                if each.date >= versions.latest.date and low < each.value < high
+                bad[at].date
+                for bad in (each.within((low, high)) for each in kept)
+                if (at := bisect_left(bad, (versions.latest.date,))) < len(bad)
             )
-            has_reported = any(
-                not math.isnan(each.value) for each in self._kept(service, condition.signal, member)
-            )
+            has_reported = bool(self._kept(service, condition.signal, member).valued)
             return has_reported or member.joined.date < min(errors, default=math.inf)
 
         new = _newcomers(members, versions, versions.latest)
@@ -297,11 +298,11 @@ class Deploys:
         if (end := versions.end_of(hole)) is None:
             return True
         return not versions.may_be_named(hole) and any(
-            _moment(hole) < sample[:2] < _moment(end) and sample.position < end.position
+            count_between(
+                self._kept(service, signal, member, end.position).valued, _moment(hole), _moment(end)
+            )
             for signal, member in self._all_series(service)
             if member.version is None and not member.is_named and member.left == NEVER
-            for sample in self._kept(service, signal, member)
-            if not math.isnan(sample.value)
         )
 
     def _was_failing(self, service: str, release: Release, condition: str | None = None) -> set[bool]:
@@ -373,10 +374,9 @@ class Deploys:
         condition may still fire, since no notice reset it, but then for the version before."""
         if old.by != "inventory" or not old.position or member.is_named or not condition.reset_by_deploy:
             return False
-        low, high = condition.clears.interval
-        samples = self._kept(service, condition.signal, member)
-        are_well = [low < each.value < high for each in samples if _moment(old) < each[:2] < end]
-        return bool(are_well) and all(are_well)
+        kept = self._kept(service, condition.signal, member)
+        well = count_between(kept.within(condition.clears.interval), _moment(old), end)
+        return 0 < well == count_between(kept.all, _moment(old), end)
 
     def _with_stand_ins(
         self, service: str, condition: Condition, old: Release, dated: Moment
@@ -384,7 +384,6 @@ class Deploys:
         """The instances at that moment, with failing ones that had left in the places of new ones that have
         had no whole run. That is only if all the others were failing too."""
         roster, came = self.roster(service), _moment(self.versions(service).origin(old))
-        low, high = condition.fires.interval
 
         def may_fire(member: Member) -> bool:
             history = self.history(service, condition.signal, member)
@@ -393,8 +392,8 @@ class Deploys:
             )
 
         def is_untried(member: Member) -> bool:
-            samples = self._kept(service, condition.signal, member)
-            calm = sum(each[:2] < dated and not low < each.value < high for each in samples)
+            kept = self._kept(service, condition.signal, member)
+            calm = count_before(kept.all, dated) - count_before(kept.within(condition.fires.interval), dated)
             return came < member.joined and calm < condition.samples
 
         if self._epoch().policy.signals[condition.signal].of != "instance":
@@ -410,7 +409,7 @@ class Deploys:
             if each.version in {one.version for one in new}
             and lately < each.left.date
             and each.left < dated
-            and any(self._kept(service, condition.signal, each))
+            and self._kept(service, condition.signal, each).all
         )
         if replaced := list(islice(takewhile(may_fire, gone), len(new))):
             yield [each for each in members if each not in new[: len(replaced)]] + replaced
@@ -472,34 +471,38 @@ class Deploys:
         misfiled_from: float,
     ) -> _Said:
         history = self.history(service, condition.signal, member)
-        samples = [
-            each for each in self._kept(service, condition.signal, member) if not math.isnan(each.value)
-        ]
+        kept = self._kept(service, condition.signal, member)
         # Once a successor has samples that may be its own, those that it lacks are awaited for good.
         time = -math.inf if misfiled_from < member.left.date < math.inf else time
-        word = tells(member, samples, condition, start, end, time) if history.is_plain else Tells.AWAITED
+        word = tells(member, kept, condition, start, end, time) if history.is_plain else Tells.AWAITED
         fires = condition in history and history[condition].before(*min(end, member.left))[0]
-        if self._has_unplaced(service, condition.signal, member, samples, end):
+        if self._has_unplaced(service, condition.signal, member, kept, end):
             word = Tells.BLURRED
         elif fires == State.FIRING and word in (Tells.WELL, Tells.TOO_FEW, Tells.NOTHING):
             word = Tells.FIRING
-        return _Said(word, any(start < each[:2] < end for each in samples))
+        return _Said(word, count_between(kept.valued, start, end) > 0)
 
-    def _has_unplaced(
-        self, service: str, signal: str, member: Member, samples: list[Happened], end: Moment
-    ) -> bool:
+    def _has_unplaced(self, service: str, signal: str, member: Member, kept: Stretch, end: Moment) -> bool:
         """Whether its last word may be among the samples that came while it was not listed."""
-        heard = max((each.date for each in samples if each[:2] < end), default=member.joined.date - LATE_S)
+        count = count_before(kept.valued, end)
+        heard = kept.valued[count - 1].date if count else member.joined.date - LATE_S
         names = {member.name.id or member.name.host, *[member.name.host] * (heard < member.joined.date)}
-        dates = (ts for name in names for ts in self._log.unplaced.get((service, signal, name), ()))
-        return any(heard < ts < min(end, member.left).date for ts in dates)
+        unplaced = (self._log.unplaced.get((service, signal, name), []) for name in names)
+        until = min(end, member.left).date
+        return any(bisect_right(dates, heard) < bisect_left(dates, until) for dates in unplaced)
 
     def _misfiled_from(self, service: str, signal: str) -> float:
         """The date of the first sample from before its instance was listed. It may be its predecessor's."""
         members = self._members(service, signal, self.roster(service).ever)
-        firsts = ((next(self.history(service, signal, each).samples(), None), each) for each in members)
         return min(
-            (one.date for one, each in firsts if one and one.date < each.joined.date), default=math.inf
+            (
+                first.date
+                for each in members
+                if each.joined != LONG_AGO
+                for first in self.history(service, signal, each).samples().all[:1]
+                if first.date < each.joined.date
+            ),
+            default=math.inf,
         )
 
     def _has_served(self, service: str, deploy: Release, successor: Release) -> Answers:
@@ -523,10 +526,10 @@ class Deploys:
             (signal, each) for signal in self._signals() for each in self._members(service, signal, instances)
         )
 
-    def _kept(self, service: str, signal: str, member: Member) -> Iterator[Happened]:
-        """The samples that the sieve kept."""
-        samples = self.history(service, signal, member).samples()
-        return (each for each in samples if member.joined.position < each.position < member.left.position)
+    def _kept(self, service: str, signal: str, member: Member, before: int = LOG_END) -> Stretch:
+        """The samples that the sieve kept, from while it was listed and `before` a position."""
+        history = self.history(service, signal, member)
+        return history.samples(member.joined.position, min(before, member.left.position))
 
     def _was_heard(self, service: str, deploy: Release, successor: Release) -> Answers:
         """Whether a sample speaks of it. It is open if that has no value, or came after the next notice."""
@@ -541,21 +544,20 @@ class Deploys:
                 for each in self._signals()
                 if member in self._members(service, each, [member])
             )
-            for sample in self._kept(service, signal, member):
-                if first < sample[:2] and (member.version or sample[:2] < last):
-                    maybe = True
-                    if sample.position < successor.position and not (may_be_old or math.isnan(sample.value)):
-                        return frozenset({True})
+            until = NEVER if member.version else last
+            if count_between(self._kept(service, signal, member).all, first, until):
+                maybe, timely = True, self._kept(service, signal, member, successor.position)
+                if not may_be_old and count_between(timely.valued, first, until):
+                    return frozenset({True})
         return answers(False, maybe)
 
     def _had_reported(self, service: str, deploy: Release) -> Answers:
         maybe, kept_from = False, self._log.all_kept_from(deploy.position)
         for signal, member in self._all_series(service):
-            for sample in self._kept(service, signal, member):
-                if sample[:2] < _moment(deploy):
-                    maybe = True
-                    if sample.position < deploy.position and not math.isnan(sample.value):
-                        return frozenset({True})
+            if count_before(self._kept(service, signal, member).all, _moment(deploy)):
+                maybe, timely = True, self._kept(service, signal, member, deploy.position)
+                if count_before(timely.valued, _moment(deploy)):
+                    return frozenset({True})
             first = int(self._log.first_heard[self._number(service, signal, member)])
             joined = self.roster(service).since if member is _WHOLE_SERVICE else member.joined
             if joined == LONG_AGO and first < min(kept_from, member.left.position):

@@ -2,12 +2,11 @@
 
 import enum
 import math
-from collections.abc import Sequence
 from itertools import pairwise, takewhile
 
-from galewatch.lab.check.conditions import Happened
 from galewatch.lab.check.instances import LONG_AGO, Member, Moment
 from galewatch.lab.check.policy import Condition
+from galewatch.lab.check.stretch import Stretch, count_before, count_between
 
 LATE_S, SCRAPE_S, MOMENT_S = 120.0, 15.0, 5.0
 MOMENT_WAITED_S = 10.0
@@ -28,12 +27,13 @@ class Tells(enum.Enum):
 
 
 def tells(
-    member: Member, samples: Sequence[Happened], condition: Condition, start: Moment, end: Moment, time: float
+    member: Member, kept: Stretch, condition: Condition, start: Moment, end: Moment, time: float
 ) -> Tells:
-    """`samples` are all that it had with a value, in order."""
     replaced = end.date
     end, (low, high) = min(end, member.left), condition.fires.interval
-    before = [each for each in samples if each[:2] < end]
+    samples, bad = kept.valued, kept.within((low, high))
+    count = count_before(samples, end)
+    before = samples[max(0, count - max(4, condition.samples)) : count]  # No earlier one matters.
     are_bad = [low < each.value < high for each in before]
     was_listed_late = start.date > -math.inf and member.joined.date + SCRAPE_S > replaced
     if not samples and member.was_ever_ready and -math.inf < start.date < replaced - MOMENT_S:
@@ -42,8 +42,8 @@ def tells(
         if time <= member.joined.date + SCRAPE_S + LATE_S:
             return Tells.AWAITED
     if samples and not before and member.version and was_listed_late:  # Its later samples speak for it.
-        return Tells.BLURRED if any(low < each.value < high for each in samples) else Tells.WELL
-    if before and len(before) == len(samples):
+        return Tells.BLURRED if bad else Tells.WELL
+    if before and count == len(samples):
         last, gaps = before[-1].date, [b.date - a.date for a, b in pairwise(before[-4:])]
         gaps = gaps or [SCRAPE_S / condition.samples]  # One sample is good for a usual scrape.
         alike = len(list(takewhile(lambda is_bad: is_bad == are_bad[-1], reversed(are_bad))))
@@ -56,5 +56,5 @@ def tells(
             if time <= max(last + late_s, end.date + (MOMENT_WAITED_S if was_well_lately else 0)):
                 return Tells.AWAITED
     first = Moment(-math.inf, 0) if member.version and member.joined == LONG_AGO else start
-    own = [is_bad for each, is_bad in zip(before, are_bad, strict=True) if each[:2] > first]
-    return Tells.NOTHING if not own else Tells.TOO_FEW if all(own) else Tells.WELL
+    own, own_bad = count_between(samples, first, end), count_between(bad, first, end)
+    return Tells.NOTHING if not own else Tells.TOO_FEW if own_bad == own else Tells.WELL

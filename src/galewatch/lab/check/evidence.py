@@ -11,7 +11,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
-from galewatch.lab.check.conditions import Fold, Reset, SeriesHistory, State
+from galewatch.lab.check.conditions import Fold, SeriesHistory, State
 from galewatch.lab.check.deploys import STATES, Deploys, backing
 from galewatch.lab.check.facts import Fact, Statement
 from galewatch.lab.check.fleet import Epoch, Fleet, Subject, Touched
@@ -19,6 +19,7 @@ from galewatch.lab.check.instances import Member, Moment, Roster
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
 from galewatch.lab.check.scan import Notice, variant_of
+from galewatch.lab.check.stretch import Reset
 from galewatch.lab.check.versions import Release, Versions
 
 JOINS_WITHIN_S = 900.0

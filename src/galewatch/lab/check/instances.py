@@ -12,6 +12,7 @@ from typing import NamedTuple
 from galewatch.lab.check.api import Service
 from galewatch.lab.check.conditions import SeriesHistory
 from galewatch.lab.check.fleet import InstanceName, instances_of
+from galewatch.lab.check.stretch import LOG_END
 
 UNREADY_S = 30.0
 EITHER = frozenset({False, True})
@@ -29,7 +30,7 @@ class Moment(NamedTuple):
     position: int
 
 
-LONG_AGO, NEVER = Moment(-math.inf, 0), Moment(math.inf, 2**62)
+LONG_AGO, NEVER = Moment(-math.inf, 0), Moment(math.inf, LOG_END)
 
 
 @dataclass(eq=False)

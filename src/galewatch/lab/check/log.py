@@ -63,7 +63,7 @@ class Log:
         self.head = 0
         self.notices: list[Notice] = []
         self.unplaced: dict[tuple[str, str, str | None], list[float]] = defaultdict(list)
-        """By service, signal, and instance or else host: the dates of samples that found no instance."""
+        """By service, signal, and instance or else host: sorted dates of samples that found no instance."""
         self.inventory = record.run.inventory
         self.edits = Edits(record)
         self.series = Series(self.edits.patches, self.edits.policies)
@@ -130,7 +130,7 @@ class Log:
                     value = np.nan if event.value is None else event.value
                     placed.append((position, number, value, event.ts, item.time, variant_of(event)))
                 elif event.service and (event.instance or event.host not in fleet.hosts_of(event.service)):
-                    self.unplaced[event.service, event.signal, event.instance or event.host].append(event.ts)
+                    insort(self.unplaced[event.service, event.signal, event.instance or event.host], event.ts)
             elif isinstance(item, Follow):
                 self.edits.follow(item)
             elif isinstance(item, Retract):

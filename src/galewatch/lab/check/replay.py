@@ -12,6 +12,7 @@ import enum
 import heapq
 import itertools
 import math
+from bisect import insort
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -137,7 +138,7 @@ class Replay:
         if not evidence.is_listed(number):
             signal, name = self._log.series.name_of(number)
             if isinstance(name, InstanceName):
-                self._log.unplaced[name.service, signal, name.id or name.host].append(ts)
+                insort(self._log.unplaced[name.service, signal, name.id or name.host], ts)
             return
         history, subjects = evidence.history(number)
         series = history.variant(variant)

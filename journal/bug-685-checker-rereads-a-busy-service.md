@@ -1,0 +1,12 @@
+# Bug 685: the checker seemed never to end on some storms
+
+**Found by** a model-run benchmark: `bench hard-storm --seed 4102 --duration 36` had not ended after 400 s, where its neighbours took 150 s.
+
+**Cause.** While a service's rollback is in doubt, the checker judges it again after each of its samples, and each judgement read all of its samples so far.
+In that seed the doubt fell on three of the five busiest services, with up to 3,100 events/s. The time grew with the square of their samples. Nothing looped, and no verdict was wrong.
+
+**Fix.** Each instance's samples are kept in the order of their dates, with the bad ones apart, and questions are answered by bisection (`lab/check/stretch.py`).
+
+**Test.** `tests/check/test_cost.py` counts calls. Four times the samples took nine to ten times the calls, and must take less than 4.5 times.
+
+**Cost.** A few more references to each sample of a service that has a deploy.

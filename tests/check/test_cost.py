@@ -1,0 +1,41 @@
+"""The checker's work grows no faster than the record. Work is counted in calls, which no busy host changes."""
+
+import cProfile
+
+import pytest
+
+from galewatch.lab.check.judge import judge
+from tests.check.scene import Scene
+
+WEB = "h0", "h1", "h2"
+
+
+def calls_to_judge(scene):
+    record = scene.record(10_000)
+    with cProfile.Profile() as profile:
+        judge(record)
+    return sum(entry.callcount for entry in profile.getstats())
+
+
+def after_a_version_that_cannot_be_judged(scene):
+    scene.deploy("v2")
+    scene.send(*({"service": "web", "host": host, "signal": "error_rate", "value": 0.1} for host in WEB))
+    scene.deploy("v3")
+
+
+def with_a_silent_new_host(scene):
+    scene.deploy("v2")
+    scene.move(*WEB, "h5")
+
+
+@pytest.mark.parametrize("doubt", [after_a_version_that_cannot_be_judged, with_a_silent_new_host])
+def test_a_busy_service_whose_rollback_is_in_doubt_costs_the_same_for_each_sample(doubt):
+    def calls(batches):
+        scene = Scene()
+        scene.errors(*WEB, value=0.0)
+        doubt(scene)
+        for _ in range(batches):
+            scene.errors(*WEB)
+        return calls_to_judge(scene)
+
+    assert calls(120) < 4.5 * calls(30)
