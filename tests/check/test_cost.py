@@ -1,4 +1,4 @@
-"""The checker's work grows no faster than the record. Work is counted in calls, which no busy host changes."""
+"""The checker's work grows no faster than the record. Work is counted in calls, not in seconds."""
 
 import cProfile
 

@@ -26,7 +26,17 @@ from galewatch.lab.check.edits import Edits
 from galewatch.lab.check.fleet import Series
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import ActionRead, DecisionsRead, Record, SetAside
-from galewatch.lab.check.scan import SAMPLE, Columns, Notice, Samples, Stray, Wanted, scan, variant_of
+from galewatch.lab.check.scan import (
+    SAMPLE,
+    Columns,
+    Notice,
+    Samples,
+    Stray,
+    Wanted,
+    in_series_order,
+    scan,
+    variant_of,
+)
 from galewatch.lab.check.sieve import Sieve
 
 LOG_TIME_ERROR_S = 0.5
@@ -149,8 +159,7 @@ class Log:
                 edited[self.series.of_service(notice.event.service)] = True
         if not placed:
             return page.samples, edited
-        samples = np.concatenate([page.samples, np.array(placed, SAMPLE)])
-        return samples[samples["position"].argsort(kind="stable")], edited
+        return in_series_order(np.concatenate([page.samples, np.array(placed, SAMPLE)])), edited
 
     def all_kept_from(self, position: int) -> int:
         """For a deploy's notice there: from where on the sieve dropped none of its service's samples."""

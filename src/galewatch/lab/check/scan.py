@@ -70,7 +70,7 @@ class Columns:
     line_hashes: Hashes
     event_hashes: Hashes
     samples: Samples
-    """Those of one series are in log order."""
+    """`in_series_order`."""
     strays: list[Stray]
     notices: list[Notice]
     notes: list[tuple[int, Note]]
@@ -108,7 +108,7 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         rows = signals == names[block.signal]
         own = list(compress(events, rows.tobytes()))
         found = _samples(block, own, at[rows], times[is_event][rows])
-        samples.append(found[is_known := found["series"] >= block.numbers.start])
+        samples.append(found.compress(is_known := found["series"] >= block.numbers.start))
         if block.of == "instance":
             strays += [
                 Stray(int(found["position"][row]), float(found["time"][row]), own[row])
@@ -122,11 +122,18 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         ends,
         hash_lines(lines),
         hashes,
-        np.concatenate(samples),
+        in_series_order(np.concatenate(samples)),
         strays,
         notices,
         notes,
     )
+
+
+def in_series_order(samples: Samples) -> Samples:
+    """Of one page: by series, and those of one series in log order."""
+    position = samples["position"]
+    key = samples["series"] << 32 | position - (position.min() if len(samples) else 0)
+    return samples.take(key.argsort(kind="stable"))
 
 
 def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int16]:

@@ -53,7 +53,8 @@ class Sieve:
         }
         """How many samples each series has sent since the last of each kind."""
         self._recent = np.zeros((series.count, WINDOW), SAMPLE)
-        """Each series' last samples, oldest first. Position 0 stands for none."""
+        """Each series' last samples. Its nth is in place n % WINDOW. Position 0 stands for none."""
+        self._sent = np.zeros(series.count, np.int64)
         self._kept = [np.empty(0, SAMPLE)]
         self._lapsing = [np.empty(0, np.int64)]
 
@@ -68,63 +69,77 @@ class Sieve:
         self._whole[series] = True
 
     def add(self, samples: Samples, edited: NDArray[np.bool_]) -> None:
-        """`edited` marks the series that an edit has touched meanwhile, whose next samples matter too."""
-        self._since["unusual"][edited] = 0
-        self._since["settled"][edited] = _LONG_AGO
-        self._kept.append(self._recent[edited].ravel())  # They may be the last of a version.
-        valued = ~np.isnan(samples["value"])
-        np.minimum.at(self.first_heard, samples["series"][valued], samples["position"][valued])
-        # Lay out each series' new samples behind its last few, so that a sample's predecessors are above it.
-        numbers, counts = np.unique(samples["series"], return_counts=True)
-        starts = np.cumsum(counts + WINDOW) - counts - WINDOW
-        new = np.arange(len(samples)) + np.repeat(np.arange(1, len(numbers) + 1) * WINDOW, counts)
-        rows = np.empty(len(samples) + WINDOW * len(numbers), SAMPLE)
-        rows[starts[:, None] + np.arange(WINDOW)] = self._recent.take(numbers, axis=0)
-        rows[new] = samples.take(samples["series"].argsort(kind="stable"))
-        self._recent[numbers] = rows.take((starts + counts)[:, None] + np.arange(WINDOW))
-
-        position, series, value, ts, time, variant = (rows[column] for column in SAMPLE.names or ())
-        own, follows = series[new], position[new - 1] > 0
-        self._whole[own[(follows & (ts[new] < ts[new - 1])) | (variant[new] != 0)]] = True
-        irregular = self._whole[own] | np.isnan(value[new]) | (time[new] - ts[new] > self._silent_after_s)
-        for back in range(1, WINDOW + 1):
-            irregular |= (ts[new] == ts[new - back]) & (value[new] == value[new - back])
-        after_silence = follows & (time[new] - np.minimum(ts, time)[new - 1] > self._silent_after_s)
-        self._lapsing += [position[new[irregular]], position[new[after_silence] - 1]]
-        healthy = (self._healthy[own, 0] < value[new]) & (value[new] < self._healthy[own, 1])
-        harmless = (self._harmless[own, 0] <= value[new]) & (value[new] <= self._harmless[own, 1])
-
-        index, firsts = np.arange(len(new)), np.cumsum(counts) - counts
+        """`samples` are `in_series_order`. `edited` marks the series that an edit has touched meanwhile,
+        whose next samples matter too."""
+        touched = np.flatnonzero(edited)
+        self._since["unusual"][touched] = 0
+        self._since["settled"][touched] = _LONG_AGO
+        self._kept.append(self._recent.take(touched, axis=0).ravel())  # They may be the last of a version.
+        if not len(samples):
+            return
+        position, own, value, ts, time = (samples[column].copy() for column in (SAMPLE.names or ())[:5])
+        index, firsts = np.arange(len(samples)), np.flatnonzero(np.diff(own, prepend=-1))
+        numbers, counts = own[firsts], np.diff(firsts, append=len(samples))
         first = np.repeat(firsts, counts)
+        rank, lasts, has_value = index - first, firsts + counts - 1, ~np.isnan(value)
+        unheard = np.flatnonzero(has_value & (position < self.first_heard[own]))
+        np.minimum.at(self.first_heard, own[unheard], position[unheard])
+        recent, nth = self._recent.reshape(-1), np.repeat(self._sent[numbers], counts) + rank
+
+        def earlier(rows: NDArray[np.int64], back: int) -> Samples:
+            """The samples that came so many before these in their series, on this page or an earlier one."""
+            found = recent.take(own[rows] * WINDOW + (nth[rows] - back) % WINDOW)
+            on_page = np.flatnonzero(rank[rows] >= back)
+            found.put(on_page, samples.take(rows[on_page] - back))
+            return found
+
+        last, last_ts, last_time = np.roll(position, 1), np.roll(ts, 1), np.roll(time, 1)
+        before = earlier(firsts, 1)
+        last[firsts], last_ts[firsts], last_time[firsts] = before["position"], before["ts"], before["time"]
+        follows = last > 0
+        self._whole[own[(follows & (ts < last_ts)) | (samples["variant"] != 0)]] = True
+        irregular = self._whole[own] | ~has_value | (time - ts > self._silent_after_s)
+        alike = np.flatnonzero(ts == last_ts)  # In a series that is in order, no other can be a repeat.
+        for other in (earlier(alike, back) for back in range(1, WINDOW + 1)):
+            irregular[alike] |= (ts[alike] == other["ts"]) & (value[alike] == other["value"])
+        after_silence = follows & (time - np.minimum(last_ts, last_time) > self._silent_after_s)
+        self._lapsing += [position[irregular], last[after_silence]]
+        (low, high), (least, most) = (each.take(own, axis=0).T for each in (self._healthy, self._harmless))
+        healthy, harmless = (low < value) & (value < high), (least <= value) & (value <= most)
 
         def since(what: str, marked: NDArray[np.bool_]) -> NDArray[np.int64]:
             """For each sample, how far back its series' last marked one is, on this page or before."""
             latest = np.maximum.accumulate(np.where(marked, index, -1))
-            back = np.where(latest >= first, index - latest, self._since[what][own] + index - first + 1)
-            self._since[what][numbers] = back[firsts + counts - 1]
+            back = np.where(latest >= first, index - latest, self._since[what][own] + rank + 1)
+            self._since[what][numbers] = back[lasts]
             return back
 
         was_settled = self._since["settled"][numbers] < self._since["unusual"][numbers]
         may_fire = since("harmless", harmless) >= self._fires_after[own]
         is_unusual = irregular | after_silence | edited[own] | may_fire
-        unusual, calm = new[is_unusual], since("unusual", is_unusual)
+        calm = since("unusual", is_unusual)
         settles = (calm >= self._settles_after) & (since("unhealthy", ~healthy) >= self._run)
         settled = since("settled", settles) < calm
         settled_before = np.roll(settled, 1)
         settled_before[firsts] = was_settled
-        keep = np.zeros(len(rows), np.bool_)
-        keep[new[~(settled & settled_before)]] = True
-        keep[unusual[:, None] - np.arange(1, WINDOW + 1)] = True
-        self._kept.append(rows[keep])
+        self._kept.append(samples.compress(~(settled & settled_before)))
+        # Before an unusual sample that follows another, all are kept already.
+        opening = np.flatnonzero(is_unusual & ~(np.roll(is_unusual, 1) & (rank > 0)))
+        self._kept += [earlier(opening, back) for back in range(1, WINDOW + 1)]
+
+        newest = np.flatnonzero(np.repeat(lasts, counts) - index < WINDOW)
+        recent.put(own[newest] * WINDOW + nth[newest] % WINDOW, samples.take(newest))
+        self._sent[numbers] += counts
 
     def finish(self, end: float) -> tuple[Samples, NDArray[np.bool_]]:
         """The samples that were kept, in log order, and for each whether its series may fall silent next."""
-        last = self._recent[:, -1]
-        last = last[end - np.minimum(last["ts"], last["time"]) > self._silent_after_s]
+        last = self._recent.reshape(-1).take(np.arange(len(self._sent)) * WINDOW + (self._sent - 1) % WINDOW)
+        last = last.compress(end - np.minimum(last["ts"], last["time"]) > self._silent_after_s)
         kept = np.concatenate([*self._kept, last])
-        kept = kept[kept["position"] > 0]
-        kept = kept[np.lexsort((kept["series"], kept["position"]))]
-        kept = kept[(np.diff(kept["position"], prepend=0) != 0) | (np.diff(kept["series"], prepend=-1) != 0)]
+        order = np.lexsort((kept["series"], kept["position"]))
+        position, series = kept["position"][order], kept["series"][order]
+        is_new = (np.diff(position, prepend=0) != 0) | (np.diff(series, prepend=-1) != 0)
+        kept = kept.take(order[is_new & (position > 0)])
         return kept, np.isin(kept["position"], np.concatenate([*self._lapsing, last["position"]]))
 
 
