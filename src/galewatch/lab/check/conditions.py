@@ -13,6 +13,9 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import NamedTuple
 
+import msgspec
+from msgspec.structs import replace
+
 from galewatch.lab.check.policy import Condition
 from galewatch.lab.check.stretch import LOG_END, Happened, Reset, Stretch
 
@@ -38,13 +41,14 @@ class Fired(NamedTuple):
     is_sure: bool
 
 
-class _Reading(NamedTuple):
+class _Reading(msgspec.Struct, frozen=True, gc=False):
     """A condition after some part of the history."""
 
     state: State = State.CLEAR
     says: State | None = None
     """The state that the current run leads to."""
     run: int = 0
+    """Counted only until it is whole."""
     onset: int = 0
     """The position of the first sample of the run that brought the state about."""
     borrowed: int = 0
@@ -61,6 +65,7 @@ class SeriesHistory:
         self.newest = -math.inf
         """The date of the newest sample with a value."""
         self.silent = False
+        self._ts_max = -math.inf
         self._happened: list[Happened] = []
         self._window: list[Happened] = []
         self._silence: Happened | None = None
@@ -115,6 +120,24 @@ class SeriesHistory:
     def may_fire_before(self, date: float, position: int) -> bool:
         return any(self[condition].before(date, position)[0] & State.FIRING for condition in self._folds)
 
+    def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
+        """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
+        if not (self._folds and self._happened[-1].date < ts <= time and self._ts_max < ts):
+            return False
+        folds = self._folds.values()
+        for fold in folds:
+            if not fold.is_prolonged_by(value):
+                return False
+        for fold in folds:
+            fold.prolong()
+        sample = Happened(ts, position, "sample", value, ts)
+        self._happened.append(sample)
+        self._arrived.append(sample)
+        self._window.append(sample)
+        del self._window[:-WINDOW]
+        self.newest = self._ts_max = ts
+        return True
+
     def sample(self, position: int, value: float, ts: float, time: float, limit_s: float) -> bool:
         """Returns whether anything but the length of a run may have changed."""
         sample, window = Happened(min(ts, time), position, "sample", value, ts), self._window
@@ -125,6 +148,7 @@ class SeriesHistory:
         if len(window) == WINDOW and sample < window[0]:
             return False
         insort(window, sample)
+        self._ts_max = max(self._ts_max, ts)
         del window[:-WINDOW]
         is_lag = self.silent and sample.date <= self.newest + limit_s
         if not math.isnan(value):
@@ -341,6 +365,18 @@ class Fold:
         self._doubts |= states
         self._doubted_at = position
 
+    def is_prolonged_by(self, value: float) -> bool:
+        last = self._readings[-1]
+        if last.run < self.condition.samples or last.says is not last.state or last.borrowed or self._doubts:
+            return False
+        is_bad = self._fires[0] < value < self._fires[1]
+        return (
+            is_bad if last.says is State.FIRING else not is_bad and self._clears[0] < value < self._clears[1]
+        )
+
+    def prolong(self) -> None:
+        self._readings.append(self._readings[-1])
+
     def refold(self, start: int) -> bool:
         """From that place in the history on. Returns whether its state or its doubts changed."""
         before, readings, needed = self._readings[-1], self._readings, self.condition.samples
@@ -359,7 +395,7 @@ class Fold:
     def _step(self, last: _Reading, at: int) -> _Reading:
         _, position, what, value, _, reset = self._happened[at]
         if what == "lag" and (last.state is State.FIRING or last.says not in (None, last.state)):
-            return last._replace(onset=position + 1)
+            return replace(last, onset=position + 1)
         if what in ("silence", "lag") or (last is _SILENT and math.isnan(value)):
             return _SILENT
         if what == "deploy":
@@ -367,9 +403,9 @@ class Fold:
             return _Reading(onset=position) if self.condition.reset_by_deploy and not spared else last
         reading = self._after_sample(last, value, at)
         if last.borrowed > 1:
-            return last._replace(says=reading.says, run=reading.run, borrowed=last.borrowed - 1)
+            return replace(last, says=reading.says, run=reading.run, borrowed=last.borrowed - 1)
         if last.borrowed and not (reading.says is State.FIRING and reading.run >= self.condition.samples):
-            return reading._replace(state=State.CLEAR, onset=self._first_of_run(at))
+            return replace(reading, state=State.CLEAR, onset=self._first_of_run(at))
         return reading
 
     def _after_sample(self, last: _Reading, value: float, at: int) -> _Reading:
@@ -379,7 +415,7 @@ class Fold:
             says = State.CLEAR
         else:
             return _Reading(last.state, onset=last.onset, fired=last.fired)
-        run = last.run + 1 if says is last.says else 1
+        run = min(last.run + 1, self.condition.samples) if says is last.says else 1
         if run >= self.condition.samples and says is not last.state:
             return _Reading(says, says, run, self._first_of_run(at), fired=self._happened[at].date)
         return _Reading(last.state, says, run, last.onset, fired=last.fired)

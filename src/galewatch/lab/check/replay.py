@@ -107,12 +107,14 @@ class Replay:
 
     def _run(self, horizon: int) -> None:
         """Samples are too many for the agenda, and are in order already."""
-        samples, may_lapse = self._log.samples, self._log.may_lapse
+        samples, may_lapse, agenda = self._log.samples, self._log.may_lapse, self._agenda
         count = int(samples["position"].searchsorted(horizon, "right"))
         for start in range(0, count, _SAMPLES_AT_ONCE):
             part = slice(start, min(count, start + _SAMPLES_AT_ONCE))
             for sample, lapses in zip(samples[part].tolist(), may_lapse[part].tolist(), strict=True):
-                self._work_until(sample[0], _Step.EVENT)
+                if agenda and agenda[0][0] <= sample[0]:
+                    self._work_until(sample[0], _Step.EVENT)
+                self._position = sample[0]
                 self._sample(sample, lapses)
         self._work_until(horizon, max(_Step))
         self.needs.close(horizon)
@@ -150,13 +152,16 @@ class Replay:
             elif not series.silent:
                 self._fall_silent(number, variant)
             return
-        changed = series.sample(position, value, ts, time, evidence.epoch.policy.unknown_after_s)
+        is_steady = was_live and series.prolong(position, value, ts, time)
+        changed = not is_steady and series.sample(
+            position, value, ts, time, evidence.epoch.policy.unknown_after_s
+        )
         if may_lapse:
             self._watch(number, variant, series.newest)
         for subject in subjects:
             if changed or subject in self.needs.awaiting_samples:
                 self._after_event(subject, ts)
-            if series.is_live and not was_live:
+            if not was_live and series.is_live:
                 self._after_sign_of_life(subject)
 
     def _watch(self, number: int, variant: int, newest: float) -> None:

@@ -88,7 +88,7 @@ class Sieve:
 
         def earlier(rows: NDArray[np.int64], back: int) -> Samples:
             """The samples that came so many before these in their series, on this page or an earlier one."""
-            found = recent.take(own[rows] * WINDOW + (nth[rows] - back) % WINDOW)
+            found: Samples = recent.take(own[rows] * WINDOW + (nth[rows] - back) % WINDOW)
             on_page = np.flatnonzero(rank[rows] >= back)
             found.put(on_page, samples.take(rows[on_page] - back))
             return found
