@@ -133,7 +133,8 @@ def in_series_order(samples: Samples) -> Samples:
     """Of one page: by series, and those of one series in log order."""
     position = samples["position"]
     key = samples["series"] << 32 | position - (position.min() if len(samples) else 0)
-    return np.take(samples, key.argsort(kind="stable"))
+    ordered: Samples = samples.take(key.argsort(kind="stable"))
+    return ordered
 
 
 def _codes(codes: dict[Any, int], names: Iterable[str]) -> NDArray[np.int16]:
