@@ -13,7 +13,11 @@ The first guess was that half as many incidents again would bring half as many r
 | 1.5 | As the others: 37% are deploys | 0.25 | 1,540; 1,620 by 0.7.0's checker |
 | 1.8 | 65% are deploys | 0.12 | 1,850 |
 | 1.8 | The same, on an overloaded cluster | 0.25 | 1,620 |
-| **1.85** | The same | 0.1 | 1,910 |
+| 1.85 | The same | 0.1 | 1,910 |
+| 1.85 | The same, on a quiet host of 32 cores | 1 | 1,729 and 1,754; 1,837 to 1,886 for 0.7.0, whose p99 was 9.3, 7.2 and 7.0 s |
+| **2.05** | The same | 0.1 | 2,190 |
+
+Small runs overstated the count at full size, so the storm was made a tenth larger once more.
 
 Racks' budgets and the rule about a service's last host forbid about one drain in six. A rollback and a drain on the same host wait for each other, sometimes until the burst is over.
 A slow cluster makes them wait longer, so overload lowers the count. The extra incidents are mostly deploys because the budget for throttles would otherwise bind.

@@ -159,7 +159,7 @@ def test_a_storm_strikes_every_group_within_its_burst():
 @pytest.mark.parametrize("seed", [1, 2])
 def test_a_hard_storm_adds_lasting_incidents_in_a_few_groups(seed):
     script = Script(Workload(seed, incidents_per_s=0, bursts=(Burst(40, hard=True),)))
-    assert len({incident.subject for incident in script.incidents}) == 2_220
+    assert len({incident.subject for incident in script.incidents}) == 2_460
     assert all(40 <= incident.due_s <= 50 for incident in script.incidents)
     assert min(script.lasts_s.values()) > 15
     fleet = script.fleet

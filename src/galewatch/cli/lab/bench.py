@@ -26,6 +26,7 @@ from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
 from galewatch.lab.bench.assignment import Share, processes_needed
+from galewatch.lab.bench.limits import interrupted_after, patience_s
 from galewatch.lab.bench.local import other_builds_environment
 from galewatch.lab.bench.run import Layout, Timing, run_local, run_remote
 from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
@@ -242,8 +243,9 @@ def bench_usage(
 def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figures.Figures]:
     timing, loaded = Timing.load(record), Record.load(record)
     _say("Checking every answer.")
-    verdict = (program and _verdict_of(program, record)) or judge(loaded, WORKERS)
-    return verdict, figures.compute(timing, loaded, verdict)
+    with interrupted_after(patience_s(timing.plan.workload, timing.plan.flood_per_s), "checking"):
+        verdict = (program and _verdict_of(program, record)) or judge(loaded, WORKERS)
+        return verdict, figures.compute(timing, loaded, verdict)
 
 
 def _verdict_of(program: Path, record: Path) -> Verdict | None:

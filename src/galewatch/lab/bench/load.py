@@ -15,6 +15,7 @@ import msgspec
 
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.assignment import Assignment, Share
+from galewatch.lab.bench.limits import patience_s, within
 from galewatch.lab.bench.sender import Job, Rollback
 from galewatch.lab.check.record import uncollected
 from galewatch.lab.fleet.workload import Workload
@@ -54,6 +55,7 @@ class Load:
             self._assignment = Assignment(workload, shard, flood_per_s, columns)
         self._job = Job([], [], workload.end_s + drain_s, columns, client, record, avoided)
         self._count, self._start = processes, 0.0
+        self._patience_s = patience_s(workload, flood_per_s)
         script = self._assignment.script
         self._rolling = {script.fleet.names[service]: service for service in script.rollouts}
         """The services that a rollback would change, and that have had none."""
@@ -82,8 +84,9 @@ class Load:
                     await process.stdin.drain()
             for process in self._processes:
                 assert process.stdout is not None
-                if not await process.stdout.readline():
-                    await _finish(process)
+                async with within(self._patience_s, "a load process's start"):
+                    if not await process.stdout.readline():
+                        await _finish(process)
         except BaseException:
             await self.__aexit__()
             raise
@@ -102,7 +105,8 @@ class Load:
         gc.freeze()
         self._start = start
         self._tell(start)
-        await asyncio.gather(*map(_finish, self._processes))
+        async with within(start + self._job.give_up_s - time.time() + self._patience_s, "the load"):
+            await asyncio.gather(*map(_finish, self._processes))
 
     def roll_back(self, service: str, version: str, began: float | None = None) -> None:
         """Call this as a rollback begins at the target, while the load runs."""

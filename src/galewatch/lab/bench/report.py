@@ -119,9 +119,11 @@ def summary_line(figures: Figures) -> str:
         "busiest_thread": _number(cost.busiest_thread_share if cost else None, ".2f"),
         "gauge_ms": _number(cost.gauge_s * 1000 if cost and cost.gauge_s else None, ".0f"),
     }
+    rollbacks = decided.time_by_kind.get("rollback_deploy")
     pairs |= {
         "excused": sum(decided.excused.values()),
         "required_at_peak": decided.time_at_peak.count if decided.time_at_peak else 0,
+        "rollback_p50_s": _number(rollbacks.p50 if rollbacks else None, ".3f"),
         "cpu_s_per_m": _number(1e6 / cost.events_per_cpu_s if cost and ingested.events else None, ".1f"),
         "load_late_p99_ms": _p99_ms(ingested.generator_lateness),
         "change_late_p99_ms": _p99_ms(figures.change_lateness),

@@ -15,6 +15,7 @@ from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.lab.bench.assignment import Share
+from galewatch.lab.bench.limits import patience_s, within
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster, statuses
 from galewatch.lab.bench.scenarios import REASONER, Plan, inject_faults
@@ -148,8 +149,7 @@ async def run_local(
                 measure(cluster, start, end),
                 _watch_harness(load, target, start, end),
             )
-            say("Reading the log back.")
-            await observer.collect()
+            await _read_back(observer, plan, say)
     usage.disk_bytes, usage.gauge_s = disk_bytes(cluster), gauge_s
     Timing(1, plan, start, usage, 1, cluster.names, start_up_s, harness).save(record)
 
@@ -207,8 +207,7 @@ async def run_remote(
         )
         if shard.count > 1:  # The log must be read after the slowest shard's last batch.
             await asyncio.sleep(start + workload.end_s + DRAIN_S - time.time())
-        say("Reading the log back.")
-        await observer.collect()
+        await _read_back(observer, plan, say)
     Timing(1, plan, start, None, shard.count, names, None, harness).save(record)
 
 
@@ -219,6 +218,12 @@ async def _send(load: Load, start: float, target_url: str | None) -> None:
     finally:
         if following and not following.cancel():
             following.result()  # It ends only by an error.
+
+
+async def _read_back(observer: Observer, plan: Plan, say: Say) -> None:
+    say("Reading the log back.")
+    async with within(patience_s(plan.workload, plan.flood_per_s), "reading the log back"):
+        await observer.collect()
 
 
 async def _watch_harness(load: Load, target: Served | None, start: float, end: float) -> Harness:

@@ -13,6 +13,7 @@ from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.assignment import processes_needed
+from galewatch.lab.bench.limits import patience_s, within
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.scenarios import REASONER
@@ -199,4 +200,5 @@ async def _record(
         finally:
             for task in tasks:  # A fault left running would start machines that nobody stops.
                 task.cancel()
-        await observer.collect()
+        async with within(patience_s(plan.workload), "reading the log back"):
+            await observer.collect()

@@ -31,8 +31,8 @@ STRIKING_SHARE = 0.6
 """Of a burst. Incidents start that early, so that even a quiet series fires within it."""
 MIX, EXTRA_MIX = (0.4, 0.23, 0.37), (0.25, 0.1, 0.65)
 """The shares of incidents that strike a host, a tenant and a service: in a storm, and of its extra ones."""
-EXTRA_PER_GROUP = 0.85
-"""Budgets, conflicts and moves excuse one in six. That leaves over 1.5 required actions for a group."""
+EXTRA_PER_GROUP = 1.05
+"""Budgets, conflicts and moves excuse one in five. That leaves over 1.5 required actions for a group."""
 WAVES, WAVE_S = 3, 1.0
 """A hard storm's extra incidents start in so many waves, each so long."""
 FIRST_SAMPLE_AFTER_S = 0.2
