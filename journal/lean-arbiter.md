@@ -1,7 +1,7 @@
 # A leaner arbiter, and a cheaper fold
 
 **The problem.** The arbiter cost 1.2 ms a decision in a hard storm, so perfect shards would have stopped at a few times today's fleet. The goal was 450 µs. A patch cost
-0.9 ms, and patches were over half of the gate's ordinary load.
+0.9 ms, and patches were 40% of the ordinary load's fold.
 
 **The result.** The arbiter costs 0.6 to 0.7 of what it did, a patch 0.7, and the whole fold 0.75 to 0.8. At ten times the fleet that is **478 to 504 µs a decision, so the goal
 is missed by a tenth.** That still includes rendering decisions, finding rows and following patches, which the prototype had moved to other processes.
@@ -66,8 +66,8 @@ The worst items are now outside the arbiter. Of a storm's fold, a narrow target'
 
 ## The shape
 
-A case had fifteen fields, of which each state used a few. It is now a level, a timer and one of seven states (`arbiter/cases.py`). The code review proposed five. A look-alike is a rest
-of its own, and a halt leaves a case that has lost its slot and keeps its place. An open slot holds the rest that it came from, in place of the eight fields that outlived a rest.
+A case had sixteen fields, of which each state used a few. It is now a level, a timer and one of seven states (`arbiter/cases.py`). The code review proposed five. A look-alike is a rest
+of its own, and a halt leaves a case that has lost its slot and keeps its place. An open slot holds the rest that it came from, in place of the nine fields that outlived a rest.
 
 Budgets, conflicts, `keep` and the queues are in `arbiter/commons/`. `Commons.ask(Ask)` gives a block or nothing, for commits, claims and people's actions alike, and turns are part of the
 answer. Two things still stand between this and deciders in other processes. The commons reads targets' states to recount them, where it would have to be sent their shares. And decisions'
