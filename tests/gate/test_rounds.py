@@ -140,6 +140,23 @@ def test_a_host_that_leaves_and_returns_within_a_round_keeps_no_vote_and_no_plac
     ]
 
 
+@pytest.mark.parametrize("fails_in_the_round", [False, True])
+def test_a_host_that_leaves_and_returns_within_a_round_is_not_dismissed_as_the_old_one_was(
+    rig, fails_in_the_round
+):
+    rig.patch(hosts=[{"id": "x", "rack": "r0"}])
+    rig.fail("x")
+    rig.vote("drain_host", "x", ".....")
+    assert rig.vote("drain_host", "x", "nnnnn") == ["no_action"]
+    with rig.round():
+        rig.patch(remove={"hosts": ["x"]})
+        rig.patch(hosts=[{"id": "x", "rack": "r0"}])
+        if fails_in_the_round:
+            rig.fail("x")
+    rig.fail("x")
+    assert rig.vote("drain_host", "x")[-1] == "act"
+
+
 def fold(entries, attested=None, suspects=range(0)):
     """Returns the fold, and the indexes at which a seal was due."""
     one = Fold("a", attested or Attested(), Gate(), History(), 0, suspects)

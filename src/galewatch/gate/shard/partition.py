@@ -100,9 +100,15 @@ class Partition:
         self._retold.add(need)
 
     def patched(self, need: Need, position: int) -> None:
-        """A patch has touched the target of a need that has a watch."""
+        """A patch has touched the target of a need that has a watch.
+
+        A target that has left is forgotten at once, since a new one may have its name by the round's end.
+        """
         self.due.add(need)
-        if (watch := self.watches[need]).told.symptoms is None:
+        if not self._shard.seen.world.knows(need):
+            self._drop(need)
+            self._retold.add(need)
+        elif (watch := self.watches[need]).told.symptoms is None:
             watch.patched_at = position
 
     def vote(self, need: Need, vote: Vote, dated_from: float) -> None:
@@ -147,8 +153,7 @@ class Partition:
     def _review(self, need: Need, position: int, reads: bool) -> Level | None:
         shard = self._shard
         if not shard.seen.world.knows(need):
-            self.watches.pop(need, None)
-            shard.dismissals.pop(need, None)
+            self._drop(need)
             return QUIET
         watch = self._watch(need)
         told, poll = watch.told, watch.poll
@@ -226,6 +231,10 @@ class Partition:
         if (watch := self.watches.get(need)) is None:
             watch = self.watches[need] = Watch(self._usual_level(need), Poll())
         return watch
+
+    def _drop(self, need: Need) -> None:
+        self.watches.pop(need, None)
+        self._shard.dismissals.pop(need, None)
 
     def _forget(self, need: Need) -> None:
         if self.watches.pop(need).poll.round:
