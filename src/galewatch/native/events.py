@@ -1,14 +1,14 @@
-"""Turns a list of events into columns, and finds their series by a 64-bit hash of their names.
+"""Turns a list of events, or lines of JSON, into columns, and finds their series by a hash of their names.
 
-The hash is keyed afresh for each table, and never stored. Known series are checked to be distinct. An
-unknown name is taken for a known one with a chance of about 1 in 10^13. The hash is not cryptographic, and
-need not be: whoever may send an event may name any series.
+The hash has 64 bits, is keyed afresh for each table, and is never stored. Known series are checked to be
+distinct. An unknown name is taken for a known one with a chance of about 1 in 10^13. The hash is not
+cryptographic, and need not be: whoever may send an event may name any series.
 """
 
 import ctypes
 import secrets
 from collections.abc import Sequence
-from ctypes import c_char_p, c_int64, c_void_p, py_object
+from ctypes import c_char_p, c_double, c_int64, c_void_p, py_object
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,12 +28,26 @@ _CALLS = (
     "PyErr_Clear",
 )
 _Bytes = ctypes.c_char * 0
+_LINE_BYTES_MIN = len('{"ts":0,"signal":""}')
 
 # These two must keep the interpreter's lock, and so are `brief`.
 _shared = c_void_p, py_object, c_int64, c_void_p, c_int64
 _number = kernel("events_number", *_shared, c_void_p, brief=True)
 _to_columns = kernel("events_to_columns", *_shared, c_void_p, brief=True)
 _count_lines = kernel("events_count_lines", c_char_p, c_int64, c_int64, brief=True)
+_all_lines = kernel("lines_count", c_char_p, c_int64, brief=True)
+_lines_to_columns = kernel(
+    "lines_to_columns",
+    c_void_p,
+    c_char_p,
+    c_int64,
+    c_int64,
+    c_void_p,
+    c_int64,
+    c_double,
+    c_void_p,
+    brief=True,
+)
 
 
 class SeriesTable:
@@ -59,6 +73,25 @@ class SeriesTable:
         columns = np.empty((4, len(events)), np.int64)
         out = _Bytes.from_buffer(columns.data)  # A lone event would feel the cost of `address`.
         return columns, _checked(_to_columns(self._python, events, len(events), *self._table, out)) > 0
+
+    def columns_of_lines(self, body: bytes, ts_below: float) -> NDArray[np.int64] | None:
+        """Five rows: the series, the bits of the times and of the values, and spans of the texts and lines.
+
+        A line that is not plain (see `lines.c`) has the series 0, and only its own span means anything.
+        None if the lines are too short to be events, since their columns would dwarf the body.
+        """
+        count = _all_lines(body, len(body))
+        if not 0 < count * _LINE_BYTES_MIN <= len(body) < 2**31:
+            return None
+        columns = np.empty((5, count), np.int64)
+        out = _Bytes.from_buffer(columns.data)
+        _lines_to_columns(self._python, body, len(body), count, *self._table, ts_below, out)
+        return columns
+
+
+def cut_out(body: bytes, spans: NDArray[np.int64]) -> list[bytes]:
+    """For spans from `columns_of_lines`."""
+    return [body[span >> 32 : span & 0xFFFFFFFF] for span in spans.tolist()]
 
 
 def count_lines(body: bytes, start: int, stop: int) -> int:

@@ -1,5 +1,6 @@
 """From events, which name their series, to `Rows`, which number them."""
 
+import codecs
 import contextlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -7,13 +8,23 @@ from functools import cached_property
 from itertools import repeat
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event, parse_pieces, pod_number
+from galewatch.errors import InvalidInput
+from galewatch.evidence.event import (
+    EXACT_BELOW,
+    FINER_THAN_SECONDS,
+    NO_HOST,
+    NO_INSTANCE,
+    Event,
+    parse_pieces,
+    pod_number,
+)
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.evidence.frames.shorthands import Completions, Place, Shorthands
 from galewatch.evidence.frames.variants import BARE, Origin, kinship, mark_early, variant
-from galewatch.native.events import ODD, WORDED, SeriesTable
+from galewatch.native.events import ODD, WORDED, SeriesTable, cut_out
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
 from galewatch.policy.label_names import Scrapers
@@ -185,13 +196,50 @@ class SeriesIndex:
         """`variants` has one for each event, or is empty if all are plain."""
         if variants and len(variants) != len(events):
             raise ValueError(f"{len(events)} events came with {len(variants)} variants")
-        return self._rows([events], source, np.array(variants, np.int64) if variants else None)
+        return self._rows(*self._read([events]), source, np.array(variants, np.int64) if variants else None)
 
     def rows_of_lines(self, body: bytes) -> Rows:
-        """Each piece's events are dropped before the next is decoded, so they never leave the cache."""
-        return self._rows(parse_pieces(body), None, None)
+        return self._rows(*(self._read_mostly_plain(body) or self._read(parse_pieces(body))), None, None)
 
-    def _rows(self, pieces: Iterable[list[Event]], source: str | None, variants: Integers | None) -> Rows:
+    def _rows(
+        self, columns: Integers, details: list[Detail], source: str | None, variants: Integers | None
+    ) -> Rows:
+        doubles = columns.view(np.float64)
+        return self._finish(columns[0], doubles[1], doubles[2], details, source, variants, columns[3])
+
+    def _read_mostly_plain(self, body: bytes) -> tuple[Integers, list[Detail]] | None:
+        """What `_read` would give, but only lines that are not plain, or must carry their names, are decoded.
+
+        None leaves the whole body to `_read`, which can skip a blank line and number a wrong one.
+        """
+        if (columns := self._table.columns_of_lines(body, FINER_THAN_SECONDS[0])) is None:
+            return None
+        texts, others, details = columns[3], self._spelt_out.take(columns[0]).nonzero()[0], []
+        if 2 * len(others) > len(texts):
+            return None
+        texts[others] = 0
+        if len(worded := texts.nonzero()[0]):
+            details = list(map(Detail, worded.tolist(), map(bytes.decode, cut_out(body, texts[worded]))))
+            texts.fill(0)  # From here on it is the column of pods.
+        if len(others):
+            lines = b"".join(cut_out(body, columns[4, others]))
+            if lines.startswith(codecs.BOM_UTF8):  # Only the body's own start may have one.
+                return None
+            try:
+                decoded, their_details = self._read(parse_pieces(lines))
+            except InvalidInput:
+                return None
+            if decoded.shape[1] != len(others):
+                return None
+            columns[:4, others], rows = decoded, others.tolist()
+            details += [replace(detail, row=rows[detail.row]) for detail in their_details]
+        return columns, details
+
+    def _read(self, pieces: Iterable[list[Event]]) -> tuple[Integers, list[Detail]]:
+        """Series, times, values and pods, with the details.
+
+        Each piece's events are dropped before the next is decoded, so they never leave the cache.
+        """
         parts, details, first = [np.empty((4, 0), np.int64)], [], 0
         for events in pieces:
             columns, marked = self._table.columns(events)
@@ -202,9 +250,7 @@ class SeriesIndex:
             parts.append(columns)
             first += len(events)
             del events
-        whole = np.concatenate(parts, axis=1)
-        doubles = whole.view(np.float64)
-        return self._finish(whole[0], doubles[1], doubles[2], details, source, variants, whole[3])
+        return parts[1] if len(parts) == 2 else np.concatenate(parts, axis=1), details
 
     def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
         """What the columns cannot hold. It corrects those of odd events, and turns the marks into pods."""
