@@ -19,7 +19,7 @@ static int hash_field(const Python *py, Object field, uint64_t *hash) {
 // Fetches one event's fields, and hashes its names. Returns 0 if it is not a whole event.
 static int read_event(const Python *py, Object events, int64_t row, Object *fields, uint64_t *hash) {
     Object *words = py->list_item(events, row);
-    if (!words || py->is_instance(words, py->event_type) != 1) return 0;
+    if (!words || !py->is_subtype(words[py->word_of_type], py->event_type)) return 0;
     for (int field = 0; field < FIELDS; field++)
         if (!(fields[field] = words[py->word_of[field]])) return 0;
     *hash = 0;

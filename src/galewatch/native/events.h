@@ -12,13 +12,13 @@ enum { WORDED = 1, ODD = 2 };
 
 typedef struct {
     Object (*list_item)(Object, intptr_t);
-    int (*is_instance)(Object, Object);
+    int (*is_subtype)(Object, Object);
     const char *(*as_utf8)(Object, intptr_t *);
     double (*as_double)(Object);
     Object (*error_occurred)(void);
     void (*clear_error)(void);
     Object none, event_type;
-    intptr_t word_of[FIELDS];
+    intptr_t word_of_type, word_of[FIELDS];
     uint64_t key[2];
 } Python;
 

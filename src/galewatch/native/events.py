@@ -21,7 +21,7 @@ WORDED, ODD = 1, 2
 _FIELDS = "ts", "signal", "service", "host", "tenant", "value", "text", "labels", "instance"
 _CALLS = (
     "PyList_GetItem",
-    "PyObject_IsInstance",
+    "PyType_IsSubtype",
     "PyUnicode_AsUTF8AndSize",
     "PyFloat_AsDouble",
     "PyErr_Occurred",
@@ -102,7 +102,7 @@ def count_lines(body: bytes, start: int, stop: int) -> int:
 
 
 def _describe_python(event_type: type) -> ctypes.Array[c_void_p]:
-    """The C's `Python`. Where an event keeps each field is found by making one and looking."""
+    """The C's `Python`. Where an event keeps its type and each field is found by making one and looking."""
     fields = {name: object() for name in _FIELDS}
     sample = event_type(**fields)
     size = event_type.__basicsize__ // ctypes.sizeof(c_void_p)
@@ -111,6 +111,7 @@ def _describe_python(event_type: type) -> ctypes.Array[c_void_p]:
         *(ctypes.cast(ctypes.pythonapi[name], c_void_p).value for name in _CALLS),
         id(None),
         id(event_type),
+        words.index(id(event_type)),
         *(words.index(id(field)) for field in fields.values()),
         *(secrets.randbits(64) for _ in range(2)),
     ]
