@@ -158,3 +158,15 @@ def test_bodies_that_wait_share_a_bounded_room_and_the_largest_can_still_pass():
         pass
     with room.hold(50), room.hold(50):
         pass
+
+
+@pytest.mark.parametrize("encoding", COMPRESS)
+def test_small_compressed_bodies_come_out_whole_on_either_side_of_the_room_that_is_kept(encoding):
+    kept, limit = bodies.KEPT_ROOM_BYTES, 4 * bodies.KEPT_ROOM_BYTES
+    for size in kept, 10, kept + 1, limit, 20:
+        plain = (b"%d" % size * size)[:size]
+        assert bodies._inflate_in_line(COMPRESS[encoding](plain), encoding, limit) == plain
+    for most in 100, kept, limit:
+        with pytest.raises(web.HTTPRequestEntityTooLarge) as raised:
+            bodies._inflate_in_line(COMPRESS[encoding](bytes(most + 1)), encoding, most)
+        assert f"limit of {most} bytes" in raised.value.text

@@ -1,6 +1,7 @@
 """Request bodies in and large answers out, each within a size, a deadline and its share of memory."""
 
 import asyncio
+import contextlib
 import mmap
 import zlib
 from collections.abc import Callable
@@ -28,6 +29,7 @@ UPLOAD_PATIENCE_S = 60.0
 DOWNLOAD_PATIENCE_S = 30.0
 """For each step of an answer."""
 INFLATE_IN_LINE_BYTES_MAX = 256 << 10
+KEPT_ROOM_BYTES = 1 << 20
 
 _SNAPPY_STREAM = b"\xff\x06\x00\x00sNaPpY"
 """How snappy's framed format begins. No valid block does."""
@@ -41,7 +43,8 @@ def _zlib_into(body: bytes, plain: mmap.mmap) -> int:
         raise _too_large(len(plain))
     if stream.unused_data or not stream.eof:
         raise zlib.error("more follows the end of its stream" if stream.eof else "it lacks its end")
-    return plain.write(inflated)
+    plain[: len(inflated)] = inflated
+    return len(inflated)
 
 
 _CODECS: dict[str, Callable[[bytes, mmap.mmap], int]] = {
@@ -58,6 +61,8 @@ _OUT_OF_ROOM = "failed to write whole buffer", "is smaller than required"
 """cramjam has one exception for everything, so only its words tell a body that is too large."""
 _threads = asyncio.Semaphore(2)
 _compressed = Room(COMPRESSED_ROOM_BYTES, "compressed bodies")
+_kept_room = mmap.mmap(-1, KEPT_ROOM_BYTES)
+"""For the event loop's thread only. Fresh pages for each body cost more than decompressing it does."""
 
 
 def encoding_of(request: web.Request) -> str:
@@ -87,7 +92,7 @@ async def read_body(request: web.Request, limit: int) -> bytes:
     if encoding == "identity":
         return body
     if len(body) <= INFLATE_IN_LINE_BYTES_MAX:
-        body = inflate(body, encoding, limit)
+        body = _inflate_in_line(body, encoding, limit)
     else:
         with _compressed.hold(len(body)):
             async with _threads:
@@ -125,15 +130,26 @@ async def _receive(request: web.Request, limit: int) -> bytes:
 
 def inflate(body: bytes, encoding: str, limit: int) -> bytes:
     """Every member or frame of the body. One that lacks its end is an error, and yields nothing."""
+    with mmap.mmap(-1, limit) as plain:  # Only the pages that are written take memory.
+        return _inflate_through(plain, body, encoding)
+
+
+def _inflate_in_line(body: bytes, encoding: str, limit: int) -> bytes:
+    if limit >= len(_kept_room):
+        with contextlib.suppress(web.HTTPRequestEntityTooLarge):
+            return _inflate_through(_kept_room, body, encoding)
+    return inflate(body, encoding, limit)
+
+
+def _inflate_through(plain: mmap.mmap, body: bytes, encoding: str) -> bytes:
     if encoding == "snappy" and body.startswith(_SNAPPY_STREAM):
         encoding = "x-snappy-framed"  # The OpenTelemetry Collector called it snappy before 0.131.
-    with mmap.mmap(-1, limit) as plain:  # Only the pages that are written take memory.
-        try:
-            return plain[: _CODECS[encoding](body, plain)]
-        except (cramjam.DecompressionError, zlib.error) as error:
-            if any(words in str(error) for words in _OUT_OF_ROOM):
-                raise _too_large(limit) from None
-            raise InvalidInput(f"the body is not whole, valid {encoding}: {error}") from None
+    try:
+        return plain[: _CODECS[encoding](body, plain)]
+    except (cramjam.DecompressionError, zlib.error) as error:
+        if any(words in str(error) for words in _OUT_OF_ROOM):
+            raise _too_large(len(plain)) from None
+        raise InvalidInput(f"the body is not whole, valid {encoding}: {error}") from None
 
 
 def _too_large(limit: int) -> web.HTTPError:
