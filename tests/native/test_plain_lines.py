@@ -110,6 +110,8 @@ def test_only_the_lines_that_are_not_plain_are_decoded(monkeypatch):
     assert [(detail.row, detail.text) for detail in rows.details] == [(2, "words"), (1, None)]
 
 
-@pytest.mark.parametrize("body", [b"", b"\n" * 1000])
-def test_no_columns_are_made_for_lines_too_short_to_be_events(body):
+@pytest.mark.parametrize(
+    "body", [b"", b"\n" * 1000, (PLAIN + b"\n") * 1000], ids=["empty", "short", "unknown"]
+)
+def test_no_columns_are_made_for_lines_that_are_too_short_or_mostly_have_no_series(body):
     assert SeriesTable(Event, 1).columns_of_lines(body, 2) is None

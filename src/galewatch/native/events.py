@@ -78,15 +78,16 @@ class SeriesTable:
         """Five rows: the series, the bits of the times and of the values, and spans of the texts and lines.
 
         A line that is not plain (see `lines.c`) has the series 0, and only its own span means anything.
-        None if the lines are too short to be events, since their columns would dwarf the body.
+        None if most of the first lines have no series. Also if the lines are too short to be events, since
+        their columns would dwarf the body.
         """
         count = _all_lines(body, len(body))
         if not 0 < count * _LINE_BYTES_MIN <= len(body) < 2**31:
             return None
         columns = np.empty((5, count), np.int64)
         out = _Bytes.from_buffer(columns.data)
-        _lines_to_columns(self._python, body, len(body), count, *self._table, ts_below, out)
-        return columns
+        is_filled = _lines_to_columns(self._python, body, len(body), count, *self._table, ts_below, out)
+        return columns if is_filled else None
 
 
 def cut_out(body: bytes, spans: NDArray[np.int64]) -> list[bytes]:

@@ -15,7 +15,7 @@ typedef struct {
     intptr_t size;  // -1 for null.
 } Text;
 
-enum { DIGITS_MAX = 19 };
+enum { DIGITS_MAX = 19, TRIAL_LINES = 64 };
 
 static const uint64_t TENS[DIGITS_MAX + 1] = {
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19,
@@ -115,14 +115,23 @@ int64_t lines_count(const char *body, int64_t size) {
     return lines;
 }
 
+// Whether the first lines' hashes show a sender whose events mostly need the full decoder anyway.
+static int fails_trial(const uint64_t *hashes, Slot *slots, uint64_t mask) {
+    int known = 0;
+    for (int row = 0; row < TRIAL_LINES; row++) known += hashes[row] && slot_for(slots, mask, hashes[row])->number;
+    return known < TRIAL_LINES / 2;
+}
+
 // Fills five columns of `count` words, which is `lines_count`: series, time, value, the span of the text, and the
 // span of the line with its break. A span is a start and a stop of 32 bits each, and is 0 where there is no text.
+// Returns 0 if it gave up after the first lines.
 int64_t lines_to_columns(const Python *py, const char *body, int64_t size, int64_t count, Slot *slots,
                          uint64_t mask, double ts_below, uint64_t *columns) {
     uint64_t *series = columns, *text = columns + 3 * count, *line = text + count;
     double *ts = (double *)(columns + count), *value = ts + count;
     const char *at = body, *end = body + size;
     for (int64_t row = 0; row < count; row++) {
+        if (row == TRIAL_LINES && fails_trial(series, slots, mask)) return 0;
         Text texts[FIELDS];
         for (int field = 0; field < FIELDS; field++) texts[field] = (Text){"", -1};
         value[row] = NAN;
