@@ -122,7 +122,7 @@ class SeriesHistory:
 
     def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
         """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
-        if not (self._folds and self._happened[-1].date < ts <= time and self._ts_max < ts):
+        if math.isnan(value) or not (self._happened[-1].date < ts <= time and self._ts_max < ts):
             return False
         folds = self._folds.values()
         for fold in folds:
@@ -137,6 +137,11 @@ class SeriesHistory:
         del self._window[:-WINDOW]
         self.newest = self._ts_max = ts
         return True
+
+    def has_had_runs_since(self, date: float) -> bool:
+        """Whether its last runs, and the few samples before them, are all dated later."""
+        count = WINDOW + max((condition.samples for condition in self._folds), default=0)
+        return len(self._happened) >= count and self._happened[-count].date > date
 
     def sample(self, position: int, value: float, ts: float, time: float, limit_s: float) -> bool:
         """Returns whether anything but the length of a run may have changed."""

@@ -22,6 +22,10 @@ _WHOLE_SERVICE = Member(InstanceName("", "", None), None)
 """Stands for the one series of a signal that is about the service, and not its instances."""
 
 
+Reading = tuple[Params | None, set[bool]]
+"""One way to read the evidence: a rollback's versions, and whether the old one is no better."""
+
+
 class Pause(NamedTuple):
     """A deploy's errors were put down to another cause. Its time to be rolled back may run from the end."""
 
@@ -92,6 +96,7 @@ class Deploys:
         """By service and position, the policy under which each release was learnt of."""
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
         self.paused: dict[str, Pause] = {}
+        self._readings: dict[object, list[Reading]] = {}
 
     def versions(self, service: str) -> Versions:
         if service not in self.known:
@@ -260,10 +265,18 @@ class Deploys:
 
     # The last good version
 
-    def proposals(
-        self, kind: Kind, service: Subject, time: float
-    ) -> Iterator[tuple[Params | None, set[bool]]]:
-        """For each way to read the evidence: a rollback's versions, and whether the old one is no better."""
+    def forget_readings(self) -> None:
+        """Call it before each step of the replay. A step changes the evidence first, and only then asks."""
+        self._readings.clear()
+
+    def proposals(self, kind: Kind, service: Subject, time: float) -> list[Reading]:
+        unless = tuple(each.failing_before_deploy for each in kind.unless)
+        key = kind.reverts_deploy_within_s, unless, service.id, time, self.paused.get(service.id)
+        if key not in self._readings:
+            self._readings[key] = list(self._read(kind, service, time))
+        return self._readings[key]
+
+    def _read(self, kind: Kind, service: Subject, time: float) -> Iterator[Reading]:
         versions, within_s = self.versions(service.id), kind.reverts_deploy_within_s or 0
         for running in versions.running(
             within_s,

@@ -1,7 +1,7 @@
 """The inventory, indexed, and a number for every series that a run's policies and inventories declare."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -32,6 +32,12 @@ def instances_of(service: Service | None) -> dict[InstanceName, Instance]:
     if service.instances is None:
         return {InstanceName(service.id, host, None): Instance("", host) for host in service.hosts}
     return {InstanceName(service.id, each.host, each.id): each for each in service.instances}
+
+
+def ready_hosts(service: Service) -> Collection[str]:
+    if service.instances is None:
+        return dict.fromkeys(service.hosts)
+    return {each.host for each in service.instances if each.ready}
 
 
 class Subject(NamedTuple):

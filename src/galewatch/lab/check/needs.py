@@ -212,6 +212,12 @@ class Needs:
         evidence.deploys.paused[service.id] = pause
         return evidence.lacking(kind, service, surely=True, since=pause.until) is not None
 
+    def excused_until(self, service: Subject) -> float:
+        """The last end of an outage or a pause of its, which may be yet to come."""
+        pause = self._world.evidence.deploys.paused.get(service.id)
+        ends = [each.end for each in self._excuses.get(service.id, ())]
+        return max([pause.until if pause else -math.inf, *ends])
+
     def follows(self, subject: Subject) -> bool:
         return any((kind, subject) in self._cases for kind in self._world.policy.kinds_on(subject.type))
 

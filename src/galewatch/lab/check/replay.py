@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from galewatch.lab.check.actions import ActionChecks
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retract, SetMode, Stop
+from galewatch.lab.check.conditions import SeriesHistory
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.edits import Edit
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
@@ -73,6 +74,10 @@ class Replay:
         """The series and variants that may fall silent, each with the date of its newest sample."""
         self._room: list[bool] = []
         """Whether each of the fleet's budgets had room when last looked at."""
+        self._turned_at: dict[Subject, float] = {}
+        """The time of each one's last notice, patch or end of an action. Samples are dated against those."""
+        self._sampled_at: dict[Subject, float] = {}
+        """The time of the last review that a sample caused, if only samples and reviews have come since."""
         self._plan()
         for edge in (time for excuse in excuses for time in (excuse.start, excuse.end)):
             self._at(log.first_at(edge), _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
@@ -121,8 +126,11 @@ class Replay:
 
     def _work_until(self, position: int, last: _Step) -> None:
         while self._agenda and self._agenda[0][:2] <= (position, last):
-            at, _, _, work = heapq.heappop(self._agenda)
+            at, step, _, work = heapq.heappop(self._agenda)
+            if step is not _Step.REVIEW:
+                self._sampled_at.clear()
             self._position = max(self._position, at)
+            self._world.evidence.deploys.forget_readings()
             work()
         self._position = position
 
@@ -141,6 +149,7 @@ class Replay:
             signal, name = self._log.series.name_of(number)
             if isinstance(name, InstanceName):
                 insort(self._log.unplaced[name.service, signal, name.id or name.host], ts)
+                self._sampled_at.pop(Subject("service", name.service), None)
             return
         history, subjects = evidence.history(number)
         series = history.variant(variant)
@@ -159,10 +168,25 @@ class Replay:
         if may_lapse:
             self._watch(number, variant, series.newest)
         for subject in subjects:
-            if changed or subject in self.needs.awaiting_samples:
+            is_awaited = subject in self.needs.awaiting_samples
+            if changed or (is_awaited and not (is_steady and self._tells_nothing_new(series, subject, time))):
+                self._sampled_at[subject] = time
                 self._after_event(subject, ts)
             if not was_live and series.is_live:
                 self._after_sign_of_life(subject)
+
+    def _tells_nothing_new(self, series: SeriesHistory, subject: Subject, time: float) -> bool:
+        """Of a sample that only lengthens runs. A busy service sends dozens in a batch, all at one log time.
+
+        A review asks of a series only its state, and whether it has had a sample or a run since some date.
+        """
+        return (
+            subject.type == "service"
+            and self._sampled_at.get(subject) == time
+            and series.has_had_runs_since(
+                max(self._turned_at.get(subject, -math.inf), self.needs.excused_until(subject))
+            )
+        )
 
     def _watch(self, number: int, variant: int, newest: float) -> None:
         self._lapsing[number, variant] = newest
@@ -198,6 +222,7 @@ class Replay:
         known = notice.event.service in world.epoch.fleet.services
         was_running = known and world.evidence.versions(str(notice.event.service)).newest.version
         subjects = world.evidence.notice(notice)
+        self._turned_at[Subject("service", str(notice.event.service))] = self._time
         for subject in subjects:
             self._after_event(subject, notice.event.ts)
         if subjects and world.policy.signals[notice.event.signal].role == "deploy":
@@ -236,6 +261,7 @@ class Replay:
         near = {each for subject in named for each in world.ledger.near(subject)}
         racks = {one: fleet.hosts[one.id].rack for one in named if one.type == "host" and fleet.knows(one)}
         touched = fleet.apply(patch)
+        self._turned_at.update(dict.fromkeys(named, self._time))
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
             if not fleet.knows(subject):
@@ -326,6 +352,7 @@ class Replay:
 
     def _finish(self, taken: Taken, state: str) -> None:
         world, orders, at = self._world, self._log.orders, (taken.action.id, self._position)
+        self._turned_at[taken.subject] = self._time
         reported = self._log.result_ruled_at(*at)
         was_refused = reported != "failed" and orders.refused_at.get(at[0], math.inf) <= self._position
         taken.refused = state == "failed" and was_refused and not orders.resolved_as(*at)

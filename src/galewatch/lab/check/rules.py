@@ -4,10 +4,11 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Action, Retract
-from galewatch.lab.check.fleet import Epoch, Subject, instances_of
+from galewatch.lab.check.fleet import Epoch, Subject, ready_hosts
 from galewatch.lab.check.log import ROUNDING_S
 from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule, share_of
 
@@ -241,9 +242,9 @@ class Ledger:
         for service in fleet.services_on[host.id]:
             if fleet.services[service].redundant:
                 continue
-            ready = {each.host for each in instances_of(fleet.services[service]).values() if each.ready}
-            left = sum(other != host.id and self._in_service(other, surely) for other in ready)
-            if host.id in ready and left < rule.hosts:
+            ready = ready_hosts(fleet.services[service])
+            others = (other for other in ready if other != host.id and self._in_service(other, surely))
+            if host.id in ready and (left := len(list(islice(others, rule.hosts)))) < rule.hosts:
                 return f"it would leave {service} with {left} hosts in service"
         return None
 
@@ -256,7 +257,8 @@ class Ledger:
         ]
 
     def _is_taken_out(self, host: str, surely: bool) -> bool:
-        return any(self._holds(kind, host, surely) for kind in self._taking_out())
+        is_held = any(host in holders for holders in self.holding.values())
+        return is_held and any(self._holds(kind, host, surely) for kind in self._taking_out())
 
     def _in_service(self, host: str, surely: bool) -> bool:
         is_down = host in self.epoch.fleet.unready_hosts or self._is_silent(Subject("host", host))
