@@ -65,7 +65,6 @@ class SeriesHistory:
         self.newest = -math.inf
         """The date of the newest sample with a value."""
         self.silent = False
-        self._ts_max = -math.inf
         self._happened: list[Happened] = []
         self._window: list[Happened] = []
         self._silence: Happened | None = None
@@ -122,7 +121,8 @@ class SeriesHistory:
 
     def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
         """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
-        if math.isnan(value) or not (self._happened[-1].date < ts <= time and self._ts_max < ts):
+        date = ts if ts < time else time
+        if date < self._happened[-1].date or math.isnan(value) or self._repeats(value, ts):
             return False
         folds = self._folds.values()
         for fold in folds:
@@ -130,12 +130,12 @@ class SeriesHistory:
                 return False
         for fold in folds:
             fold.prolong()
-        sample = Happened(ts, position, "sample", value, ts)
+        sample = Happened(date, position, "sample", value, ts)
         self._happened.append(sample)
         self._arrived.append(sample)
         self._window.append(sample)
         del self._window[:-WINDOW]
-        self.newest = self._ts_max = ts
+        self.newest = date
         return True
 
     def has_had_runs_since(self, date: float) -> bool:
@@ -148,12 +148,11 @@ class SeriesHistory:
         sample, window = Happened(min(ts, time), position, "sample", value, ts), self._window
         if math.isnan(value) and not self.is_live:
             return False  # There is no run for it to break.
-        if any(ts == other.sent_ts and (value == other.value or _both_nan(value, other)) for other in window):
+        if self._repeats(value, ts):
             return False
         if len(window) == WINDOW and sample < window[0]:
             return False
         insort(window, sample)
-        self._ts_max = max(self._ts_max, ts)
         del window[:-WINDOW]
         is_lag = self.silent and sample.date <= self.newest + limit_s
         if not math.isnan(value):
@@ -167,6 +166,12 @@ class SeriesHistory:
             self._insert(self._silence)
         self._arrived.append(sample)
         return self._insert(sample) or is_lag
+
+    def _repeats(self, value: float, ts: float) -> bool:
+        for other in self._window:
+            if ts == other.sent_ts and (value == other.value or _both_nan(value, other)):
+                return True
+        return False
 
     def deploy(
         self,
