@@ -1827,6 +1827,17 @@ def release_from_before_a_recovery_was_obeyed(scene):
 
 
 @breaks(Check.HELD, "are stopped")
+def old_prefix_lifted_a_stop_on_top_of_a_recoverys(scene):
+    scene.append("generation", generation=1)
+    scene.order(Stop(True))
+    scene.tick()
+    seen = scene.head
+    scene.wait(4)
+    scene.append("stop", stopped=False, prefix=seen, saw="prefix")
+    scene.act("throttle_tenant", "t", operator=True)
+
+
+@breaks(Check.HELD, "are stopped")
 def copy_of_a_refused_resume_was_obeyed(scene):
     scene.order(Stop(True))
     scene.append("refused", order={"type": "stop", "stopped": False, "key": "k"})

@@ -85,6 +85,7 @@ def test_a_log_that_is_put_back_gives_a_lower_fence_until_a_generation_begins(ri
     assert lost < act.fence < 2**63
     assert given_at(act.fence) == int(rig.time)
     refuse(rig, act)
+    assert (act.state, act.ends_generation) == ("claimed", None)
     rig.result(act, "void")
     assert (act.state, act.ends_generation) == ("failed", None)
 
@@ -123,6 +124,7 @@ def test_the_refusal_of_an_attempt_that_may_be_void_begins_no_generation(rig, vo
 
 def test_a_refusal_begins_no_generation_in_a_log_that_was_never_away(rig):
     refuse(rig, act := claimed(rig))
+    assert (act.state, act.ends_generation) == ("claimed", None)
     rig.result(act, "void")
     assert (act.state, act.ends_generation) == ("failed", None)
 
