@@ -184,8 +184,7 @@ def test_a_new_host_that_reports_well_after_the_errors_began_holds_a_rollback_ba
     assert story.taken() == []
 
 
-@pytest.mark.parametrize("healthy_samples", [1, 2, 3])
-def test_a_version_that_only_the_inventory_told_of_is_not_blamed_for_the_one_before(healthy_samples):
+def with_an_undated_version_after_a_failing_one(*errors):
     story = Story()
     story.errors(0.0)
     story.order(records.Stop(stopped=True))
@@ -193,8 +192,47 @@ def test_a_version_that_only_the_inventory_told_of_is_not_blamed_for_the_one_bef
     story.errors(0.1)
     story.wait(0.4)
     story.change(api.Patch(services=[replace(INVENTORY.services[0], version="v3")]))
-    story.errors(0.0, healthy_samples)
+    for value in errors:
+        story.errors(value, 1)
     story.deploy("v4")
     story.order(records.Stop(stopped=False))
     story.errors(0.1)
+    return story
+
+
+@pytest.mark.parametrize("healthy_samples", [1, 2, 3])
+def test_a_version_that_only_the_inventory_told_of_is_not_blamed_for_the_one_before(healthy_samples):
+    story = with_an_undated_version_after_a_failing_one(*[0.0] * healthy_samples)
     assert story.taken() == [("rollback_deploy", "v3")]
+    assert [need.params for need in judge(story.record()).needs] == [[{"from": "v4", "to": "v3"}]]
+
+
+def test_a_hold_is_released_with_its_own_prefix_while_a_recoverys_stop_stands():
+    story = Story()
+    story.order(records.NewGeneration(7, "it was recovered"))
+    story.order(records.Hold("host", "h7", True))
+    prefix = story.position
+    story.hardware(0, 4)
+    story.order(records.Hold("host", "h7", False, prefix=prefix, saw="prefix"))
+    story.order(records.Stop(stopped=False))
+    story.hardware(20, 10)
+    assert story.taken() == [("drain_host", "h7")]
+
+
+@pytest.mark.parametrize(("failing", "well", "taken"), [(2, 2, []), (1, 2, [("rollback_deploy", "v2")])])
+def test_a_silent_instance_leaves_a_version_unknown_only_if_it_would_make_a_failing_majority(
+    failing, well, taken
+):
+    story, hosts = Story(), [f"h{number}" for number in range(failing + well + 1)]
+    story.change(api.Patch(services=[replace(INVENTORY.services[0], hosts=hosts)]))
+    story.order(records.Stop(stopped=True))
+    story.wait(1)
+    story.errors(0.0, hosts=hosts[:-1])
+    story.deploy("v2")
+    story.errors(0.1, hosts=hosts[:failing])
+    story.errors(0.0, hosts=hosts[failing:-1])
+    story.deploy("v3")
+    story.order(records.Stop(stopped=False))
+    story.errors(0.1, hosts=hosts)
+    assert story.taken() == taken
+    assert len(judge(story.record()).needs) == len(taken)

@@ -465,12 +465,14 @@ class Deploys:
         well, silent, firing = (words.pop(word, 0) for word in (Tells.WELL, Tells.NOTHING, Tells.FIRING))
         if well and not firing and words.keys() == {Tells.TOO_LATE}:
             return set()
-        if (is_heard := well or firing) and silent and not well and start.date > -math.inf:
-            words[Tells.NOTHING] = silent  # All that was heard of it was bad.
+        if firing and silent:
+            words[Tells.NOTHING] = silent  # Beside one that failed, those that sent nothing may have too.
+        is_heard = well or firing
         if not is_heard and silent and (deploy.by != "notice" or versions.has_run_before(deploy)):
             return {Tells.NOTHING, *words} if start.date > -math.inf else set(words)
         may_fail = min(words.total() + firing, there.total() - there[Tells.WELL] + places)
-        are_enough = may_fail > share_of(premise.on_more_than, len(at_end))
+        left_out = sum(said[each].word is Tells.NOTHING for each in at_end) if well and not firing else 0
+        are_enough = may_fail > share_of(premise.on_more_than, len(at_end) - left_out)
         return set(words) if are_enough or (not is_heard and start.date > -math.inf) else set()
 
     def _word(
