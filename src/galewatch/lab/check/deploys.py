@@ -465,7 +465,8 @@ class Deploys:
         well, silent, firing = (words.pop(word, 0) for word in (Tells.WELL, Tells.NOTHING, Tells.FIRING))
         if well and not firing and words.keys() == {Tells.TOO_LATE}:
             return set()
-        if firing and silent:
+        has_failed = _Said(Tells.FIRING, has_spoken=True) in said.values()
+        if firing and silent and (has_failed or (not well and start.date > -math.inf)):
             words[Tells.NOTHING] = silent  # Beside one that failed, those that sent nothing may have too.
         is_heard = well or firing
         if not is_heard and silent and (deploy.by != "notice" or versions.has_run_before(deploy)):
