@@ -106,6 +106,16 @@ def test_a_hurried_record_ends_its_round_at_once_and_its_marks_do_not_wait_eithe
     assert kinds_after(leader, start) == [Kind.RECORD, Kind.TICK, Kind.MARK]
 
 
+@pytest.mark.parametrize(("gap_s", "hurried"), [(0.06, 50), (0.01, 1)])
+def test_eager_writes_start_rounds_only_while_they_are_few(gap_s, hurried):
+    stage, leader = paced(round_s=10, idle_tick_s=10, segment_entries=1000)
+    start = leader.store.commit_index
+    for _ in range(50):
+        stage.submit(REPORT, is_eager=True)
+        rest(stage, gap_s)
+    assert kinds_after(leader, start).count(Kind.TICK) == hurried
+
+
 def test_hurried_writes_are_paced_too():
     stage, _ = paced()
     assert stage.submit(*EVENTS, is_hurried=True) in stage.answers

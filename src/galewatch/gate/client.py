@@ -54,7 +54,11 @@ class GateClient:
         is_hurried: bool = False,
     ) -> Appended:
         payload = records.pack_record(record)
-        return await self._log.append(Kind.RECORD, payload, resend=resend, basis=basis, is_hurried=is_hurried)
+        steps = record.steps if isinstance(record, records.Steps) else [record]
+        is_eager = any(isinstance(step, records.Claim) for step in steps)
+        return await self._log.append(
+            Kind.RECORD, payload, resend=resend, basis=basis, is_hurried=is_hurried, is_eager=is_eager
+        )
 
     async def order(
         self,

@@ -29,6 +29,8 @@ class Write(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """See `admission.py`."""
     is_hurried: bool = False
     """Its sender sends nothing more until it is answered. See `door.py`."""
+    is_eager: bool = False
+    """A decision or an action waits for it."""
 
 
 class Book(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -56,12 +56,13 @@ class LogClient:
         basis: Basis | None = None,
         is_modest: bool = False,
         is_hurried: bool = False,
+        is_eager: bool = False,
     ) -> Appended:
         """With `resend`, the entry may be appended twice.
 
         Without, it is sent again only if it certainly was not. With a `basis`, it may raise `Outdated`.
         """
-        write = api.Write(kind, payload, list(batches), basis, is_modest, is_hurried)
+        write = api.Write(kind, payload, list(batches), basis, is_modest, is_hurried, is_eager)
         return _present((await self._router.call(write, resend, _now() + api.PATIENCE_S)).appended)
 
     async def book(self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None) -> float:

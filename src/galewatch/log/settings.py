@@ -17,6 +17,8 @@ class Settings:
     """Writes are let in, and a round ends, this often under a steady load. See `door.py`."""
     hurried_gap_s: float = 0.004
     """Writes that cannot wait for a round are let in at most this often, on average."""
+    eager_gap_s: float = 0.05
+    """Eager writes start rounds while they are this far apart, on average."""
     rounds_saved_max: int = 8
     """Rounds that went unused can be taken later without a wait, up to this many."""
     lull_s: float = 0.05

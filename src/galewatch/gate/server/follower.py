@@ -39,9 +39,10 @@ UNREAD_S = Settings.round_s + 0.005
 """If the entries show nothing of a mark in this time, the gate may have a backlog, and asks the ledger."""
 
 
-async def attest(log: LogClient, statement: Attestation) -> int:
+async def attest(log: LogClient, statement: Attestation, is_eager: bool = False) -> int:
     """Returns the index of its entry."""
-    return (await log.append(Kind.MARK, msgspec.msgpack.encode(statement), resend=True)).index
+    payload = msgspec.msgpack.encode(statement)
+    return (await log.append(Kind.MARK, payload, resend=True, is_eager=is_eager)).index
 
 
 class Follower:
@@ -147,13 +148,13 @@ class Follower:
         if wanted <= confirmer.attested.confirmed:
             return
         if mark := confirmer.mark():
-            await self._attest(mark)
+            await self._attest(mark, is_eager=self.fold.decisions_released < self.fold.history.total)
         else:
             standing = confirmer.wanted
             await self._await_marks(lambda: confirmer.wanted != standing, UNREAD_S)
 
-    async def _attest(self, statement: Attestation) -> None:
-        index = await attest(self._log, statement)
+    async def _attest(self, statement: Attestation, is_eager: bool = False) -> None:
+        index = await attest(self._log, statement, is_eager)
         await self._await_marks(lambda: self.fold.attested.index >= index, UNREAD_S, index)
 
     async def _await_marks(self, condition: Callable[[], bool], timeout_s: float, min_index: int = 0) -> None:

@@ -7,6 +7,8 @@ and go in together, once a round, in the order that they came.
 - An order, or a record whose sender can do nothing until it is answered, starts a round at once.
 - Events from such a sender, or enough bytes to fill a message, are let in at once. Their round still ends at
   its usual time, because their senders wait only for the sync.
+- An action waits for several rounds in turn. While actions are few, the *eager* writes on their way start
+  rounds too. In a storm none does, since each round then carries many.
 """
 
 import enum
@@ -48,6 +50,7 @@ class Door:
         self._state = state
         self._rounds = _Turns(state, state.settings.round_s)
         self._hurried = _Turns(state, state.settings.hurried_gap_s)
+        self._eager = _Turns(state, state.settings.eager_gap_s)
         self.waiting: list[Write] = []
         self._bytes = 0
         self._haste = Haste.NONE
@@ -64,6 +67,12 @@ class Door:
         self._bytes += len(write.payload)
         is_full = self._bytes >= self._state.settings.message_bytes
         return self.hurry(max(haste, Haste.SYNC) if is_full else haste) or len(self.waiting) == 1
+
+    def spares_a_round(self) -> bool:
+        """For an eager write. One that is refused uses up a turn too, so that a stream of them gets none."""
+        wait_s = self._eager.wait_s
+        self._eager.take()
+        return not wait_s
 
     def hurry(self, haste: Haste) -> bool:
         before, self._haste = self._haste, max(self._haste, haste)

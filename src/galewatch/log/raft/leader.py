@@ -119,8 +119,9 @@ class Leader:
         uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
         return waited_s - uncommitted / SLOWEST_BYTES_PER_S
 
-    def append(self, write: Write, is_hurried: bool) -> bool:
+    def append(self, write: Write, is_hurried: bool, is_eager: bool) -> bool:
         """Returns whether `advance` has anything new to act on."""
+        is_hurried |= is_eager and self._door.spares_a_round()
         return self._door.add(write, self._haste(write, is_hurried))
 
     def _haste(self, write: Write, is_hurried: bool) -> Haste:
@@ -131,7 +132,7 @@ class Leader:
             if is_hurried:
                 self._hurried_index = self._state.store.tail.last.index + 1
         else:
-            is_hurried = self._state.store.ledger.attested.confirmed < self._hurried_index
+            is_hurried |= self._state.store.ledger.attested.confirmed < self._hurried_index
         return Haste.ROUND if is_hurried else Haste.NONE
 
     @property

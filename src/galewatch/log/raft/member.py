@@ -135,12 +135,13 @@ class Member:
         basis: Basis | None = None,
         is_modest: bool = False,
         is_hurried: bool = False,
+        is_eager: bool = False,
     ) -> bool:
         """Returns False if it only joins others that wait for a round, so that there is no work to take."""
         check_append(kind, payload, batches)
         leader = self._leader_for(request)
         write = Write(request, kind, payload, batches, basis, self.state.now, is_modest)
-        return leader is None or leader.append(write, is_hurried)
+        return leader is None or leader.append(write, is_hurried, is_eager)
 
     def book(
         self, work_s: dict[str, float], is_spent: bool = False, key: str | None = None
