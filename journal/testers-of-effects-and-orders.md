@@ -17,7 +17,7 @@ but for 635 and 636, which have only their tests.
 | [635](bug-635-accept-across-an-upgrade.md) | A loss grows during an upgrade | Fixed |
 | [636](bug-636-accept-applies-twice.md) | A late copy of an acceptance meets a new follower | Fixed |
 | [637](bug-637-removed-worker-takes-requests.md) | A worker is removed, and has no successor | Open |
-| [638](bug-638-empty-object-as-a-decision.md) | A proxy answers `{}` to an action | Open |
+| [638](bug-638-empty-object-as-a-decision.md) | A proxy answers `{}` to an action | Fixed |
 
 Four of the seven fixes concern an upgrade: a new rule rested on something that 0.7.0 had never noted, or wrote what it could not read.
 

@@ -3,7 +3,7 @@
 `story` writes what really happened, and `right_answer` reads only that. `outcome` gives the same events, each
 after its own delay, to the real fold and the real `plan`. For more seeds than the tests take:
 
-    python -m tests.evidence.histories FIRST LAST LONGEST_LAG_S [PROCESSES] [holes]
+    python -m tests.evidence.histories FIRST LAST LONGEST_LAG_S [PROCESSES] [holes] [silence]
 """
 
 import math
@@ -180,6 +180,22 @@ def with_a_hole(told, r):
     return told
 
 
+def silence_some(told, r):
+    """Some instances of one replaced version send nothing. Returns whether that hides how it stood."""
+    if told.shape == "alerts" or told.width == 1:
+        return False
+    turn = r.choice([turn for turn, one in enumerate(told.stints[:-1]) if one.kind != "restored"])
+    silent = r.sample(range(told.width), r.randrange(1, told.width))
+    told.events = [
+        (ts, kind, sender, what)
+        for ts, kind, sender, what in told.events
+        if not (kind == "sample" and what[1] == turn and what[2] in silent)
+    ]
+    stint = told.stints[turn]
+    stint.has_healed = stint.kind != "heals" or _has_healed(told, turn)
+    return stint.kind not in ("good", "mute") and 2 * len(silent) >= told.width
+
+
 def arrivals(told, lags, r):
     """Patches keep their order, as do one sender's samples. Also the time when all orders have come: nobody
     can know of a deploy or a retraction that is still to be told."""
@@ -304,15 +320,17 @@ class Fold:
         return None, is_its and found.failing_since() <= dated + WINDOW_S
 
 
-def outcome(seed, lags=ALL_LAGS, has_hole=False):
+def outcome(seed, lags=ALL_LAGS, has_hole=False, has_silence=False):
     """right, wrong, silent (no rollback and no page), paged (in place of a rollback), or late (after a page).
 
-    Where a version had only two samples, both bad, a page is right too.
+    Where a version had only two samples, both bad, a page is right too. So it is where half of a
+    version's instances were silent, and the others had errors.
     """
     told = with_a_hole(story(seed), random.Random(seed)) if has_hole else story(seed)
+    is_hidden = has_silence and silence_some(told, random.Random(seed))
     arrived, told_at = arrivals(told, lags, random.Random(f"{seed} {lags}"))
     fold, final, right = Fold(told), told.stints[-1], right_answer(told.stints)
-    may_page = right is None or any(one.kind == "brief" for one in told.stints)
+    may_page = is_hidden or right is None or any(one.kind == "brief" for one in told.stints)
     second, failing_for = math.floor(arrived[0][0]), 0
     for time, kind, what in arrived:
         while second + 1 <= time < final.end:
@@ -334,9 +352,10 @@ def outcome(seed, lags=ALL_LAGS, has_hole=False):
 
 
 if __name__ == "__main__":
-    first, last, lag_s, *processes = (int(one) for one in sys.argv[1:] if one != "holes")
+    first, last, lag_s, *processes = (int(one) for one in sys.argv[1:] if one not in ("holes", "silence"))
     seeds, found = range(first, last), Counter()
-    run = partial(outcome, lags=tuple(one for one in ALL_LAGS if one <= lag_s), has_hole="holes" in sys.argv)
+    lags = tuple(one for one in ALL_LAGS if one <= lag_s)
+    run = partial(outcome, lags=lags, has_hole="holes" in sys.argv, has_silence="silence" in sys.argv)
     with Pool(*processes) as pool:
         for seed, its in zip(seeds, pool.imap(run, seeds, 20), strict=True):
             found[its] += 1

@@ -36,3 +36,8 @@ BEHIND_AN_INVENTORY = 3517, 10575, 11459, 20093, 110713
 @pytest.mark.parametrize("lags", [SHORT_LAGS, ALL_LAGS])
 def test_a_history_that_once_went_wrong_does_not(seed, lags):
     assert outcome(seed, lags) not in ("wrong", "silent")
+
+
+@pytest.mark.parametrize("seed", [920004, 920014, 920060, 920077, 920087, 920141, 920173, 920237])
+def test_silent_instances_lead_to_no_rollback_to_a_version_that_failed(seed):
+    assert outcome(seed, has_silence=True) == "right"
