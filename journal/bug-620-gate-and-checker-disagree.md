@@ -1,19 +1,23 @@
 # Bug 620: the gate and the checker read some random histories differently
 
-With 622. Found by a model-run engineer, on fresh seeds of `tests.check.rehearsed`. Both are open, and five of the seeds of 620 and 622 have expected failures in `tests/known_bugs/test_disagreements.py`.
-The checker was not loosened for either.
+With 622. Found by a model-run engineer, on fresh seeds of `tests.check.rehearsed`. Every seed that still disagrees has been traced, and has an expected failure in
+`tests/known_bugs/test_disagreements.py`. In none of those does the gate take a wrong action. The checker was not loosened for them. Times are seconds into the run.
 
-| bug | seed | what happens |
-|---|---|---|
-| 620 | 108 `rivals` | The inventory names v1 after a notice of v2, and then a late notice dates v1 before v2. The gate takes the inventory to have lagged. The checker counts a second deploy of v1, and so wants another `to` |
-| 622 | 302 and 305 `instances`, 304 `blinks`, 302 `bare`, 305 and 205 `rivals` | Not traced. Two are rollbacks that the checker calls look-alikes, one is a budget that it finds used up, and three are needs that it finds neglected. All but the last two also occur with 0.7.0's gate and checker |
+| bug | seed | whose | what differs |
+|---|---|---|---|
+| 620 | 108 `rivals` | The checker's | v2 has a notice at 8, the inventory names v1 at 62, and a notice that comes at 88 dates v1 at 7. The manual lets the inventory lag by 15 minutes, so the gate rolls v3 back to v2. The checker allows that lag only if the notice came first. It counts a second deploy of v1, and wants v1 |
+| 622 | 305 `instances` | The checker's | The inventory names v0 again at 326, and v6 comes at 329. Only two of the four pods are on v0, so the gate makes up the number with two that left at 308, failing. Patches may be two minutes late, so it calls v0 "no better". The checker tries no pod that left before 326, and objects to the look-alike |
+| 622 | 108 `holes instances` | The checker's | The same: the inventory names v3 from 374 to 384, when no pod runs it. The gate judges it by its last three pods, which left from 266 to 292, and of which two were failing |
+| 622 | 422 | The checker's | Four replicas vote no before the run is whole, so the need is dismissed in the step in which it begins. No worker's prefix has reached that step, so the decision lists them under `others`. The checker knows a dismissal by its `supporters`, and wants a decision before the review is due |
+| [700](bug-700-a-brief-recovery-frees-no-budget.md) | 304 `blinks` | The gate's | It misses a recovery on an instance that was listed for four seconds, and keeps a place in a budget |
 
-Traced since:
+In the two look-alikes the checker demands no rollback either. Whether such old pods should make a version "no better" or only unknown is a matter of judgement: neither leads to an action.
 
-- **302 `instances` is the gate's fault, bug 624.** The old version fired on two of three pods, and the verdict was "failing". A fourth pod of that version was then listed for half a second,
-  two seconds after the deploy, and never reported. The verdict counted it, two of four is no majority, and the gate rolled back to a failing version.
-  The expected failure for 624 shows the same dilution by entries of `hosts` that never reported, and that pods had replaced.
-- **205 `rivals` looks like the gate's too.** A veto stays after a healthy run at position 4740, some time after a false recovery was retracted. It errs by not acting.
-- **302 `bare`** no longer occurs, since its history changed. Seed 422 with no option has a neglected need after a dismissal, and is not traced.
-- **A look-alike in the simulator's upgrade test was the checker's fault, and is fixed.** It called a version failing that only the inventory had told of, and whose every sample was healthy.
-  The condition still fired for the version before. The checker now demands the rollback there.
+Closed:
+
+| seed | how |
+|---|---|
+| 302 `instances` | The gate's, and a wrong action: [bug 624](bug-624-silent-instances-dilute-a-verdict.md) |
+| 205 `rivals` | The gate's: [bug 653](bug-653-veto-outlasts-a-recovery.md) |
+| 305 `rivals`, 302 `bare` | They no longer occur, and were never traced. The history of the second has changed |
+| A look-alike in the simulator's upgrade test | The checker's. It called a version failing that only the inventory had told of, and whose every sample was healthy. The condition still fired for the version before. The checker now demands the rollback there |
