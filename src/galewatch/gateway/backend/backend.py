@@ -37,6 +37,14 @@ LOG_PAGES_AT_ONCE = 4
 LARGE_ANSWERS_AT_ONCE = 8
 WARN_EVERY_S = 60.0
 REVIEW_UNMATCHED_EVERY_S = 1.0
+_TIMER_EARLY_S = 0.002
+"""A timer may be this early. Without the allowance, a quick chore would run twice for one beat."""
+
+
+async def next_beat(period_s: float) -> None:
+    """Sleeps until a multiple of the period, so that a gateway's chores share one wake-up and one barrier."""
+    now = asyncio.get_running_loop().time()
+    await asyncio.sleep(period_s - (now + _TIMER_EARLY_S) % period_s + _TIMER_EARLY_S)
 
 
 class Backend:
@@ -102,7 +110,7 @@ class Backend:
 
     async def watch_unmatched(self) -> NoReturn:
         while True:
-            await asyncio.sleep(REVIEW_UNMATCHED_EVERY_S)
+            await next_beat(REVIEW_UNMATCHED_EVERY_S)
             with contextlib.suppress(Unavailable):
                 if self.unmatched.has_suspects:
                     await self.catch_up(numbers=True)
@@ -136,7 +144,7 @@ class Backend:
                 await asyncio.sleep(RETRY_S)
             else:
                 self._bell.ring()
-                await asyncio.sleep(REFRESH_EVERY_S if self.configured else RETRY_S)
+                await next_beat(REFRESH_EVERY_S if self.configured else RETRY_S)
 
     async def found(self) -> None:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""

@@ -13,7 +13,7 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import ZONES, Port
 from galewatch.errors import Unavailable
 from galewatch.gate import api
-from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.backend import Backend, next_beat
 
 UNFOLDED_EVENTS_MAX = 1_500_000
 """Shared among all gateways. It takes a gate half a second in a storm. A wait at the sender delays a decision
@@ -80,7 +80,7 @@ class Pace:
     async def _watch_lag(self) -> NoReturn:
         reached = 0
         while True:
-            await asyncio.sleep(LAG_PROBE_EVERY_S)
+            await next_beat(LAG_PROBE_EVERY_S)
             if (index := self._index) > reached:
                 try:
                     await self._backend.gates.ask_any(api.REACH, index)
