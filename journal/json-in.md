@@ -37,6 +37,8 @@ The price is a kernel that looks into Python's objects. It calls six functions o
 as pointers, so it needs no headers. In C, linear probing replaces the cuckoo table: one likely cache miss, started
 early by a prefetch, in place of two.
 
+Since 0.8.0, plain lines skip msgspec altogether: see [A cheaper gateway](cheaper-intake.md).
+
 ## In the cluster
 
 `beside_etcd.py top`, on 16 cores of an otherwise idle AMD EPYC virtual machine. One run each, of 5 or 6 s
