@@ -62,7 +62,7 @@ Hurried events are synced at once but leave their round open, or one such client
 | Quiet: before; after | 178; 160 | 32; 64 | 384; 409 |
 | Beside 100 requests/s: before; after | 147; 124 | 13; 50 | 88; 125 |
 
-That was before reads were thinned to two turns a round, which caps the last figure at about 80. A client that takes over 10 ms between requests is not hurried, and gets at most 40 a second.
+That was before reads were thinned to two turns a round, after which a run on a busier host gave 123, 47 and 280 when quiet, and 121, 48 and 75 beside the load. A client that takes over 10 ms between requests is not hurried, and gets at most 40 a second.
 
 ## An action waits for five rounds
 
@@ -72,9 +72,13 @@ By remote write at the Today row, from the sample to the webhook, with five inci
 | | min / p50 / p99, s | acks' p99, ms | log; gate, CPU-s |
 |---|---|---|---|
 | 0.7.0 | 0.12 / 0.21 / 0.32 | 56 | 45; 55 |
+| … again | 0.12 / 0.20 / 0.35 | 71 | 47; 52 |
 | Rounds alone | 0.16 / 0.23 / 0.45 | 104 | 39; 61 |
 | Eager, and an executor that skips its pause while a check waits | 0.09 / 0.14 / 0.27 | 74 | 39; 58 |
 | **Eager** | 0.07 / 0.12 / 0.22 | 56 | 35; 61 |
+| … again, on a host twice as busy | 0.09 / 0.15 / 0.29 | 80 | 40; 69 |
+
+The gates cost more here than in 0.7.0. The likely cause is that they pass once a round, where they used to sleep 25 ms after each pass, but I did not isolate it.
 
 Skipping the executor's pause failed: it spins when a gate answers at once without advancing. An existing test hung on it, and it was taken out.
 
