@@ -21,7 +21,7 @@ import uvloop
 from rich.console import Console
 from typer import Argument, Option
 
-from galewatch.cli.lab.check import WORKERS
+from galewatch.cli.lab.check import last_verdict
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
@@ -32,7 +32,6 @@ from galewatch.lab.bench.run import Layout, Timing, run_local, run_remote
 from galewatch.lab.bench.scenarios import REASONER, Scenario, make_plan
 from galewatch.lab.bench.target_process import TargetMode
 from galewatch.lab.bench.usage import gauge, measure_processes, of_machines
-from galewatch.lab.check.judge import judge
 from galewatch.lab.check.record import Record
 from galewatch.lab.check.report import render
 from galewatch.lab.check.verdict import Verdict
@@ -244,7 +243,7 @@ def check_run(record: Path, program: Path | None = None) -> tuple[Verdict, figur
     timing, loaded = Timing.load(record), Record.load(record)
     _say("Checking every answer.")
     with interrupted_after(patience_s(timing.plan.workload, timing.plan.flood_per_s), "checking"):
-        verdict = (program and _verdict_of(program, record)) or judge(loaded, WORKERS)
+        verdict = (program and _verdict_of(program, record)) or last_verdict(loaded)
         return verdict, figures.compute(timing, loaded, verdict)
 
 

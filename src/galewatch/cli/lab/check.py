@@ -1,5 +1,6 @@
 """`galewatch check`."""
 
+import gc
 import os
 from dataclasses import replace
 from pathlib import Path
@@ -10,11 +11,11 @@ import rich
 import typer
 
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.record import Record, load_faults
+from galewatch.lab.check.record import Record, load_faults, uncollected
 from galewatch.lab.check.report import render
 from galewatch.lab.check.verdict import Verdict
 
-WORKERS = min(8, os.cpu_count() or 1)
+WORKERS = min(16, os.cpu_count() or 1)
 
 AsJson = Annotated[bool, typer.Option("--json", help="Print the whole verdict as JSON.")]
 
@@ -33,7 +34,15 @@ def check(
     loaded = Record.load(record)
     if faults:
         loaded = replace(loaded, seen=[*loaded.seen, *load_faults(faults)])
-    conclude(judge(loaded, workers), as_json)
+    conclude(last_verdict(loaded, workers), as_json)
+
+
+@uncollected()
+def last_verdict(record: Record, workers: int = WORKERS) -> Verdict:
+    """For a process that is about to end. Collecting what judging leaves would take a tenth as long again."""
+    verdict = judge(record, workers)
+    gc.freeze()
+    return verdict
 
 
 def conclude(verdict: Verdict, as_json: bool) -> None:

@@ -130,7 +130,7 @@ class Replay:
             if step is not _Step.REVIEW:
                 self._sampled_at.clear()
             self._position = max(self._position, at)
-            self._world.evidence.deploys.forget_readings()
+            self._world.evidence.deploys.forget_answers()
             work()
         self._position = position
 
