@@ -27,7 +27,7 @@ def check(
     faults: Annotated[
         Path | None, typer.Option(help="Faults that something else injected during the run, as JSON Lines.")
     ] = None,
-    workers: Annotated[int, typer.Option(min=1, help="Processes that read the log.")] = WORKERS,
+    workers: Annotated[int, typer.Option(min=1, help="Processes that read and replay the log.")] = WORKERS,
     as_json: AsJson = False,
 ) -> None:
     """Judge a recorded run against every promise. Exits with 1 if one was broken."""

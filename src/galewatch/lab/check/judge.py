@@ -17,6 +17,7 @@ from galewatch.lab.check.record import Excuse, Record, uncollected
 from galewatch.lab.check.replay import Replay
 from galewatch.lab.check.restores import surviving
 from galewatch.lab.check.saved import check_saved
+from galewatch.lab.check.shares import replayed_in_shares
 from galewatch.lab.check.stamps import read_stamps
 from galewatch.lab.check.verdict import Verdict
 from galewatch.lab.check.votes import check_votes
@@ -24,23 +25,25 @@ from galewatch.lab.check.votes import check_votes
 
 @uncollected()
 def judge(record: Record, workers: int = 1) -> Verdict:
-    """Judges a run on a new cluster. `workers` processes read the log."""
+    """Judges a run on a new cluster. `workers` processes read the log, and then replay it."""
     findings, record = Findings(), surviving(record)
     log = Log(record, workers, findings)
     history = History(record, log, findings)
     stamps = read_stamps(record, log, history)
     outages = Outages(record, stamps)
-    replay = Replay(log, history, record.all(Excuse), record.run.target == "shadow", findings)
+    replay = Replay(log, history, record.all(Excuse), record.run.target == "shadow")
+    found = replayed_in_shares(replay.run, log, workers)
+    findings.add(found.findings)
     check_saved(record, log, history, findings)
-    check_once(record, log, history, replay.taken, findings)
+    check_once(record, log, history, found.taken, findings)
     check_fresh(log, history, stamps, outages, findings)
-    check_votes(log, history, replay.checks.episodes, findings)
+    check_votes(log, history, found.episodes, findings)
     check_one_history(record, log, history, outages, findings)
-    check_live(record, log, history, replay.needs.all, outages, findings)
-    check_misses(log, history, replay.needs.all, outages, findings)
+    check_live(record, log, history, found.needs, outages, findings)
+    check_misses(log, history, found.needs, outages, findings)
     check_obeyed(record, log, history, outages, findings)
     check_scripted(record, history, findings)
-    owed = [*replay.needs.owed, *pages_for_misses(log, replay.needs.all)]
+    owed = [*found.owed, *pages_for_misses(log, found.needs)]
     check_paged(record, log, history, owed, outages, findings)
     return Verdict(
         violations=sorted(findings.violations, key=lambda violation: (violation.promise, violation.check)),
@@ -52,7 +55,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
         action_states=dict(Counter(view.state for view in history.states.values())),
         faults=dict(Counter(fault.kind for fault in outages.faults)),
         prefix_ages=[prefix_age(log, decision) for decision in history.decisions if decision.supporters],
-        needs=replay.needs.all,
-        look_alikes=len(replay.needs.look_alikes),
-        wrong=sorted(replay.checks.wrong.values()),
+        needs=found.needs,
+        look_alikes=found.look_alikes,
+        wrong=sorted(found.wrong),
     )

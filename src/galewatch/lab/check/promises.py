@@ -105,3 +105,10 @@ class Findings:
             if self.broken[check.name] <= EXAMPLES_PER_CHECK:
                 self.violations.append(Violation(check.promise, check.name, evidence()))
         return holds
+
+    def add(self, other: "Findings") -> None:
+        self.judged += other.judged
+        self.broken += other.broken
+        for violation in other.violations:
+            if sum(each.check == violation.check for each in self.violations) < EXAMPLES_PER_CHECK:
+                self.violations.append(violation)

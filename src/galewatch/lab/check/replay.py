@@ -15,7 +15,10 @@ import math
 from bisect import insort
 from collections.abc import Callable, Iterable
 from functools import partial
+from typing import NamedTuple
+from zlib import crc32
 
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.lab.check.actions import ActionChecks
@@ -26,12 +29,13 @@ from galewatch.lab.check.edits import Edit
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
-from galewatch.lab.check.needs import Cause, Needs, OwedPage
+from galewatch.lab.check.needs import Cause, Episode, Needs, OwedPage
 from galewatch.lab.check.policy import Budget, Kind, Policy, Rate
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch.lab.check.scan import Notice
+from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.world import World
 
 ROLLBACK_HELPS_WITHIN_S = 60.0
@@ -55,17 +59,41 @@ def _of_any_version(rollback: Kind) -> Kind:
     return replace(rollback, reverts_deploy_within_s=None)
 
 
+class Share(NamedTuple):
+    """Of the subjects, by their ids."""
+
+    number: int
+    out_of: int
+
+    def has(self, id_: str) -> bool:
+        return self.out_of == 1 or crc32(id_.encode()) % self.out_of == self.number
+
+
+WHOLE = Share(0, 1)
+
+
+class Replayed(NamedTuple):
+    taken: list[Taken]
+    """All of them. The rest is of one share's subjects."""
+    needs: list[Need]
+    owed: list[OwedPage]
+    look_alikes: int
+    wrong: list[int]
+    episodes: dict[int, Episode]
+    findings: Findings
+    met_silence: bool
+
+
 class Replay:
-    def __init__(
-        self, log: Log, history: History, excuses: list[Excuse], shadow: bool, findings: Findings
-    ) -> None:
+    def __init__(self, log: Log, history: History, excuses: list[Excuse], shadow: bool) -> None:
         self.taken: list[Taken] = []
+        self._excuses, self._share, self._findings = excuses, WHOLE, Findings()
         self._log, self._history, self._shadow = log, history, shadow
         self._position = 0
         self._world = World(log, lambda: self._position)
         self.needs = Needs(log, self._world, excuses)
         self.checks = ActionChecks(
-            log, history, self._world, self.needs, shadow, findings, lambda: self._position
+            log, history, self._world, self.needs, shadow, self._findings, lambda: self._position
         )
         self._controls = Controls()
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
@@ -78,10 +106,23 @@ class Replay:
         """The time of each one's last notice, patch or end of an action. Samples are dated against those."""
         self._sampled_at: dict[Subject, float] = {}
         """The time of the last review that a sample caused, if only samples and reviews have come since."""
+
+    def run(self, share: Share) -> Replayed:
+        self._share = share
         self._plan()
-        for edge in (time for excuse in excuses for time in (excuse.start, excuse.end)):
-            self._at(log.first_at(edge), _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
-        self._run(min(history.horizon, log.head))
+        for edge in (time for excuse in self._excuses for time in (excuse.start, excuse.end)):
+            self._at(self._log.first_at(edge), _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
+        self._run(min(self._history.horizon, self._log.head))
+        return Replayed(
+            self.taken,
+            self.needs.all,
+            self.needs.owed,
+            len(self.needs.look_alikes),
+            list(self.checks.wrong.values()),
+            self.checks.episodes,
+            self._findings,
+            met_silence=bool(self._world.evidence.ever_silent),
+        )
 
     def _plan(self) -> None:
         for notice in self._log.notices:
@@ -97,6 +138,8 @@ class Replay:
             elif isinstance(order, Resolve):
                 self._at(position, _Step.ORDER, partial(self._resolve, order))
         for (id_, _), position in self._history.claims.items():
+            if not self._share.has(self._history.acts[id_][1].target):
+                continue
             judge_claim = partial(self.checks.claimed, *self._history.acts[id_])
             view = self._history.states.get(id_)
             if view is None or view.claimed_position in (None, position):
@@ -106,13 +149,18 @@ class Replay:
         for decision in self._history.decisions:
             self._at(decision.position, _Step.DECISION, partial(self._decide, decision))
         for decision, action in self._history.acts.values():
-            if decision.number not in self._history.requests:
+            if decision.number not in self._history.requests and self._share.has(action.target):
                 judge = partial(self.checks.admissible, Check.ADMISSIBLE_AT_PREFIX, decision, action)
                 self._at(decision.prefix, _Step.PREFIX, judge)
 
     def _run(self, horizon: int) -> None:
         """Samples are too many for the agenda, and are in order already."""
         samples, may_lapse, agenda = self._log.samples, self._log.may_lapse, self._agenda
+        if self._share != WHOLE:
+            numbers, places = np.unique(samples["series"], return_inverse=True)
+            owners = (self._log.series.describe(number)[1][0].id for number in numbers.tolist())
+            is_own = np.fromiter(map(self._share.has, owners), np.bool_)[places]
+            samples, may_lapse = samples.compress(is_own), may_lapse[is_own]
         count = int(samples["position"].searchsorted(horizon, "right"))
         for start in range(0, count, _SAMPLES_AT_ONCE):
             part = slice(start, min(count, start + _SAMPLES_AT_ONCE))
@@ -270,12 +318,13 @@ class Replay:
                     self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
                 )
                 self.needs.close(self._position, subject)
-            else:
+            elif self._share.has(subject.id):
                 for taken in world.ledger.left_in_force.pop(subject, ()):
                     self.needs.owed.append(
                         OwedPage(Check.RETURN_PAGES, self._time, [{"returned", taken.action.kind}])
                     )
-        for notice in world.evidence.follow(touched, self._position):
+        own = {id_: old for id_, old in touched.replaced.items() if self._share.has(id_)}
+        for notice in world.evidence.follow(touched._replace(replaced=own), self._position):
             self._notice(notice)
         # A change of a silent host's instances can put it back in service, or take it out.
         hosts = {Subject("host", host) for host in touched.hosts}
@@ -319,27 +368,36 @@ class Replay:
         if decision.outcome == "act" and decision.action:
             self._act(decision, decision.action, by_operator=request is not None)
         if request is None:
-            if subject := epoch.subject_of(decision.kind or "", decision.about or ""):
+            subject = epoch.subject_of(decision.kind or "", decision.about or "")
+            if subject and self._share.has(subject.id):
                 self.needs.decided(decision, subject)
                 self.checks.set_aside(decision, subject)
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
-            self.checks.merged(decision, request.kind, subject)
+            if self._share.has(subject.id):
+                self.checks.merged(decision, request.kind, subject)
             self._world.adopt(request.kind, subject)
             self._review(subject, "unblocked", self._time)
 
-    def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
+    def _judge(self, decision: Decision, action: Action, by_operator: bool) -> None:
         if (subject := self.checks.admissible(Check.ADMISSIBLE, decision, action)) is None:
             return
         self.checks.allowed(decision, action, subject)
         if not by_operator:
             self.checks.no_look_alike(decision, action, subject)
             self.needs.met(action.kind, subject, decision, self._history.first_seen[decision.number])
+        if not self.checks.is_rehearsal(action):
+            self.checks.compatible(decision, action, subject)
+            if not by_operator:
+                self.checks.no_other_cause(decision, action, subject)
+
+    def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
+        if self._share.has(action.target):
+            self._judge(decision, action, by_operator)
+        if (subject := self._world.epoch.subject_of(action.kind, action.target)) is None:
+            return
         if self.checks.is_rehearsal(action):
             self.needs.rehearsed.add(subject)
             return
-        self.checks.compatible(decision, action, subject)
-        if not by_operator:
-            self.checks.no_other_cause(decision, action, subject)
         apart = list(rivals(self._world.epoch, action.kind, subject))
         self.taken.append(taken := Taken(action, subject, self._position, self._time, by_operator, apart))
         self._world.commit(taken)
@@ -416,6 +474,8 @@ class Replay:
     # Reviews
 
     def _review(self, subject: Subject, cause: Cause, since: float) -> None:
+        if not self._share.has(subject.id):
+            return
         freed = self._world.expire(subject)
         self.needs.review(subject, self._position, self._controls, cause, since)
         if freed:
