@@ -12,7 +12,8 @@ from galewatch.gate.history.rows import History
 from galewatch.gate.server.fold import SEAL_EVERY_S, Failed, Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure
-from tests.gate.rig import Rig
+from galewatch.policy.parse import parse_policy
+from tests.gate.rig import Rig, policy_with
 
 
 class Rounds(Rig):
@@ -80,6 +81,18 @@ def test_an_order_needs_no_tick_and_comes_after_the_claims_of_its_round(rig):
     with rig.round(ends_with=records.Stop(True)):
         rig.claim(claimed)
     assert (claimed.state, bool(claimed.abort), unclaimed.state) == ("claimed", True, "cancelled")
+
+
+def test_a_new_policy_that_ends_a_round_loses_none_of_its_claims_and_results(rig):
+    ending, starting = pending_drain(rig), pending_drain(rig, "h15")
+    rig.claim(ending)
+    policy = parse_policy(policy_with(signals=["other: {of: host}"]))
+    with rig.round(ends_with=records.Configure(rig.gate.world.version, "c", policy, "", b"", [])):
+        rig.result(ending, "done")
+        rig.claim(starting)
+    assert "other" in rig.gate.world.policy.signals
+    assert (ending.state, starting.state) == ("done", "claimed")
+    assert [row.number for row in fold(rig.entries)[0].history.actions.recent] == [ending.number]
 
 
 @pytest.mark.parametrize("last_step", ["none", "claim", "void"])

@@ -470,8 +470,7 @@ class Gate:
                 states, expiry = self.arbiter.state.targets, self.arbiter.expiry
                 edits.follow_policy(old.policy, policy, states, memory.controls, expiry, self.clock.position)
             self.shard.follow_policy(self.world)
-            output.paged |= self.arbiter.pages.changed
-            self.arbiter = Arbiter(self.world, memory, self.arbiter.state)
+            self.arbiter = self.arbiter.successor(self.world, memory)
             self.arbiter.review_all()
             self.arbiter.orders.follow_actuators()
             output.revisions.append(Revision(self.clock.index, self.world.catalog.version, None))

@@ -79,6 +79,14 @@ class Arbiter:
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""
 
+    def successor(self, world: World, memory: Memory) -> "Arbiter":
+        """For a new policy. It takes over the round's output so far, which the gate has yet to collect."""
+        new = Arbiter(world, memory, self.state)
+        new.sequence.decided, new.targets.acts = self.sequence.decided, self.targets.acts
+        new.retitled, new.cases.asked = self.retitled, self.cases.asked
+        new.pages.changed, new.vetoes.changed = self.pages.changed, self.vetoes.changed
+        return new
+
     def hear(self, batches: list[Batch]) -> None:
         """Brings everything up to the present, so that a record is judged by the evidence before it.
 
