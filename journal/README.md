@@ -89,6 +89,11 @@ services, and the *reference world* is that fleet under the default policy.
 | [Native kernels](native-kernels.md) | Fold, unpack, pack and deal in C, built by a compiler from PyPI | Work other than deciding from 614 ns an event to 236-272 on a busy host, against an aim of 50 | A build step, and 3 µs for each sample of a flapping series |
 | [Placement](placement.md) | Zones move groups in turn, and borrow gates | A group loses one vote at a time, and a zone outlives its log member | Borrowing adds a quarter to the other gates' feeds. In 0.1.0, 100 machines were twice as slow as 25 |
 | [Real partitions](real-partitions.md) | Tell an undo's level when it changes, and forget it | 1, 2 and 64 partitions decide the same; 60,000 new hosts cost 0.9 s, not minutes | Production still runs one, and a storm's profile is flat |
+| [Rounds in the log](rounds-in-the-log.md) | Let writes in once a round, with its tick in the same sync | A fifth to a half off the log's CPU | An acknowledgement takes about 15 ms longer |
+| [A lean arbiter](lean-arbiter.md) | Plain counts, kept plans, named states and one `ask()` | 30 to 40% off a decision, and 30% off a patch | It is still over its budget of 450 µs |
+| [Cheaper workers](cheaper-workers.md) | Summaries, witnesses and quorums in C, and compressed traces | 0.65 of 0.7.0's CPU, and half the bytes a vote | The rules of a summary and of a reading are in C |
+| [A cheaper gateway](cheaper-intake.md) | Read plain JSON Lines straight into columns | 16 to 30% off a request | A second reader of JSON, tested against the first |
+| [A harness for ten times](harness-at-ten-times.md) | A harder storm, and a load that builds the fleet once | 0.25 GB a load process, not 0.9 | The whole burst has not been sent from one host |
 | [Rounds in the gate](rounds-in-the-gate.md) | Decide only where a tick or an order ends a round | A few points a second at which shards can meet the arbiter | One more epoch before a bad entry is set aside |
 | [Rivals to free shards](rivals-to-free-shards.md) | Shards run ahead of one arbiter | No round waits for its slowest shard | One arbiter is the next limit |
 | [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
@@ -552,9 +557,11 @@ Redesigns and checks that came of them:
 | [540](bug-540-ollama-ignores-the-token-limit.md) | `output_tokens_max` did nothing on Ollama |
 | [540](bug-540-slow-bodies-and-exponents.md) | a slow body got 408, and OTLP's times with an exponent got 400 |
 | [541](bug-541-simulator-on-newer-pythons.md) | the simulator crashed on Python 3.13 and 3.14 |
+| [543](bug-543-gates-silent-while-listing.md) | from about eight times Northgale the cluster never starts |
 | [620](bug-620-gate-and-checker-disagree.md) | the gate and the checker read some random histories differently |
 | [621](bug-621-deploy-ends-a-veto.md) | a deploy's reset ends the veto of an action that is no rollback |
 | [623](bug-623-a-new-hosts-healthy-sample-is-not-noticed.md) | a new host's first healthy sample did not hold a rollback back |
+| [624](bug-624-silent-instances-dilute-a-verdict.md) | instances that never reported make a failing version look well |
 | [630](bug-630-garbled-202.md) | a 202 with a garbled body got further attempts |
 | [631](bug-631-409-for-a-second-copy.md) | an action that ran was said not to have, if a proxy sent its call twice |
 | [632](bug-632-snapshots-from-before-an-upgrade.md) | snapshots from before an upgrade repeated an action |
@@ -574,4 +581,11 @@ Redesigns and checks that came of them:
 | [652](bug-652-stamped-host-beside-a-bare-instance.md) | a scraper's `host` label took the blame for a target whose `instance` had no port |
 | [653](bug-653-veto-outlasts-a-recovery.md) | a veto outlasted a recovery while another condition on the same signal fired |
 | [654](bug-654-short-lived-series-show-no-touch.md) | a resolved look-alike never ends on a host whose series are all short-lived (open) |
+| [665](bug-665-new-member-and-room.md) | a new member never leads, although only it reaches three disks with room |
+| [675](bug-675-tables-missing-from-marks.md) | an upgrade forgets which kinds have their own actuator |
 | [680](bug-680-password-that-cannot-be-sent.md) | a webhook's password outside Latin-1 is accepted, and cannot be sent |
+| [685](bug-685-checker-rereads-a-busy-service.md) | the checker seemed never to end on some storms |
+| [695](bug-695-half-a-round-cancels-an-action-that-ran.md) | after a recovery, half a round cancels an action that ran |
+| [696](bug-696-second-deadly-entry-is-never-blamed.md) | a second entry that crashes the gates is never set aside |
+| [697](bug-697-returned-target-keeps-its-dismissal.md) | a target that leaves and returns within a round keeps its dismissal |
+| [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |

@@ -265,7 +265,7 @@ BUGS = [
         "system",
         r"\w+ went to another kind's actuator",
         "gate/arbiter/orders.py",
-        {"self._controls.named_actuators = new": "pass"},
+        {"refill(self._controls.named_actuators, new)": "pass"},
     ),
     Bug(
         "settle at the new actuator",
