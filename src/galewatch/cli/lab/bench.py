@@ -1,12 +1,10 @@
 """`galewatch bench`, and the commands that a benchmark on separate machines needs."""
 
 import asyncio
-import os
 import re
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Coroutine, Iterator
@@ -21,7 +19,7 @@ import uvloop
 from rich.console import Console
 from typer import Argument, Option
 
-from galewatch.cli.lab.check import last_verdict
+from galewatch.cli.lab.check import CORES, last_verdict
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.errors import InvalidInput
 from galewatch.lab.bench import figures, report
@@ -69,7 +67,6 @@ Nodes = Annotated[
     Option(min=ZONES, max=100, help="Machines, dealt to five zones in turn. The first five hold the log."),
 ]
 Json = Annotated[Path | None, Option("--json", dir_okay=False, help="Also write the figures to this file.")]
-CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 _REASONING, _REMOTE = "The reasoner", "A cluster that is already running"
 
 

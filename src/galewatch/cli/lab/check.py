@@ -2,6 +2,7 @@
 
 import gc
 import os
+import sys
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -15,7 +16,8 @@ from galewatch.lab.check.record import Record, load_faults, uncollected
 from galewatch.lab.check.report import render
 from galewatch.lab.check.verdict import Verdict
 
-WORKERS = min(16, os.cpu_count() or 1)
+CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+WORKERS = min(16, CORES)
 
 AsJson = Annotated[bool, typer.Option("--json", help="Print the whole verdict as JSON.")]
 

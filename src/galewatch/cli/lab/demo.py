@@ -6,7 +6,8 @@ from typing import Annotated
 from rich.console import Console
 from typer import Exit, Option
 
-from galewatch.cli.lab.bench import CORES, Seed, check_run, run_until_signalled, workspace
+from galewatch.cli.lab.bench import Seed, check_run, run_until_signalled, workspace
+from galewatch.cli.lab.check import CORES
 from galewatch.lab.demo.show import demo_workload, run_demo
 from galewatch.lab.demo.summary import LEFT_TO_THE_BENCHMARK, summary
 

@@ -97,7 +97,6 @@ class Deploys:
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
         self.paused: dict[str, Pause] = {}
         self._readings: dict[object, list[Reading]] = {}
-        self._witnesses: dict[tuple[str, Condition], list[Witness]] = {}
 
     def versions(self, service: str) -> Versions:
         if service not in self.known:
@@ -113,10 +112,9 @@ class Deploys:
         for table in (self.known, self.rosters, self._served, self.paused):
             table.pop(service, None)
 
-    def forget_answers(self) -> None:
+    def forget_readings(self) -> None:
         """Call it before each step of the replay. A step changes the evidence first, and only then asks."""
         self._readings.clear()
-        self._witnesses.clear()
 
     def note(self, service: str, release: Release) -> None:
         self._policy_at[service, release.position] = self._epoch().policy
@@ -164,11 +162,6 @@ class Deploys:
 
     def witnesses(self, service: str, condition: Condition) -> list[Witness]:
         """As things stand, of the current version."""
-        if (found := self._witnesses.get((service, condition))) is None:
-            found = self._witnesses[service, condition] = self._find_witnesses(service, condition)
-        return found
-
-    def _find_witnesses(self, service: str, condition: Condition) -> list[Witness]:
         members = self._members(service, condition.signal, list(self.roster(service).present.values()))
         latest = self.versions(service).latest
         folds = (self.history(service, condition.signal, member)[condition] for member in members)

@@ -178,7 +178,7 @@ class Replay:
             if step is not _Step.REVIEW:
                 self._sampled_at.clear()
             self._position = max(self._position, at)
-            self._world.evidence.deploys.forget_answers()
+            self._world.evidence.deploys.forget_readings()
             work()
         self._position = position
 
