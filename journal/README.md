@@ -94,6 +94,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Cheaper workers](cheaper-workers.md) | Summaries, witnesses and quorums in C, and compressed traces | 0.65 of 0.7.0's CPU, and half the bytes a vote | The rules of a summary and of a reading are in C |
 | [A cheaper gateway](cheaper-intake.md) | Read plain JSON Lines straight into columns | 16 to 30% off a request | A second reader of JSON, tested against the first |
 | [A harness for ten times](harness-at-ten-times.md) | A harder storm, and a load that builds the fleet once | 0.25 GB a load process, not 0.9 | The whole burst has not been sent from one host |
+| [A faster checker](a-faster-checker.md) | Reread no samples, and share the replay among processes | The load of ten times is judged in 222 s on four cores | A record with orders or edits still uses one process |
 | [Rounds in the gate](rounds-in-the-gate.md) | Decide only where a tick or an order ends a round | A few points a second at which shards can meet the arbiter | One more epoch before a bad entry is set aside |
 | [Rivals to free shards](rivals-to-free-shards.md) | Shards run ahead of one arbiter | No round waits for its slowest shard | One arbiter is the next limit |
 | [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
@@ -172,7 +173,8 @@ Redesigns and checks that came of them:
 - [Holes in a service's history](holes-in-a-history.md)
 - [Labels that disagree about the subject](labels-that-disagree.md)
 - [A moved exporter, or a second one](second-exporters.md)
-- [Model-run testers of effects and orders](testers-of-effects-and-orders.md), and [of evidence](testers-of-evidence.md)
+- [Model-run testers of effects and orders](testers-of-effects-and-orders.md), [of evidence](testers-of-evidence.md) and [of rounds](testers-of-rounds.md)
+- [Review of the checks that changed for rounds](review-of-checks-changed-for-rounds.md)
 - [Checking the rules that 0.8.0 changes](checking-the-rules-of-0-8-0.md)
 - [A verdict on each failure that 0.6.0 admitted](admitted-failures.md)
 
@@ -585,7 +587,9 @@ Redesigns and checks that came of them:
 | [675](bug-675-tables-missing-from-marks.md) | an upgrade forgets which kinds have their own actuator |
 | [680](bug-680-password-that-cannot-be-sent.md) | a webhook's password outside Latin-1 is accepted, and cannot be sent |
 | [685](bug-685-checker-rereads-a-busy-service.md) | the checker seemed never to end on some storms |
+| [686](bug-686-spike-on-an-undated-version.md) | the checker blames an undated version for the errors of the one before, if it has a spike |
 | [695](bug-695-half-a-round-cancels-an-action-that-ran.md) | after a recovery, half a round cancels an action that ran |
 | [696](bug-696-second-deadly-entry-is-never-blamed.md) | a second entry that crashes the gates is never set aside |
 | [697](bug-697-returned-target-keeps-its-dismissal.md) | a target that leaves and returns within a round keeps its dismissal |
+| [698](bug-698-new-policy-drops-a-rounds-results.md) | a new policy drops the claims and results of the round that it ends |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |

@@ -21,11 +21,12 @@ four of five runs on the final code, and in two of four at 52d89c8. No check can
 ## Narrowed in 0.8.0
 
 The window itself stays, and the manual has it as a limit. Other executors now send an abort 0.5 to 2.5 s after they hear of a stop, where it was 6 to 8 s, so a target that settles
-has voided the call. The stop's answer names the open attempts, and each call has an expiry for a target that keeps no records.
+has voided the call. `galewatch stop` names the open attempts, and each call has an expiry for a target that keeps no records.
 
 The early abort is not logged and decides nothing. Logging a takeover that soon would make every action in flight `unknown` at a target that cannot settle.
 At first it also counted as the executor's one abort, and a test showed that nobody then took over from a claimant that never heard of the stop.
-A stop's answer now waits up to a second for a gate. The tests are `tests/operations/test_open_attempts.py` and `test_a_stop_voids_the_call_of_a_paused_claimant_within_two_seconds`.
+The list was first put in the HTTP answer. A recorded run then showed that a repeated stop got another answer than its first, which is promised not to happen, so the command now reads the list afterwards.
+The tests are `tests/operations/test_open_attempts.py` and `test_a_stop_voids_the_call_of_a_paused_claimant_within_two_seconds`.
 
 ## Test
 

@@ -104,8 +104,10 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
         assert cluster.ended(rollback) == "done"
         eventually(lambda: is_in_step(plane, cluster, "shop", "v1"), "v1 in the inventory again")
 
-    ((version, ts),) = deploys(cluster, "shop/web")
-    assert version == "bad" and int(before) <= ts <= after
+    # If the first follower died between its notice and its patch, the second has sent that notice again.
+    noticed = deploys(cluster, "shop/web")
+    assert {version for version, _ in noticed} == {"bad"} and len(noticed) <= 2
+    assert int(before) <= min(ts for _, ts in noticed) <= after
     assert [each for each in cluster.decisions() if each["outcome"] == "act"] == [rollback]
     # If the killed machine had claimed the rollback, another first voids that attempt, and changes no image.
     writes = [
@@ -122,7 +124,7 @@ def test_a_bad_image_is_rolled_back_once_while_its_pods_move_and_the_follower_di
     # The template's ReplicaSet is the old one, and this is a new deploy all the same.
     again = time.time()
     plane.kubectl("set", "image", "deployment/web", "app=web:bad", "-n", "shop")
-    eventually(lambda: len(deploys(cluster, "shop/web")) == 2, "the second deploy")
+    eventually(lambda: len(deploys(cluster, "shop/web")) == len(noticed) + 1, "the second deploy")
     assert max(deploys(cluster, "shop/web"))[1] >= int(again)
 
 

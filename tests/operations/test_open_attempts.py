@@ -11,9 +11,9 @@ def test_a_stop_names_the_attempts_that_are_still_open(tmp_path):
         cluster.send(samples("hw_errors", 50, host="h7"))
         call = eventually(lambda: target.arrived, "the call")[0]
         with cluster.paused("executor", *cluster.running):
-            attempt = {name: call[name] for name in ("id", "attempt", "kind", "target")}
-            eventually(lambda: cluster.json("POST", "/v1/stop")["open_attempts"] == [attempt], "the list")
+            first = cluster.json("POST", "/v1/stop", {"key": "k"})
             eventually(lambda: f"drain_host h7: {call['id']}, attempt 1" in ok(cluster, "stop"), "the line")
         eventually(lambda: "No attempt is open" in ok(cluster, "stop"), "the attempt to be voided")
+        assert cluster.json("POST", "/v1/stop", {"key": "k"}) == first
         with cluster.paused("gate", *cluster.running):
-            assert cluster.json("POST", "/v1/stop") == {"stopped": True, "open_attempts": None}
+            assert "may still run" in ok(cluster, "stop")

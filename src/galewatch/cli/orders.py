@@ -1,6 +1,7 @@
 """The commands with which people stay in charge."""
 
 import asyncio
+import contextlib
 import enum
 from pathlib import Path
 from typing import Annotated, Any
@@ -21,6 +22,8 @@ from galewatch.policy.schema import Params
 
 CONFIRM_S = 3.0
 """How long `token revoke` waits for each machine to show that it knows."""
+LISTING_S = 4.0
+"""How long `stop` waits for the open attempts. The stop holds already, even if every gate is down."""
 
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
 Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
@@ -62,11 +65,11 @@ def stop(
         attempts = None
     else:
         try:
-            answer = ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
+            ask(cluster, token, "POST", "/v1/stop", {"reason": reason})
         except (InvalidInput, Unavailable):
             typer.echo("On any of the machines, `galewatch stop --local` is another way.", err=True)
             raise
-        attempts = answer.get("open_attempts")
+        attempts = asyncio.run(_open_attempts(cluster, token))
     if attempts is None:
         say("Stopped. Attempts that are open may still run; `galewatch status` lists them.")
     elif attempts:
@@ -75,6 +78,15 @@ def stop(
             say(f"  {one['kind']} {one['target']}: {one['id']}, attempt {one['attempt']}")
     else:
         say("Stopped. No attempt is open.")
+
+
+async def _open_attempts(cluster: Path, token: str | None) -> list[dict[str, Any]] | None:
+    """Nothing is claimed after a stop, so the list is complete. None if it could not be read."""
+    with contextlib.suppress(InvalidInput, Unavailable, TimeoutError):
+        async with asyncio.timeout(LISTING_S), connect(cluster, token) as client:
+            seen = await client.call("GET", "/v1/overview?limit=100000")
+            return [action for action in seen["unfinished"] if action["state"] != "pending"]
+    return None
 
 
 def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOption = None) -> None:

@@ -35,7 +35,6 @@ from galewatch.gateway.api.orders import (
     report,
 )
 from galewatch.gateway.api.scan import entry_at
-from galewatch.gateway.api.stopped import stopped_at
 from galewatch.gateway.backend import settings
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, read_json
@@ -192,10 +191,9 @@ async def post_stop(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
     order = records.Stop(True, **_signed(request, given))
     await check_sender_waits(request)
-    backend = request.app[BACKEND]
-    appended = await backend.log.append(Kind.STOP, records.pack_record(order), resend=True)
+    await request.app[BACKEND].log.append(Kind.STOP, records.pack_record(order), resend=True)
     report(order)
-    return json_response(await stopped_at(backend.gates, appended.index))
+    return json_response({"stopped": True})
 
 
 @routes.post("/v1/resume")

@@ -22,7 +22,6 @@ from galewatch.gate.records import Role
 from galewatch.gateway.api import configuration, controls, decisions, events, machines, retractions
 from galewatch.gateway.api.overview import LIST_LIMIT_MAX, OverviewView
 from galewatch.gateway.api.status import Status
-from galewatch.gateway.api.stopped import Stopped
 from galewatch.gateway.api.telemetry import JSON, PROTOBUF
 from galewatch.gateway.http.http import JSON_BYTES_MAX, Handler, authorize, json_response
 from galewatch.gateway.intake.intake import BODY_BYTES_MAX
@@ -138,7 +137,7 @@ OPERATIONS = {
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")
     ),
     "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
-    "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder, Stopped),
+    "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
     "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),
     "POST /v1/hold": _order("Keep every action, or one kind, off a target", controls.HoldOrder),
     "POST /v1/release": _order("Lift a hold or a veto", controls.HoldOrder),
