@@ -93,7 +93,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [A lean arbiter](lean-arbiter.md) | Plain counts, kept plans, named states and one `ask()` | 30 to 40% off a decision, and 30% off a patch | It is still over its budget of 450 µs |
 | [Cheaper workers](cheaper-workers.md) | Summaries, witnesses and quorums in C, and compressed traces | 0.65 of 0.7.0's CPU, and half the bytes a vote | The rules of a summary and of a reading are in C |
 | [A cheaper gateway](cheaper-intake.md) | Read plain JSON Lines straight into columns | 16 to 30% off a request | A second reader of JSON, tested against the first |
-| [A harness for ten times](harness-at-ten-times.md) | A harder storm, and a load that builds the fleet once | 0.25 GB a load process, not 0.9 | The whole burst has not been sent from one host |
+| [A harness for ten times](harness-at-ten-times.md) | A harder storm, and a load that builds the fleet once | 0.25 GB a load process, not 0.9 | The burst takes 6.8 cores to send |
 | [A faster checker](a-faster-checker.md) | Reread no samples, and share the replay among processes | The load of ten times is judged in 222 s on four cores | A record with orders or edits still uses one process |
 | [Rounds in the gate](rounds-in-the-gate.md) | Decide only where a tick or an order ends a round | A few points a second at which shards can meet the arbiter | One more epoch before a bad entry is set aside |
 | [Rivals to free shards](rivals-to-free-shards.md) | Shards run ahead of one arbiter | No round waits for its slowest shard | One arbiter is the next limit |

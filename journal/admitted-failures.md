@@ -65,7 +65,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 54 | `why` uses today's policy | Fixed | [208](bug-208-why-shows-other-samples.md), `tests/operations/test_why.py`. A retraction's list says when it is incomplete, and `policy test` says what it leaves out |
 | 55 | Floods of facts and notices | Tried, open | [188](bug-188-floods-of-facts.md) and [433](bug-433-scraped-versions-hold-back-samples.md) are fixed, but for one very large body on a busy host. A bad deploy of the whole fleet is [190](bug-190-a-bad-deploy-of-the-whole-fleet.md) |
 | 56 | A large patch stalls the gate | Not tried, open | Verdicts are now spread over time ([190](bug-190-a-bad-deploy-of-the-whole-fleet.md)). A `PUT` at its limit was not timed |
-| 57 | 160,000 notices take 4.5 s | Fixed | [188](bug-188-floods-of-facts.md), `tests/gateway/test_statements.py` |
+| 57 | 160,000 notices take 4.5 s | Fixed | [188](bug-188-floods-of-facts.md), `tests/gateway/intake/test_statements.py` |
 | 58 | Rollbacks wait 33 s in outages | Impossible | [232](bug-232-late-rollbacks-in-outages.md): until the dependency's next sample, both histories give the same log. It pages within 15 s |
 | 59 | Twice the fleet is past the gate | Tried, open | That is beyond the brief. Its own size on a busy host is [436](bug-436-storm-on-a-busy-host.md) |
 | 60 | Overload holds evidence back | Impossible | No finite machine takes every rate. What is not acknowledged stays with its sender, and what is stored is decided in time ([116](bug-116-bulky-senders-jam-the-log.md), [188](bug-188-floods-of-facts.md)) |

@@ -216,7 +216,7 @@ No record judges these. They rest on tests.
 | A dismissed need is reviewed, by any three zones | `replica/test_turns.py` |
 | Tokens and roles; rotation | `operations/test_orders.py`; `scale/test_rotation.py` |
 | Retractions | `replica/test_rollback.py`, and the simulator's comparison of beliefs |
-| Producers' 409s; fair shares | `log/test_producers.py`; `gateway/test_shares.py` |
+| Producers' 409s; fair shares | `log/test_producers.py`; `gateway/intake/test_shares.py` |
 | The archive; Kubernetes | `log/test_archive.py`; `actuators/test_kubernetes.py` |
 | Released data opens, and replays to the same decisions | `formats/test_released_data.py`, `gate/test_rules_versions.py` |
 

@@ -16,7 +16,7 @@ overload, and has a connection without bulk. A gateway sends bulky requests in f
 At first, large frames went in back to back. At 20 Mbit/s nothing jammed, but two of three drains escalated, since every
 vote waited until it was stale. A gap after each slow frame cured that, and the case now passes from 10 to 500 Mbit/s.
 
-**Tests.** `tests/log/test_overload.py` and `tests/gateway/test_shares.py`. In the case the log holds as many batches as
+**Tests.** `tests/log/test_overload.py` and `tests/gateway/intake/test_shares.py`. In the case the log holds as many batches as
 were acknowledged, and the drains and the stop are on time.
 
 **Cost.** A write may wait up to 60 s for a leader that has its quorum. The table has three alternate runs through

@@ -24,7 +24,7 @@ The estimates are CPU time in one gate, at a load of 10. A replica takes about a
 | A fact of a series with dozens of label sets | 39 to 58 | 2 to 4 |
 | A deploy notice | 52 to 82 | 90 to 450 |
 
-**Tests.** `tests/gateway/test_statements.py` and `tests/gate/test_storms.py`. In the cases, at a load of 60 to 64, the
+**Tests.** `tests/gateway/intake/test_statements.py` and `tests/gate/test_storms.py`. In the cases, at a load of 60 to 64, the
 slowest drain took 6.2 s (notices) and 4.1 s (facts). That is one run each, with no control beside it.
 
 **Cost,** until bugs [433](bug-433-scraped-versions-hold-back-samples.md) and 434 were fixed. The cluster took 2,000 notices a second, where each machine was allowed 3,000. Large bodies fare worse: in those

@@ -11,7 +11,7 @@ small frame. The gateways' reserves bound how much can pass so. A frame that als
 
 **Considered, and not built.** Smallest first still waits for a gap that comes less often than a frame may wait. A limit that grows with the link's rate lets middling bulk crowd out the smallest frames.
 
-**Tests.** `tests/log/test_overload.py` and `tests/gateway/test_shares.py`. On real processes, with such links and ten senders
+**Tests.** `tests/log/test_overload.py` and `tests/gateway/intake/test_shares.py`. On real processes, with such links and ten senders
 of 2 MB batches, all 23 requests of 10,000 samples were stored (one run, at a load of 33).
 
 **Cost.** One more field in an append.

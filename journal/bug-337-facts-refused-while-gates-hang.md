@@ -6,6 +6,6 @@ Found by a model-run tester who tried the fix of [188](bug-188-floods-of-facts.m
 
 **Fix.** It waits for the gates no longer than the statements that it stored can explain, at half a millisecond each.
 
-**Test.** `tests/gateway/test_shares.py::test_gates_that_hang_keep_no_modest_senders_facts_out`. The script passes.
+**Test.** `tests/gateway/intake/test_shares.py::test_gates_that_hang_keep_no_modest_senders_facts_out`. The script passes.
 
 **Cost.** None measured. A body of 10,000 facts or more still needs gates that answer.

@@ -10,7 +10,7 @@
 within the burst, and too little to pay for the gates' lag.
 
 **Test.** `test_a_scrape_of_10_000_hosts_facts_does_not_wait_for_gates_that_are_behind`, in
-`tests/gateway/test_statements.py`. The tester's script was not at hand, so the scene was not run again on real processes.
+`tests/gateway/intake/test_statements.py`. The tester's script was not at hand, so the scene was not run again on real processes.
 
 **An attempt that failed.** Senders within 800 statements a second at each gateway never waited. That counted a notice as
 a fact, and under bodies of 400 notices none of ten unrelated hosts was drained within 60 s.

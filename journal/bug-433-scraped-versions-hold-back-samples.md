@@ -32,7 +32,7 @@ Unrelated drains took 1.0 to 3.7 s, and a gate used 31 s of CPU in 210 s. The lo
 
 **Tests.** `tests/gate/deploys/test_scraped_versions.py` counts the work, and compares generated histories with and without the shortcut.
 So did 478 more histories, with no difference. `test_a_scrape_of_40_000_unchanged_versions_every_15_s_never_waits` in
-`tests/gateway/test_statements.py` holds the ration.
+`tests/gateway/intake/test_statements.py` holds the ration.
 
 **Cost.** A gateway keeps a number for each service. A repeat for a service that is failing still takes a full review, of a millisecond
 or more, and is priced like any other. So is a new version that this gateway has no earlier one to compare with.

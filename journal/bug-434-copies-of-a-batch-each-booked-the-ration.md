@@ -12,7 +12,7 @@ each booked it and paid for its overrun, though the gates fold it once. Besides,
 first one's turn, and charges nothing more. The bits of an overrun have keys too, and count once.
 
 **Tests.** `test_the_copies_of_a_batch_at_five_gateways_share_one_turn` and the two after it, in
-`tests/gateway/test_statements.py`.
+`tests/gateway/intake/test_statements.py`.
 
 **The pace.** The ration was also below the 3,000 a second after a burst of 50,000 that 0.6.0 documents, and a large request counted
 twice. Now notices have three tenths of a gate's time, and the credit and the wait together hold 50,000. These keep decisions going:

@@ -11,7 +11,7 @@ the machine's slowness. A dead machine loses its senders at once, and a slow one
 **Fix.** A gateway times each numbered batch's arrival (`gateway/intake/crowding.py`). After three slow ones in a row, and if another producer is slow
 there too, the next gets 503 unread, and the client moves on. The client and the benchmark are unchanged.
 
-**Tests.** `tests/gateway/test_crowding.py` holds the rule. Bug 417 has the storms.
+**Tests.** `tests/gateway/intake/test_crowding.py` holds the rule. Bug 417 has the storms.
 
 **Cost.** Several producers whose own links are slow each get a 503 once a minute at each machine.
 

@@ -56,3 +56,10 @@ Load machines now ask it for rollbacks. Before, a split load never replaced a ro
 Recording ten times needs a cluster that holds ten times, so `benchmarks/replay` makes such a log from renamed copies. The prototype dropped claims and results, since an action's id holds its number, and that left the arbiter too little to do.
 The tiler now folds the new log as it writes it, and plays the executors. Three copies give exactly three times the decisions of each outcome.
 A hundred copies of a tenth of the fleet take three minutes, and give 13,738 actions where 21,300 would be in proportion. The shortfall is about what the ration of 250 rollbacks a second would hold back, but that was not traced.
+
+## On a quiet host
+
+One run of `python benchmarks/scale/load_alone.py DIR --tls --sinks 3` on 32 idle cores, with a gauge of 57 ms, sent the whole load of ten times. It took 4.4 cores, and 6.8 in the burst.
+Batches and changes left under 4 ms late at p99.
+
+At scale 1 the hard storm has 1,904 to 2,077 required actions in its burst. It took 0.7.0 8.8, 7.9 and 6.8 s at p99, so only one run of three was over the 8 s that was asked for.

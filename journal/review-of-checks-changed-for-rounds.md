@@ -71,3 +71,7 @@ A model-run reviewer that wrote none of them read these changes against the hist
 | 624 moved to `test_silent_instances.py` | Stricter: 42 cases assert the verdict, and seed 302 must satisfy the checker |
 | `test_disagreements.py` relabels one seed and adds two | Stands: all are strict expected failures, and the one that left now passes elsewhere |
 | `histories.py` has `silence` | Stands: it allows a page only with that option, and its eight seeds must be right |
+
+## Afterwards
+
+Both checks that were weaker without need were repaired as proposed.

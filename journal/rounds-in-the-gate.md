@@ -38,3 +38,23 @@ A mark that is cut short used to reach to the entry before the first step that i
 ## Not done here
 
 Patches are still followed one by one. Joining a round's patches is a separate change, with its own test against unjoined ones.
+
+## What it broke
+
+A model-run tester found three faults within twenty minutes, all where I had reasoned that nothing changed. I had read each path once, and tested none with a second record in its round.
+
+| bug | my wrong guess |
+|---|---|
+| 698 | That a new policy's arbiter loses nothing, because it reviews everything. It dropped the results and claims that the old one had just ruled on, before they were collected |
+| 695 | That any order may follow its round's claims. A new generation ends half a round, and ruling on that half called an action cancelled that had run |
+| 697 | That a target which leaves and returns in one round is forgotten as before. Its dismissal was dropped only at a step that saw it absent |
+
+## On a live cluster
+
+Rounds in the gate were not timed alone. With the log still ticking 150 times a second, and with 0.8.0's fixes and the workers' first two changes, a hard storm cost 44 and 40 CPU-s
+a million events, against 44 and 43 for 0.7.0 on the same seeds. So they gave nothing until the log paced its rounds. `docs/performance.md` has all the changes together.
+
+The replays' escalations did not appear: no required action was escalated in three full-size hard storms, of 6,531.
+
+**What is next.** Ordinary CPU is 77 to 82% of 0.7.0's, where the goal is 40%, and a hard storm's p99 is 4.2 to 4.9 s against 2.5. The gate's thread is still full in that storm,
+so only taking work off it helps: shards, and a history process. Ordinarily, 100 patches a second are followed in ten processes, at about 0.6 ms in each.

@@ -11,7 +11,7 @@ from galewatch.evidence.frames.variants import ENDED
 from galewatch.gateway.intake.intake import Intake
 from galewatch.log.entries import Batch
 from tests.gate.pods import Web
-from tests.gateway.test_shares import MODEST, StuckGates
+from tests.gateway.intake.test_shares import MODEST, StuckGates
 from tests.ingest.decoding import POLICY, attributes, decode_logs
 
 

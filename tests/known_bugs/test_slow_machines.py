@@ -7,7 +7,7 @@ import pytest
 from galewatch.gateway.intake import statements
 from galewatch.log.raft.ration import Ration
 from galewatch.log.requests import Declined
-from tests.gateway.test_crowding import refusals, slow
+from tests.gateway.intake.test_crowding import refusals, slow
 from tests.log.test_overload import MBIT
 from tests.log.test_slow_leaders import Senders, linked
 

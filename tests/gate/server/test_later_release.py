@@ -102,10 +102,10 @@ def sockets(_, names):
     return [name for name in names if name.endswith(".sock")]
 
 
-def standing(cluster):
-    """Without the holds' prefixes, since an order that names one from before a recovery must lift nothing."""
+def standing(cluster, is_recovered):
+    """A recovery raises each hold's prefix, so that no order from before it lifts one."""
     seen = cluster.json("GET", "/v1/overview")
-    holds = [hold | {"prefix": None} for hold in seen["controls"]["holds"]]
+    holds = [hold | {"prefix": None} if is_recovered else hold for hold in seen["controls"]["holds"]]
     return holds, seen["in_force"], cluster.json("GET", "/v1/inventory")
 
 
@@ -126,7 +126,7 @@ def test_nothing_is_lost_and_no_action_runs_twice(cluster, upgrade):
     throttled = cluster.json("POST", "/v1/actions", request)
     cluster.ended(throttled)
     eventually(lambda: SLOW in [call["target"] for call in cluster.target.executed], "the slow drain")
-    decisions, stood = cluster.decisions(), standing(cluster)
+    decisions, stood = cluster.decisions(), standing(cluster, upgrade is from_a_backup)
     if upgrade is not stopped_cleanly:
         assert gate_of(cluster, "n2")["saved_position"] < decisions[-1]["position"]
     eventually(lambda: cluster.status("n2")["head"] >= cluster.json("GET", "/v1/head")["position"] - 5, "n2")
@@ -135,7 +135,7 @@ def test_nothing_is_lost_and_no_action_runs_twice(cluster, upgrade):
 
     cluster.wait_ready()
     assert cluster.decisions() == decisions
-    assert standing(cluster) == stood
+    assert standing(cluster, upgrade is from_a_backup) == stood
     assert cluster.json("POST", "/v1/actions", request) == throttled
     cluster.target.finished.set()
     assert cluster.ended(cluster.decided("drain_host", SLOW)) == "done"

@@ -465,7 +465,15 @@ class Deploys:
         well, silent, firing = (words.pop(word, 0) for word in (Tells.WELL, Tells.NOTHING, Tells.FIRING))
         if well and not firing and words.keys() == {Tells.TOO_LATE}:
             return set()
-        has_failed = _Said(Tells.FIRING, has_spoken=True) in said.values()
+        has_failed = any(  # A pod with no version that fired before the deploy speaks of the older one.
+            word == (Tells.FIRING, True)
+            and not (
+                each.is_named
+                and each.version is None
+                and self.history(service, condition.signal, each).may_fire_before(*start)
+            )
+            for each, word in said.items()
+        )
         if firing and silent and (has_failed or (not well and start.date > -math.inf)):
             words[Tells.NOTHING] = silent  # Beside one that failed, those that sent nothing may have too.
         is_heard = well or firing

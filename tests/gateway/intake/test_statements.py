@@ -17,7 +17,7 @@ from galewatch.log.entries import Batch
 from galewatch.log.ledger.basis import Outdated
 from galewatch.log.raft import ration
 from galewatch.log.requests import Declined
-from tests.gateway.test_shares import FLOOD, MODEST, StuckGates, store
+from tests.gateway.intake.test_shares import FLOOD, MODEST, StuckGates, store
 from tests.log.stage import Stage
 
 
