@@ -87,7 +87,22 @@ def killed_between_seals(cluster):
         install(cluster, *ALL)
 
 
+def await_disk(cluster, name):
+    """A member may hold committed entries for a moment before it writes them. The second write from now
+    began after it had them all."""
+
+    def written():
+        return sum(path.stat().st_size for path in (cluster.folder / "data" / name / "log").glob("*.open"))
+
+    head = cluster.json("GET", "/v1/head")["position"]
+    eventually(lambda: cluster.status(name)["head"] >= head, f"{name} to have the whole log")
+    for _ in range(2):
+        before = written()
+        eventually(lambda before=before: written() != before, f"{name} to write")
+
+
 def from_a_backup(cluster):
+    await_disk(cluster, "n2")
     backup = shutil.copytree(cluster.folder / "data/n2", cluster.plants / "backup", ignore=sockets)
     with stopped(cluster, *ALL):
         shutil.rmtree(cluster.folder / "data")
