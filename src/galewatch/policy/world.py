@@ -59,17 +59,11 @@ class Edit(NamedTuple):
     patch: Patch | None
 
 
-class World:
-    def __init__(
-        self, policy: Policy, topology: Topology, version: int = 0, old: "World | None" = None
-    ) -> None:
-        """The tables of series are taken over from an `old` world that has the same signals."""
-        self.policy, self.topology, self.catalog = policy, topology, topology.catalog
-        self.version = version
-        """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
-        self.targets, self.groups = topology.targets, topology.groups
-        self.rules = rules_in_force(policy)
-        self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
+class Needs:
+    """The actions that a policy declares, and the targets on which they can be taken."""
+
+    def __init__(self, policy: Policy, targets: dict[Target, dict[str, int]]) -> None:
+        self.policy, self.targets, self.rules = policy, targets, rules_in_force(policy)
         self.hold_down_s = max(
             (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown)), default=0
         )
@@ -81,12 +75,38 @@ class World:
             if kind in self.undos and action.target == "host" and not action.stays_in_service
         ]
         """The kinds that take a host out of service until they are undone."""
+        self._kinds_on = {of: [k for k, a in policy.actions.items() if a.target == of] for of in targets}
+
+    def key_of(self, need: Need) -> str:
+        return target_key(self.policy.actions[need.kind].target, need.target)
+
+    def knows(self, need: Need) -> bool:
+        action = self.policy.actions.get(need.kind)
+        return action is not None and need.target in self.targets[action.target]
+
+    def needs_on(self, of: Target, target: str) -> list[Need]:
+        if target not in self.targets[of]:
+            return []
+        return [Need(kind, target) for kind in self._kinds_on[of]]
+
+    def needs_on_all(self, targets: Collection[tuple[Target, str]]) -> Iterator[Need]:
+        """Also of targets that are not in the inventory."""
+        return (Need(kind, target) for of, target in targets for kind in self._kinds_on[of])
+
+
+class World(Needs):
+    def __init__(
+        self, policy: Policy, topology: Topology, version: int = 0, old: "World | None" = None
+    ) -> None:
+        """The tables of series are taken over from an `old` world that has the same signals."""
+        super().__init__(policy, topology.targets)
+        self.topology, self.catalog, self.groups = topology, topology.catalog, topology.groups
+        self.version = version
+        """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
+        self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
             for signal in policy.signals
-        }
-        self._kinds_on = {
-            of: [k for k, a in policy.actions.items() if a.target == of] for of in topology.targets
         }
         self._signals_about = {
             of: [name for name, s in policy.signals.items() if s.of == of] for of in SUBJECTS
@@ -319,27 +339,11 @@ class World:
             signals.append(self.deploy_signal)
         return signals
 
-    def key_of(self, need: Need) -> str:
-        return target_key(self.policy.actions[need.kind].target, need.target)
-
-    def knows(self, need: Need) -> bool:
-        action = self.policy.actions.get(need.kind)
-        return action is not None and need.target in self.targets[action.target]
-
     def needs_reading(self, series: int) -> Iterator[Need]:
         for kind in self._kinds_reading.get(self.signal_of(series) or "", ()):
             need = Need(kind, self.subject_name(series, self.policy.actions[kind].target))
             if self.knows(need):
                 yield need
-
-    def needs_on(self, of: Target, target: str) -> list[Need]:
-        if target not in self.targets[of]:
-            return []
-        return [Need(kind, target) for kind in self._kinds_on[of]]
-
-    def needs_on_all(self, targets: Collection[tuple[Target, str]]) -> Iterator[Need]:
-        """Also of targets that are not in the inventory."""
-        return (Need(kind, target) for of, target in targets for kind in self._kinds_on[of])
 
     def named(self, of: Target, numbers: Numbers) -> Iterator[str]:
         return map(self.catalog.names(of).__getitem__, numbers.tolist())
