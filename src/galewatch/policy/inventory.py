@@ -16,10 +16,13 @@ PATCH_SUBJECTS_MAX, PATCH_SERVICES_MAX, PATCH_INSTANCES_MAX = 60_000, 20_000, 60
 """A patch takes effect at one position, and nothing is decided meanwhile. So many take a few seconds."""
 REPLACEMENT_TIMES_MAX = 2.5
 """The difference that a whole new inventory makes may be so many times as large: a fleet of 40,000 fits."""
+LABELS_MAX = 256
 
 Id = Annotated[str, Meta(min_length=1, max_length=1024)]
 Version = Annotated[str, Meta(max_length=1024)]
 Aliases = Annotated[tuple[Id, ...], Meta(max_length=64)]
+GivenLabels = Annotated[dict[Id, Version], Meta(max_length=LABELS_MAX)]
+"""What a `select` matches, beside a target's id, rack, tenant and group."""
 Templates = Annotated[dict[Version, Id], Meta(max_length=1000)]
 
 
@@ -38,6 +41,7 @@ class Host(_Item, frozen=True):
     """A person is paged in place of the agent's action."""
     unlisted: bool = False
     """It is kept although its source lacks it. It may be gone, so it widens no budget."""
+    labels: GivenLabels = {}
 
 
 class Tenant(_Item, frozen=True):
@@ -46,6 +50,7 @@ class Tenant(_Item, frozen=True):
     """A label gave it to Kubernetes namespaces, so its id need not be a namespace's name."""
     protected: bool = False
     unlisted: bool = False
+    labels: GivenLabels = {}
 
 
 class Instance(_Item, frozen=True):
@@ -103,6 +108,8 @@ class Service(_Item, frozen=True):
     unlisted: bool = False
     redundant: bool = False
     """Other services stand in for it, as one disk's daemon does for another's. `keep` rules skip it."""
+    labels: GivenLabels = {}
+    """Its instances have them too."""
 
     def __post_init__(self) -> None:
         if type(self.version) is _NoVersion:

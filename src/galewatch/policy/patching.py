@@ -22,6 +22,7 @@ from galewatch.policy.topology import (
     Touched,
     in_order,
     partition_of,
+    shared,
 )
 
 NO_GROUP = "default"
@@ -132,6 +133,12 @@ class Patcher:
             self._add_group(service.group)
         if not topology.groups:
             self._add_group(NO_GROUP)
+        old_labels = {
+            (of, item.id): topology.labels_of(of, item.id)
+            for of, items in patch.items().items()
+            for item in items
+            if item.id in self._targets[of]
+        }
         for tenant in patch.tenants:
             self._put("tenant", tenant, tenant.id)
             _set(topology.tenants_by_label, tenant.id, tenant.by_label)
@@ -146,6 +153,9 @@ class Patcher:
                 if name in self._targets[of]:
                     self._remove(of, name)
         self._reindex()
+        for target, old in old_labels.items():
+            if old != topology.labels_of(*target):
+                touched.relabelled[target], touched.targets[target] = old, None
         touched.old_census = {s: old for s, old in touched.old_census.items() if old != topology.census(s)}
         if groups_before == 1 and touched.new_groups:
             self._choose_missing_seconds()
@@ -165,6 +175,7 @@ class Patcher:
             self._touch(of, slot)
             if of != "service":
                 self._choose_deciders(of, slot)
+        _set(topology.labels[of], name, item.labels and shared(item.labels))
         if _set(topology.protected[of], name, item.protected):
             self._touch(of, slot)
         if _set(topology.unlisted[of], name, item.unlisted):
@@ -184,6 +195,7 @@ class Patcher:
         del self._targets[of][name]
         topology.protected[of].pop(name, None)
         topology.unlisted[of].pop(name, None)
+        topology.labels[of].pop(name, None)
         for column in topology.deciders(of):
             column[slot] = BLANK
         topology.slots.retire(of, slot)

@@ -91,6 +91,8 @@ class Touched(msgspec.Struct):
     """Pairs of a service and an id or alias of one of its instances, which may now mean something else."""
     targets: dict[tuple[Target, str], None] = {}
     """Those that joined, left, or changed in a way that can bear on an action."""
+    relabelled: dict[tuple[Target, str], dict[str, str]] = {}
+    """For each target that stayed and whose `labels_of` changed: the old ones. It is among `targets`."""
     racks: dict[str, None] = {}
     """Those that have more or fewer ready hosts, or unlisted ones."""
     relisted: set[Target] = set()
@@ -137,6 +139,7 @@ class StoredTopology(msgspec.Struct, frozen=True):
     unconfirmed: dict[int, bool] = {}
     unlisted: dict[Target, dict[str, bool]] = {}
     redundant: dict[int, bool] = {}
+    labels: dict[Target, dict[str, dict[str, str]]] = {}
 
     @classmethod
     def of(cls, catalog: Catalog) -> "StoredTopology":
@@ -166,6 +169,10 @@ class Topology(Mapping[str, Service]):
         self.version_by_label, self.namespaces = stored.version_by_label, stored.namespaces
         self.unconfirmed, self.redundant = stored.unconfirmed, stored.redundant
         self.unlisted = {of: stored.unlisted.get(of, {}) for of in TARGETS}
+        self.labels = {
+            of: {name: shared(its) for name, its in stored.labels.get(of, {}).items()} for of in TARGETS
+        }
+        """By a target's name: the labels that it was given. `labels_of` adds those that every target has."""
         self.columns = {
             name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
         }
@@ -216,6 +223,7 @@ class Topology(Mapping[str, Service]):
             unconfirmed=self.unconfirmed,
             unlisted=self.unlisted,
             redundant=self.redundant,
+            labels=self.labels,
         )
 
     def fit_catalog(self) -> None:
@@ -280,6 +288,16 @@ class Topology(Mapping[str, Service]):
 
     def is_protected(self, of: Target, name: str) -> bool:
         return name in self.protected[of]
+
+    def labels_of(self, of: Target, name: str) -> dict[str, str]:
+        """All that a `select` can match. A target that has left has only `id`."""
+        labels, slot = {**self.labels[of].get(name, {}), "id": name}, self.targets[of].get(name)
+        if slot is not None and of == "host":
+            labels["rack"] = self.racks[slot]
+        elif slot is not None and of == "service":
+            labels["tenant"] = self.catalog.tenants[self.columns["tenant"].item(slot)]
+            labels["group"] = self.groups[self.columns["group"].item(slot)]
+        return labels
 
     def partitions(self, of: Target) -> Numbers:
         return self.columns[f"{of} partition"]
@@ -450,6 +468,7 @@ class Topology(Mapping[str, Service]):
             unconfirmed=slot in self.unconfirmed,
             unlisted=name in self.unlisted["service"],
             redundant=slot in self.redundant,
+            labels=self.labels["service"].get(name, {}),
         )
 
     def _instance(self, slot: int) -> Instance:
@@ -480,6 +499,7 @@ class Topology(Mapping[str, Service]):
                 ready=name not in self.unready_hosts,
                 protected=name in self.protected["host"],
                 unlisted=name in self.unlisted["host"],
+                labels=self.labels["host"].get(name, {}),
             )
             for name in self._names("host")
         ]
@@ -489,10 +509,16 @@ class Topology(Mapping[str, Service]):
                 by_label=name in self.tenants_by_label,
                 protected=name in self.protected["tenant"],
                 unlisted=name in self.unlisted["tenant"],
+                labels=self.labels["tenant"].get(name, {}),
             )
             for name in self._names("tenant")
         ]
         return Inventory(hosts, tenants, list(self.values()))
+
+
+def shared(labels: Mapping[str, str]) -> dict[str, str]:
+    """In order of name, with one copy of each text, since most targets of a fleet have the same ones."""
+    return {sys.intern(name): sys.intern(labels[name]) for name in sorted(labels)}
 
 
 def in_order(census: Census) -> Census:
