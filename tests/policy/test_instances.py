@@ -25,7 +25,8 @@ from galewatch.policy.inventory import (
     parse_inventory,
 )
 from galewatch.policy.parse import default_policy_text, parse_policy
-from galewatch.policy.topology import Count, partition_of
+from galewatch.policy.partitions import PARTITIONS, partition_of
+from galewatch.policy.topology import Count
 from galewatch.policy.world import World
 from galewatch_0_5_0.policy import inventory as old_schema
 from galewatch_0_5_0.policy import world as old
@@ -162,13 +163,10 @@ def test_an_update_may_move_an_instance_off_a_host_that_the_same_patch_removes()
         world.apply(Patch(updates=[Update("b", remove=("p",))]))
 
 
-def test_a_target_keeps_its_partition_for_life():
-    world = bare_world()
-    world.apply(Patch(services=[listing("a")]))
-    world.apply(Patch([Host("h0", "elsewhere")], services=[replace(listing("a"), group="other")]))
-    partition = World.unpack(world.pack()).topology.partition
-    assert (partition("host", "h0"), partition("service", "a")) == (partition_of("r"), partition_of("g"))
-    assert partition_of("r") != partition_of("elsewhere")
+def test_a_partition_goes_by_sort_and_name_alone():
+    """Seals are stored by partition, so these numbers may never change."""
+    assert [partition_of(of, "a") for of in ("host", "tenant", "service")] == [4, 29, 6]
+    assert {partition_of("host", f"h{number}") for number in range(1000)} == set(range(PARTITIONS))
 
 
 def test_an_alias_changes_hands_only_if_its_owner_is_in_the_patch():
@@ -225,5 +223,4 @@ def test_a_world_of_0_5_0_keeps_its_meaning_and_gives_a_doubled_alias_to_its_las
     assert world.topology.inventory() == msgspec.convert(given, Inventory)
     assert np.array_equal(world.present, was.present)
     assert world.topology.census(world.targets["service"]["s0"]) == {None: Count(3, 2)}
-    assert world.topology.partition("service", "s1") == partition_of("g1")
     assert World.unpack(world.pack()).pack() == world.pack()

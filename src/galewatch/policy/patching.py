@@ -13,17 +13,7 @@ from galewatch.errors import Refusal
 from galewatch.policy.catalog import BLANK, SUBJECTS
 from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
 from galewatch.policy.schema import Subject, Target
-from galewatch.policy.topology import (
-    TARGETS,
-    ClosedEpoch,
-    Count,
-    Move,
-    Topology,
-    Touched,
-    in_order,
-    partition_of,
-    shared,
-)
+from galewatch.policy.topology import TARGETS, ClosedEpoch, Count, Move, Topology, Touched, in_order, shared
 
 NO_GROUP = "default"
 """It reasons about hosts and tenants while there is no service."""
@@ -140,7 +130,7 @@ class Patcher:
             if item.id in self._targets[of]
         }
         for tenant in patch.tenants:
-            self._put("tenant", tenant, tenant.id)
+            self._put("tenant", tenant)
             _set(topology.tenants_by_label, tenant.id, tenant.by_label)
         for host in patch.hosts:
             self._put_host(host)
@@ -165,12 +155,11 @@ class Patcher:
 
     # Targets
 
-    def _put(self, of: Target, item: Host | Tenant | Service, partition_by: str) -> int:
+    def _put(self, of: Target, item: Host | Tenant | Service) -> int:
         topology, name = self._topology, item.id
         if (slot := self._targets[of].get(name)) is None:
             slot = topology.slots.take(of, name, self._touched.named)
             self._targets[of][self._catalog.names(of)[slot]] = slot
-            topology.partitions(of)[slot] = partition_of(partition_by)
             self._touched.joined[of].append(slot)
             self._touch(of, slot)
             if of != "service":
@@ -205,7 +194,7 @@ class Patcher:
     def _put_host(self, host: Host) -> None:
         if host.unlisted != (host.id in self._topology.unlisted["host"]):
             self._touched.racks[host.rack] = None
-        self._place_host(self._put("host", host, host.rack), host.rack, host.ready)
+        self._place_host(self._put("host", host), host.rack, host.ready)
         self._set_host_aliases(host.id, host.aliases)
 
     def _place_host(self, slot: int, rack: str, ready: bool) -> None:
@@ -231,7 +220,7 @@ class Patcher:
 
     def _put_service(self, service: Service) -> None:
         topology, touched, is_new = self._topology, self._touched, service.id not in self._topology
-        slot = self._put("service", service, service.group)
+        slot = self._put("service", service)
         group = topology.group_numbers[service.group]
         if not is_new and (old := self._columns["group"].item(slot)) != group:
             touched.regrouped.append((topology.groups[old], service.group))

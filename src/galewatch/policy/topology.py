@@ -11,7 +11,6 @@ from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
-import xxhash
 
 from galewatch.policy.adjacency import Adjacency
 from galewatch.policy.aliases import Aliases
@@ -24,8 +23,6 @@ from galewatch.policy.slots import Numbering, Slots
 TARGETS: tuple[Target, ...] = get_args(Target)
 FEW = 24
 """For so many instances a loop is quicker than calls into NumPy."""
-PARTITIONS = 64
-"""It never changes, because a target keeps its partition for life. A shard is any set of them."""
 
 _COLUMNS: dict[str, Subject] = {
     "group": "service",
@@ -33,14 +30,8 @@ _COLUMNS: dict[str, Subject] = {
     "rank": "instance",  # It orders a service's instances as they were given.
     "ready": "instance",
     **{f"{of} {role}": of for of in TARGETS if of != "service" for role in ("owner", "second")},
-    **{f"{of} partition": of for of in TARGETS},
 }
-"""Numbers by slot. A slot that is not live has `BLANK`, but keeps its `ready` and its partition."""
-
-
-def partition_of(name: str) -> int:
-    """Of a service's group, a host's rack, or a tenant."""
-    return xxhash.xxh3_64_intdigest(name.encode()) % PARTITIONS
+"""Numbers by slot. A slot that is not live has `BLANK`, but keeps its `ready`."""
 
 
 class Count(NamedTuple):
@@ -298,14 +289,6 @@ class Topology(Mapping[str, Service]):
             labels["tenant"] = self.catalog.tenants[self.columns["tenant"].item(slot)]
             labels["group"] = self.groups[self.columns["group"].item(slot)]
         return labels
-
-    def partitions(self, of: Target) -> Numbers:
-        return self.columns[f"{of} partition"]
-
-    def partition(self, of: Target, name: str) -> int:
-        """Also of a target that has left, until its slot is freed."""
-        slot = self.targets[of].get(name)
-        return self.partitions(of).item(self.slots.retired[of, name] if slot is None else slot)
 
     def deciders(self, of: Target) -> tuple[Numbers, Numbers]:
         """By slot: the group that reasons about it, and the one that seconds it. They may be the same."""

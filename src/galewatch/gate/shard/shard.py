@@ -26,6 +26,7 @@ from galewatch.gate.state.roster import Roster, Worker, replica_name
 from galewatch.gate.support import Vote
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
+from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
@@ -139,11 +140,7 @@ class Shard:
         return self._number(action.target, need.target) if action else 0
 
     def _number(self, of: Target, target: str) -> int:
-        """A name that the inventory has never had belongs to the first partition."""
-        try:
-            return self.seen.world.topology.partition(of, target) % self._layout.partitions
-        except KeyError:
-            return 0
+        return partition_of(of, target) % self._layout.partitions
 
     # Evidence
 

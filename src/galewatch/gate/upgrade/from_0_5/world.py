@@ -8,7 +8,6 @@ import zstandard
 
 from galewatch.policy.aliases import Owners
 from galewatch.policy.catalog import BLANK
-from galewatch.policy.topology import partition_of
 
 
 def world_from_0_5_0(packed: bytes) -> bytes:
@@ -30,15 +29,11 @@ def _owned(claims: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
 
 
 def _columns(topology: dict[str, Any]) -> dict[str, list[int]]:
-    catalog, groups = topology["catalog"], topology["groups"]
+    catalog = topology["catalog"]
     gone = {(service, host) for service, hosts in topology.get("gone", {}).items() for host in hosts}
     places = zip(catalog["instance_services"], catalog["instance_hosts"], strict=True)
-    of_services = np.frombuffer(topology["columns"].get("group", b""), "<i4").tolist()
     return {
         "ready": [
             host != BLANK and (service, catalog["hosts"][host]) not in gone for service, host in places
         ],
-        "host partition": list(map(partition_of, topology["racks"])),
-        "tenant partition": list(map(partition_of, catalog["tenants"])),
-        "service partition": [partition_of("" if group == BLANK else groups[group]) for group in of_services],
     }
