@@ -7,18 +7,24 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from galewatch.cluster.config import (
-    Site,
-    load_cluster,
-)
+from galewatch.cluster.config import PROCESSES, Site, load_cluster
 from galewatch.node import supervisor
 from galewatch.node.logs import start_logging
 
 Folder = Annotated[Path, Argument(metavar="DIR", help="The cluster's folder.")]
+Processes = Annotated[
+    str,
+    Option(
+        envvar=PROCESSES,
+        metavar="KIND=N,...",
+        help="Fix how many shards, workers or gateways a machine runs. By default it follows the fleet.",
+    ),
+]
 
 
-def up(folder: Folder) -> None:
+def up(folder: Folder, processes: Processes = "") -> None:
     """Run every machine of DIR on this one."""
+    os.environ[PROCESSES] = processes
     start_logging("all", "up")
     asyncio.run(
         supervisor.serve_all([Site.load(folder, machine.name) for machine in load_cluster(folder).machines])
@@ -29,8 +35,10 @@ def node(
     folder: Folder,
     name: Annotated[str, Argument(help="The machine's name in DIR.")],
     data: Annotated[Path | None, Option(help="Its data folder, if not DIR/data/NAME.")] = None,
+    processes: Processes = "",
 ) -> None:
     """Run one machine's processes."""
+    os.environ[PROCESSES] = processes
     site = Site.load(folder, name, data)
     # Leaving the terminal's foreground group would put the machine out of the reach of Ctrl-C.
     if os.getpgrp() != os.getpid() and not os.isatty(0):

@@ -4,7 +4,7 @@ import enum
 import hashlib
 import ipaddress
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -18,6 +18,9 @@ STARTED_WITH = "GALEWATCH_STARTED_WITH"
 """A variable that gives a machine's processes its `fingerprint` from before any of them started."""
 INSTANCE = "GALEWATCH_INSTANCE"
 """A variable that gives a machine's processes its `Site.instance`."""
+PROCESSES = "GALEWATCH_PROCESSES"
+"""A variable that gives a machine's processes its `--processes`."""
+PROCESSES_MAX = {"shards": 64, "workers": 8, "gateways": 6}
 
 
 class Port(enum.IntEnum):
@@ -30,6 +33,21 @@ class Port(enum.IntEnum):
     EXECUTOR = 4
     SUPERVISOR = 5
     DISCOVERY = 6
+    WORKER_1, WORKER_2, WORKER_3, WORKER_4, WORKER_5, WORKER_6, WORKER_7, WORKER_8 = range(12, 20)
+
+
+def parse_processes(text: str) -> dict[str, int]:
+    """Reads a list such as `workers=4,gateways=2`. A gate with 0 shards is one process."""
+    fixed = {}
+    for part in filter(None, text.split(",")):
+        kind, _, count = part.strip().partition("=")
+        if kind not in PROCESSES_MAX:
+            raise InvalidInput(f"--processes takes {', '.join(PROCESSES_MAX)}, and not {kind!r}")
+        least, most = int(kind != "shards"), PROCESSES_MAX[kind]
+        if count not in map(str, range(least, most + 1)):
+            raise InvalidInput(f"--processes takes from {least} to {most} {kind}, and not {count!r}")
+        fixed[kind] = int(count)
+    return fixed
 
 
 class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -148,12 +166,17 @@ class Site:
     data: Path
     instance: str = ""
     """Random, and new at each start of the machine. It is empty in a tool that is no part of one."""
+    number: int = 0
+    """Which of the machine's processes of its role this one is."""
+    fixed: dict[str, int] = field(default_factory=dict, hash=False)
+    """How many processes of some kinds the operator has asked for. `sizing.py` chooses the rest."""
 
     @classmethod
-    def load(cls, folder: Path, name: str, data: Path | None = None) -> "Site":
+    def load(cls, folder: Path, name: str, data: Path | None = None, number: int = 0) -> "Site":
         cluster = load_cluster(folder)
         data = data or folder / "data" / name
-        return cls(folder, cluster, cluster.machine(name), data, os.environ.get(INSTANCE, ""))
+        fixed = parse_processes(os.environ.get(PROCESSES, ""))
+        return cls(folder, cluster, cluster.machine(name), data, os.environ.get(INSTANCE, ""), number, fixed)
 
     def locate(self, machine: Machine) -> Machine:
         """This folder's address for a machine wins over the one in the log."""

@@ -1,4 +1,4 @@
-"""The entry point of every child process: `python -m galewatch.node ROLE DIR NAME DATA`."""
+"""The entry point of every child process: `python -m galewatch.node ROLE DIR NAME DATA [NUMBER]`."""
 
 import gc
 import importlib
@@ -13,7 +13,7 @@ from pathlib import Path
 import uvloop
 
 from galewatch.cluster.config import Site
-from galewatch.node.children import MODULES
+from galewatch.node.children import MODULES, label
 from galewatch.node.logs import start_logging
 from galewatch.node.scheduling import hint
 
@@ -24,20 +24,20 @@ def _end_with_parent() -> None:
     os._exit(0)
 
 
-def main(role: str, folder: str, name: str, data: str) -> None:
+def main(role: str, folder: str, name: str, data: str, number: str = "0") -> None:
     if role != "machine":
         hint(role)
     threading.Thread(target=_end_with_parent, daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(files_max, 65536), files_max))
-    start_logging(name, role)
+    start_logging(name, label(role, int(number)))
     serve = importlib.import_module(MODULES[role]).serve
     # The hot paths make no cycles, and a full collection would walk the whole inventory.
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
     try:
-        uvloop.run(serve(Site.load(Path(folder), name, Path(data))))
+        uvloop.run(serve(Site.load(Path(folder), name, Path(data), int(number))))
     except Exception:
         logging.getLogger("galewatch").exception("stopping")
         logging.shutdown()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import os
 import sys
@@ -48,6 +49,11 @@ _ROLE_ENVIRONMENTS = {
 }
 
 
+def label(role: str, number: int) -> str:
+    """What people are told that a process is called."""
+    return f"{role} #{number}" if number else role
+
+
 class Backoff:
     """Counts a process's ends in a row. A few are restarted promptly, and more at growing intervals."""
 
@@ -79,9 +85,10 @@ class Child:
     def trouble(self) -> Trouble | None:
         if (ends := self._backoff.ends(time.monotonic())) < FAILING_ENDS:
             return None
+        process = label(self._role, self._site.number)
         return Trouble(
             f"{self._role}_failing",
-            f"{self._site.machine.name}'s {self._role} process has ended {ends} times in a row, last "
+            f"{self._site.machine.name}'s {process} process has ended {ends} times in a row, last "
             f"{self._last_end}. It is still being restarted, and the machine's output says why it ends.",
         )
 
@@ -92,9 +99,36 @@ class Child:
             await asyncio.sleep(self._backoff.ended(time.monotonic()))
 
 
+class Crew:
+    """A machine's processes of one role, which are numbered from 0. It starts with one."""
+
+    def __init__(self, role: str, site: Site) -> None:
+        self._role, self._site = role, site
+        self.children = [Child(role, site)]
+        self._resized = asyncio.Event()
+
+    def resize(self, count: int) -> None:
+        del self.children[max(1, count) :]
+        for number in range(len(self.children), count):
+            self.children.append(Child(self._role, dataclasses.replace(self._site, number=number)))
+        self._resized.set()
+
+    async def keep_running(self) -> None:
+        running: dict[Child, asyncio.Task[NoReturn]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._resized.clear()
+                for child in [child for child in running if child not in self.children]:
+                    running[child].cancel()
+                    await asyncio.wait([running.pop(child)])  # A successor needs its port.
+                for child in self.children:
+                    running[child] = running.get(child) or tasks.create_task(child.keep_running())
+                await self._resized.wait()
+
+
 async def run(role: str, site: Site) -> str:
     """Runs a process once, and says how it ended. Cancelling this ends it."""
-    arguments = role, site.folder, site.machine.name, site.data
+    arguments = role, site.folder, site.machine.name, site.data, str(site.number)
     environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: site.instance}
     try:
         process = await asyncio.create_subprocess_exec(
@@ -110,7 +144,7 @@ async def run(role: str, site: Site) -> str:
             raise
         end = f"by signal {-status}" if status < 0 else f"with status {status}"
     level = logging.INFO if end == SUCCESS else logging.WARNING
-    log.log(level, "%s's %s process ended %s", site.machine.name, role, end)
+    log.log(level, "%s's %s process ended %s", site.machine.name, label(role, site.number), end)
     return end
 
 

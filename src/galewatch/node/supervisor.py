@@ -22,7 +22,7 @@ from galewatch.gate.upgrade import old_folder
 from galewatch.gate.upgrade.from_0_4 import old_settings
 from galewatch.log.archive import sightings
 from galewatch.node import children
-from galewatch.node.children import Child
+from galewatch.node.children import Child, Crew
 from galewatch.node.lookout import WorkersLookout
 from galewatch.node.peers import REVIEW_EVERY_S, Peers
 from galewatch.node.stop_switch import StopSwitch
@@ -64,7 +64,7 @@ class Supervisor:
     def __init__(self, site: Site) -> None:
         self._site = site
         roles = ["log", "gate"] * site.machine.holds_log + ["replicas", "gateway"]
-        self._children = [Child(role, site) for role in roles]
+        self._crews = {role: Crew(role, site) for role in roles}
         self._executor = Child("executor", site)
         self._discovery = Child("discovery", site)
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
@@ -79,6 +79,7 @@ class Supervisor:
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
+        self._server.on(machine.RUN, self._resize)
         self._server.on(sightings.LAST, self._lookout.tell)
         old_settings.serve(self._site, self._server)
         await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
@@ -121,7 +122,7 @@ class Supervisor:
         """A worker's start afresh in a new generation, since they may have read entries that are gone."""
         site = self._site
         while True:
-            running = [child.keep_running() for child in self._children]
+            running = [crew.keep_running() for crew in self._crews.values()]
             lookout = [] if site.machine.holds_log else [self._lookout.until_new_generation()]
             await _first(self._execute_unless_halted(), *running, *lookout)
 
@@ -134,6 +135,10 @@ class Supervisor:
             await self._switch.clear.wait()
             await _first(self._executor.keep_running(), self._switch.halted.wait())
 
+    async def _resize(self, wanted: tuple[str, int]) -> None:
+        role, count = wanted
+        self._crews[role].resize(count)
+
     async def _discover(self, wanted: bool) -> None:
         (self._discovery_off if wanted else self._discovery_on).clear()
         (self._discovery_on if wanted else self._discovery_off).set()
@@ -145,7 +150,8 @@ class Supervisor:
             self._discovery = Child("discovery", self._site)  # One that is not wanted is not failing.
 
     async def _status(self, _: None) -> machine.MachineStatus:
-        troubles = [part.trouble for part in (*self._children, self._executor, self._discovery)]
+        running = [child for crew in self._crews.values() for child in crew.children]
+        troubles = [part.trouble for part in (*running, self._executor, self._discovery)]
         troubles += [self._peers.trouble, self._switch.trouble]
         if self._expiry:
             troubles.append(certificates.warning(self._site.machine.name, self._expiry, datetime.now(UTC)))

@@ -38,6 +38,8 @@ class MachineStatus(msgspec.Struct, frozen=True):
 STATUS: Method[None, MachineStatus] = Method("machine.status", None, MachineStatus)
 DISCOVER: Method[bool, None] = Method("machine.discover", bool, None)
 """Whether the machine should run a discovery process. The supervisor itself does not read the log."""
+RUN: Method[tuple[str, int], None] = Method("machine.run", tuple[str, int], None)
+"""A role, and how many processes of it the machine should run. The first of them says so."""
 
 
 class MachineClient:
@@ -55,6 +57,9 @@ class MachineClient:
 
     async def discover(self, wanted: bool) -> None:
         await self._link.call(DISCOVER, wanted, PATIENCE_S)
+
+    async def run(self, role: str, count: int) -> None:
+        await self._link.call(RUN, (role, count), PATIENCE_S)
 
     def close(self) -> None:
         self._link.close()

@@ -117,9 +117,9 @@ class Host:
         """Ends one process, which its supervisor starts again."""
         if process.alive:
             self.kill(process.role)
-            self.timeline.after(self.timeline.between(0.01, 1.0), self._restart)
+            self.timeline.after(self.timeline.between(0.01, 1.0), self.restart)
 
-    def _restart(self) -> None:
+    def restart(self) -> None:
         if not self._stopping:
             self.start()
 

@@ -25,6 +25,7 @@ from galewatch.lab.simulation.disk import SimulatedDisk
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Timeline
 from galewatch.log.raft.member import Member, Work
+from galewatch.node.children import label
 from galewatch.wire.connection import Connection
 
 
@@ -50,9 +51,12 @@ class _PerProcess(UserDict[str, Any]):
         return current().globals
 
 
-async def _oversee(role: str, _: Site) -> None:
-    """The host starts processes. A supervisor only has the last word, and ends one for good."""
-    supervisor = current()
+async def _oversee(role: str, site: Site) -> None:
+    """The host starts processes. A supervisor adds more of a role, and may end one for good."""
+    supervisor, program, role = current(), current().host.programs.get(role), label(role, site.number)
+    if site.number and program:
+        supervisor.host.programs[role] = program
+        supervisor.timeline.after(0, supervisor.host.restart)
     try:
         await asyncio.Future[None]()
     finally:

@@ -160,9 +160,11 @@ class SystemStage(Stage):
         def serve(process: Process) -> None:
             if process.role == "machine":
                 host.instance = secrets.token_hex(8)
-            site = self.site(host, machine)
+                host.programs = {role: run for role, run in host.programs.items() if " #" not in role}
+            role, _, number = process.role.partition(" #")
+            site = replace(self.site(host, machine), number=int(number or 0))
             site.data.mkdir(parents=True, exist_ok=True)
-            process.run(self._serve(process.role, site, host))
+            process.run(self._serve(role, site, host))
 
         of_members = ["log", "gate", *["discovery"] * bool(self.source)]
         for role in ["machine", *of_members * machine.holds_log, "replicas", "executor", "gateway"]:

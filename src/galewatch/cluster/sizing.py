@@ -1,0 +1,66 @@
+"""How many processes of each kind a machine runs, by the fleet's size and its cores.
+
+No result depends on the choice. `--processes` overrides it.
+"""
+
+import contextlib
+import math
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+from galewatch.cluster.config import PROCESSES_MAX, Site
+
+UNDIVIDED_SERIES_MAX = 420_000
+"""Up to about here, one process of each kind keeps up with a storm, and costs the least."""
+SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 250_000, 600_000
+"""With so many, each takes about two thirds of a core in a hard storm."""
+_CGROUPS = Path("/sys/fs/cgroup")
+
+
+class Processes(NamedTuple):
+    shards: int = 0
+    """With 0, the gate is one process."""
+    workers: int = 1
+    gateways: int = 1
+
+
+def processes(site: Site, series: int, share: float) -> Processes:
+    """`series` is the catalog's size. `share` is the part of its zone's groups that this machine holds."""
+    return choose(series, share, usable_cores(site), site.machine.holds_log)._replace(**site.fixed)
+
+
+def choose(series: int, share: float, cores: float, holds_log: bool) -> Processes:
+    """A member that also reasons gives half of its cores to its workers, and a third to its shards."""
+    if series <= UNDIVIDED_SERIES_MAX:
+        return Processes()
+
+    def count(kind: str, wanted: float, room: float) -> int:
+        return max(1, min(math.ceil(wanted), int(room), PROCESSES_MAX[kind]))
+
+    # A gate in parts has three processes besides its shards.
+    shards = count("shards", series / SERIES_PER_SHARD, cores / 3 if share else cores - 2)
+    return Processes(
+        shards if holds_log and cores >= 4 else 0,
+        count("workers", share * series / SERIES_PER_WORKER, cores / 2 if holds_log else cores - 1),
+        count("gateways", share * series / SERIES_PER_GATEWAY, cores / 3),
+    )
+
+
+def usable_cores(site: Site) -> float:
+    """What this process may run on, within any quota, shared out among the machines of its host."""
+    here = site.machine
+    beside = [m for m in site.cluster.machines if m.host == here.host or (m.on_loopback and here.on_loopback)]
+    return min(len(os.sched_getaffinity(0)), _quota()) / max(1, len(beside))
+
+
+def _quota() -> float:
+    """In cores: the tightest of this process's control groups."""
+    least = math.inf
+    with contextlib.suppress(OSError):
+        own = Path(Path("/proc/self/cgroup").read_text().rpartition("::")[2].strip().lstrip("/"))
+        for group in own, *own.parents:
+            with contextlib.suppress(OSError, ValueError):  # One with no quota says `max`.
+                quota, period = (_CGROUPS / group / "cpu.max").read_text().split()
+                least = min(least, int(quota) / int(period))
+    return least

@@ -1,0 +1,74 @@
+"""How many processes a machine chooses, and that its supervisor runs so many."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from galewatch.cluster import sizing
+from galewatch.cluster.config import Cluster, Machine, Site, parse_processes
+from galewatch.errors import InvalidInput
+from galewatch.node import children
+
+NORTHGALE = 292_000
+
+
+def site_of(hosts, **fixed):
+    machines = [Machine(f"n{n}", host, 7100 + 20 * n, n % 5, n < 5) for n, host in enumerate(hosts)]
+    return Site(Path(), Cluster(1, "c", machines, "t", "s", False), machines[0], Path(), fixed=fixed)
+
+
+def test_a_small_fleet_keeps_one_of_each_however_many_cores_there_are():
+    assert sizing.choose(int(1.25 * NORTHGALE), 1, 64, True) == sizing.Processes(0, 1, 1)
+
+
+def test_workers_follow_the_machine_s_share_of_the_fleet_as_far_as_its_cores_allow():
+    assert sizing.choose(10 * NORTHGALE, 0.5, 8, False).workers == 6
+    assert sizing.choose(10 * NORTHGALE, 0.5, 4, False).workers == 3
+    assert sizing.choose(10 * NORTHGALE, 1, 8, True).workers == 4
+    assert sizing.choose(10 * NORTHGALE, 0, 8, True).workers == 1
+    assert sizing.choose(10 * NORTHGALE, 1, 0.5, True) == sizing.Processes(0, 1, 1)
+
+
+def test_machines_on_one_host_share_its_cores():
+    apart = sizing.usable_cores(site_of([f"10.0.0.{n}" for n in range(5)]))
+    assert sizing.usable_cores(site_of([f"127.0.0.{n + 1}" for n in range(5)])) == apart / 5
+
+
+def test_the_option_overrides_the_choice():
+    site = site_of(["a"] * 5, **parse_processes("workers=3, gateways=2"))
+    assert sizing.processes(site, 100, 1) == sizing.Processes(0, 3, 2)
+
+
+@pytest.mark.parametrize("text", ["worker=2", "workers=0", "workers=9", "workers", "gateways=two"])
+def test_a_bad_option_is_refused(text):
+    with pytest.raises(InvalidInput, match="--processes takes"):
+        parse_processes(text)
+
+
+def test_a_crew_starts_and_ends_processes_as_it_is_resized(monkeypatch):
+    running, starts = set(), []
+
+    async def run(_, site):
+        assert site.number not in running
+        running.add(site.number)
+        starts.append(site.number)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            running.remove(site.number)
+
+    async def main():
+        crew = children.Crew("replicas", site_of(["a"] * 5))
+        task = asyncio.create_task(crew.keep_running())
+        for count in 1, 4, 2, 3:
+            crew.resize(count)
+            for _ in range(20):
+                await asyncio.sleep(0)
+            assert running == set(range(count))
+        task.cancel()
+        await asyncio.wait([task])
+
+    monkeypatch.setattr(children, "run", run)
+    asyncio.run(main())
+    assert not running and starts == [0, 1, 2, 3, 2]
