@@ -37,15 +37,20 @@ class Owners(Generic[Owner]):
             del self.owner_of[alias]
         changed = [owner]
         for alias in aliases:
-            if (loser := self.owner_of.get(alias)) is not None:
-                del self.held[loser][alias]
-                if not self.held[loser]:
-                    del self.held[loser]
+            if (loser := self.take(alias)) is not None:
                 changed.append(loser)
             self.owner_of[alias] = owner
         if aliases:
             self.held[owner] = dict(aliases)
         return changed
+
+    def take(self, alias: str) -> Owner | None:
+        """Takes it from its owner, if it has one, and returns that."""
+        if (loser := self.owner_of.pop(alias, None)) is not None:
+            del self.held[loser][alias]
+            if not self.held[loser]:
+                del self.held[loser]
+        return loser
 
 
 class Aliases:

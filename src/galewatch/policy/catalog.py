@@ -11,7 +11,7 @@ one meaning, so an epoch's last catalog reads every frame of that epoch.
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import Any, NamedTuple, get_args
+from typing import Any, NamedTuple, TypeVar, get_args
 
 import msgspec
 import numpy as np
@@ -30,6 +30,7 @@ Name = str | tuple[int, int, str]
 """A slot's. An instance's is the slots of its service and its host, and its id if it has one."""
 
 Numbers = NDArray[np.int64]
+Item = TypeVar("Item", bound=np.generic)
 
 STRAY = 0
 BLANK = -1
@@ -47,6 +48,17 @@ def needed_names(key: Key, of: Subject | None) -> Key:
         host if of in ("host", "instance") else None,
         tenant if of == "tenant" else None,
     )
+
+
+def lengthened(array: NDArray[Item], size: int, filling: int = 0) -> NDArray[Item]:
+    """The same array if it is long enough. Zeros that are never written take no memory."""
+    if len(array) >= size:
+        return array
+    longer = np.zeros(size, array.dtype)
+    longer[: len(array)] = array
+    if filling:
+        longer[len(array) :] = filling
+    return longer
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -248,14 +260,25 @@ class Catalog(msgspec.Struct, dict=True):
             if "_ids" in self.__dict__:
                 self._ids[slot] = name[2] or None
 
-    def begin_epoch(self, blanked: list[tuple[Subject, int]]) -> None:
+    def blank(self, of: Subject, slots: list[int]) -> None:
+        if of != "instance":
+            for slot in slots:
+                self.assign(Naming(of, slot, ""))
+            return
+        services, hosts, ids = self.instance_services, self.instance_hosts, self.instance_ids
+        for slot in slots:
+            services[slot] = hosts[slot] = BLANK
+            ids[slot] = ""
+        chosen = np.array(slots, np.int64)
+        self.instances["service"][chosen] = self.instances["host"][chosen] = BLANK
+        if "_ids" in self.__dict__:
+            self._ids[chosen] = None
+
+    def begin_epoch(self, blanked: Mapping[Subject, list[int]]) -> None:
         self.epoch_start = self.version
         freed = {of: self._freed(of) for of in SUBJECTS}
-        for of in SUBJECTS:
-            slots = [slot for its, slot in blanked if its == of]
+        for of, slots in blanked.items():
             freed[of][slots] = self.version
-            for slot in slots:
-                self.assign(Naming(of, slot, (BLANK, BLANK, "") if of == "instance" else ""))
         self.freed = {of: versions.astype("<i8").tobytes() for of, versions in freed.items()}
 
     def free_blocks(self, blocks: Collection[Block]) -> None:

@@ -10,7 +10,7 @@ import xxhash
 from msgspec import UNSET
 
 from galewatch.errors import Refusal
-from galewatch.policy.catalog import BLANK, SUBJECTS
+from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.topology import TARGETS, ClosedEpoch, Count, Move, Topology, Touched, in_order, shared
@@ -90,20 +90,30 @@ def begin_epoch(topology: Topology, freed: list[tuple[Subject, int]], time: floa
 
 def free_slots(topology: Topology, freed: list[tuple[Subject, int]], time: float, touched: Touched) -> None:
     touched.closed = begin_epoch(topology, freed, time)
-    _drop_idle_groups(topology, touched)
+    drop_groups(topology, _idle_groups(topology), touched)
 
 
-def _drop_idle_groups(topology: Topology, touched: Touched) -> None:
-    groups = topology.groups
-    columns = [*topology.deciders("host"), *topology.deciders("tenant"), topology.columns["group"]]
-    numbers = np.concatenate(columns)
-    used = np.flatnonzero(np.bincount(numbers[numbers != BLANK]))
-    if 1 < len(used) < len(groups):
-        topology.group_numbers = {groups[old]: new for new, old in enumerate(used.tolist())}
-        touched.dropped_groups = [group for group in groups if group not in topology.group_numbers]
-        groups[:] = topology.group_numbers
-        for column in columns:
-            column[column != BLANK] = np.searchsorted(used, column[column != BLANK])
+def _group_columns(topology: Topology) -> list[Numbers]:
+    return [*topology.deciders("host"), *topology.deciders("tenant"), topology.columns["group"]]
+
+
+def _idle_groups(topology: Topology) -> list[str]:
+    """None, if fewer than two would be left."""
+    numbers = np.concatenate(_group_columns(topology))
+    counts = np.bincount(numbers[numbers != BLANK], minlength=len(topology.groups))
+    idle = [topology.groups[number] for number in np.flatnonzero(counts == 0).tolist()]
+    return idle if len(counts) - len(idle) > 1 else []
+
+
+def drop_groups(topology: Topology, idle: list[str], touched: Touched) -> None:
+    if not idle:
+        return
+    groups, touched.dropped_groups = topology.groups, idle
+    used = np.delete(np.arange(len(groups)), [topology.group_numbers[group] for group in idle])
+    topology.group_numbers = {groups[old]: new for new, old in enumerate(used.tolist())}
+    groups[:] = topology.group_numbers
+    for column in _group_columns(topology):
+        column[column != BLANK] = np.searchsorted(used, column[column != BLANK])
 
 
 class Patcher:
@@ -117,8 +127,11 @@ class Patcher:
         self._of_host: defaultdict[int, set[int]] = defaultdict(set)
         self._of_tenant: defaultdict[int, set[int]] = defaultdict(set)
 
-    def apply(self, patch: Patch) -> None:
+    def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
+        """A slice is told the `new_groups`, since it has all the fleet's and only some of its services."""
         topology, touched, groups_before = self._topology, self._touched, len(self._topology.groups)
+        for group in new_groups:
+            self._add_group(group)
         for service in patch.services:
             self._add_group(service.group)
         if not topology.groups:
@@ -145,13 +158,16 @@ class Patcher:
         self._reindex()
         for target, old in old_labels.items():
             if old != topology.labels_of(*target):
-                touched.relabelled[target], touched.targets[target] = old, None
+                touched.relabelled[target] = old
+                self._touch(target[0], self._targets[target[0]][target[1]])
         touched.old_census = {s: old for s, old in touched.old_census.items() if old != topology.census(s)}
         if groups_before == 1 and touched.new_groups:
             self._choose_missing_seconds()
 
     def _touch(self, of: Target, slot: int) -> None:
-        self._touched.targets[of, self._catalog.names(of)[slot]] = None
+        self._touched.targets[target := (of, self._catalog.names(of)[slot])] = None
+        if of != "service":
+            self._touched.given[target] = None
 
     # Targets
 
@@ -292,15 +308,16 @@ class Patcher:
             for one in old, tenant:
                 if one != BLANK:
                     self._of_tenant[one].add(service)
-                    self._touch("tenant", one)
+                    self._touched.targets["tenant", self._catalog.tenants[one]] = None
 
     def _set_aliases(self, owner: str | int, aliases: dict[str, str]) -> None:
-        owners, catalog = self._topology.aliases.of_services, self._catalog
+        owners, service_of = self._topology.aliases.of_services, self._topology.service_owning
         before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
         for alias, old in before if owners.give(owner, aliases) else ():
-            for one in owner, owner if old is None else old:
-                service = one if isinstance(one, str) else catalog.services[catalog.instance_services[one]]
-                self._touched.renamed[service, alias] = None
+            self._touched.renamed[service_of(owner), alias] = None
+            if old is not None and (loser := service_of(old)) != service_of(owner):
+                self._touched.renamed[loser, alias] = None
+                self._touched.lost_aliases.append((loser, alias))
 
     # Instances
 
@@ -355,7 +372,7 @@ class Patcher:
     def _join(self, name: tuple[int, int, str], version: str | None, ready: bool, move: Move) -> int:
         slot = self._topology.slots.take("instance", name, self._touched.named)
         self._topology.instance_versions[slot] = version and sys.intern(version)
-        self._columns["ready"][slot] = ready
+        self._columns["ready"][slot], self._topology.shares_host[slot] = ready, False
         move.joined.append(slot)
         return slot
 

@@ -5,7 +5,8 @@
 A retired slot keeps its name, so that late events are still named and a subject that returns gets it back.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from itertools import islice
 
 import msgspec
@@ -30,11 +31,20 @@ class Numbering(msgspec.Struct, frozen=True, omit_defaults=True):
     named: tuple[Naming, ...] = ()
 
 
+def by_subject(slots: Iterable[tuple[Subject, int]]) -> dict[Subject, list[int]]:
+    found = defaultdict[Subject, list[int]](list)
+    for of, slot in slots:
+        found[of].append(slot)
+    return dict(found)
+
+
 class Slots:
     def __init__(self, catalog: Catalog, retired: Iterable[tuple[Subject, int]]) -> None:
         self.catalog = catalog
         self.retired = {(of, self.name_of(of, slot)): slot for of, slot in retired}
         """The oldest first. An instance comes before its service and its host."""
+        self._retired_by_service: dict[int, list[int]] | None = None
+        """Instances. Only those who hand services over ask for it, so a gate never builds it."""
         self._dictated: dict[tuple[Subject, Name], int] = {}
         self._find_blanks()
 
@@ -58,10 +68,48 @@ class Slots:
             del blank[-1 if slot == blank[-1] else blank.index(slot)]
             named.append(Naming(of, slot, name))
             self.catalog.assign(named[-1])
+        elif of == "instance":
+            self._unindex([slot])
         return slot
 
     def retire(self, of: Subject, slot: int) -> None:
         self.retired[of, self.name_of(of, slot)] = slot
+        if of == "instance" and self._retired_by_service is not None:
+            self._retired_by_service.setdefault(self.catalog.instance_services[slot], []).append(slot)
+
+    def retired_instances(self, service: int) -> list[int]:
+        """The oldest first."""
+        if self._retired_by_service is None:
+            self._retired_by_service, services = {}, self.catalog.instance_services
+            for (of, _), slot in self.retired.items():
+                if of == "instance":
+                    self._retired_by_service.setdefault(services[slot], []).append(slot)
+        return list(self._retired_by_service.get(service, ()))
+
+    def _unindex(self, instances: list[int]) -> None:
+        """They cease to be retired."""
+        if index := self._retired_by_service:
+            for slot in instances:
+                (its := index[service := self.catalog.instance_services[slot]]).remove(slot)
+                if not its:
+                    del index[service]
+
+    def release(self, freed: Mapping[Subject, list[int]]) -> None:
+        """Makes retired slots blank."""
+        self._unindex(freed.get("instance", []))
+        for of, slots in freed.items():
+            for slot in slots:
+                del self.retired[of, self.name_of(of, slot)]
+            self.catalog.blank(of, slots)
+            self._blank[of] = sorted(self._blank[of] + slots, reverse=True)
+
+    def growth_for(self, wanted: dict[Subject, int]) -> dict[Subject, int]:
+        """How many slots to add in order to have so many blank ones, if none may be freed."""
+        return {
+            of: max(lack, self._step(of))
+            for of, count in wanted.items()
+            if (lack := count - len(self._blank[of])) > 0
+        }
 
     def plan(self, wanted: dict[Subject, int]) -> tuple[list[tuple[Subject, int]], dict[Subject, int]]:
         """How to have so many blank slots: which to free, and how many to add."""
@@ -108,11 +156,9 @@ class Slots:
     def close_epoch(self, freed: list[tuple[Subject, int]]) -> bytes:
         """Frees some retired slots. Returns the epoch's last catalog, as JSON."""
         closed = msgspec.json.encode(msgspec.structs.asdict(self.catalog) | {"freed": {}})
-        leaving = set(freed)
-        self.retired = {key: slot for key, slot in self.retired.items() if (key[0], slot) not in leaving}
         self.catalog.version += 1
-        self.catalog.begin_epoch(freed)
-        self._find_blanks()
+        self.release(blanked := by_subject(freed))
+        self.catalog.begin_epoch(blanked)
         return closed
 
     def follow_growth(self) -> None:

@@ -11,6 +11,7 @@ from typing import NamedTuple, get_args
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.policy.adjacency import Adjacency
 from galewatch.policy.aliases import Aliases
@@ -21,10 +22,11 @@ from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slots import Numbering, Slots
 
 TARGETS: tuple[Target, ...] = get_args(Target)
+_ALL = slice(None)
 FEW = 24
 """For so many instances a loop is quicker than calls into NumPy."""
 
-_COLUMNS: dict[str, Subject] = {
+COLUMNS: dict[str, Subject] = {
     "group": "service",
     "tenant": "service",
     "rank": "instance",  # It orders a service's instances as they were given.
@@ -80,8 +82,13 @@ class Touched(msgspec.Struct):
     """The hosts whose aliases changed. The patch need not name them."""
     renamed: dict[tuple[str, str], None] = {}
     """Pairs of a service and an id or alias of one of its instances, which may now mean something else."""
+    lost_aliases: list[tuple[str, str]] = []
+    """The pairs among `renamed` whose alias another service claimed."""
     targets: dict[tuple[Target, str], None] = {}
     """Those that joined, left, or changed in a way that can bear on an action."""
+    given: dict[tuple[Target, str], None] = {}
+    """The hosts and tenants among `targets` that changed in themselves, and not only in what runs there.
+    Every slice of the fleet finds the same."""
     relabelled: dict[tuple[Target, str], dict[str, str]] = {}
     """For each target that stayed and whose `labels_of` changed: the old ones. It is among `targets`."""
     racks: dict[str, None] = {}
@@ -165,7 +172,7 @@ class Topology(Mapping[str, Service]):
         }
         """By a target's name: the labels that it was given. `labels_of` adds those that every target has."""
         self.columns = {
-            name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in _COLUMNS
+            name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in COLUMNS
         }
         # All that follows is derived.
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
@@ -223,9 +230,7 @@ class Topology(Mapping[str, Service]):
         self.versions += [""] * (size("service") - len(self.versions))
         self.instance_versions += [None] * (size("instance") - len(self.instance_versions))
         for name, column in self.columns.items():
-            self.columns[name] = np.pad(
-                column, (0, size(_COLUMNS[name]) - len(column)), constant_values=BLANK
-            )
+            self.columns[name] = np.pad(column, (0, size(COLUMNS[name]) - len(column)), constant_values=BLANK)
         self.reindex()
 
     def reindex(self) -> None:
@@ -268,8 +273,11 @@ class Topology(Mapping[str, Service]):
     # Targets
 
     def live(self, of: Subject) -> Numbers:
+        return np.flatnonzero(self.are_live(of))
+
+    def are_live(self, of: Subject, slots: Numbers | slice = _ALL) -> NDArray[np.bool_]:
         column = {"instance": "rank", "service": "group"}.get(of) or f"{of} owner"
-        return np.flatnonzero(self.columns[column] != BLANK)
+        return np.not_equal(self.columns[column][slots], BLANK)
 
     def rack_of(self, host: str) -> str:
         return self.racks[self.targets["host"][host]]
@@ -417,6 +425,11 @@ class Topology(Mapping[str, Service]):
             return None
         held, listed = self.aliases.of_services.held, self.listed.get(self.targets["service"][service], {})
         return {alias: id_ for id_, slot in listed.items() for alias in (id_, *held.get(slot, ()))}
+
+    def service_owning(self, owner: str | int) -> str:
+        """The id of the service that is an alias's owner, or has it as an instance."""
+        catalog = self.catalog
+        return owner if isinstance(owner, str) else catalog.services[catalog.instance_services[owner]]
 
     def instance_called(self, service: str, name: str) -> tuple[str | None, str | None]:
         """What the two above say of one name: its host and its id."""

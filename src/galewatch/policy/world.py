@@ -3,7 +3,7 @@
 A patch changes a world in place. A new policy makes a new world, which takes over the old one's topology.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple, cast
 
@@ -17,7 +17,7 @@ from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Names, Numbers
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.patching import Patcher, begin_epoch, free_slots, slots_wanted
-from galewatch.policy.schema import HoldDown, Policy, Target
+from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import Numbering
 from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
 
@@ -207,13 +207,23 @@ class World(Needs):
         if numbering.freed:
             free_slots(topology, list(numbering.freed), time, touched)
         if numbering.added:
-            self.catalog.extend(self.policy, numbering.added)
-            topology.slots.follow_growth()
-            topology.fit_catalog()
-            self._index_series()
+            self.grow(numbering.added)
         topology.slots.dictate(numbering.named)
-        Patcher(topology, touched).apply(patch)
-        touched.numbering = msgspec.structs.replace(numbering, named=tuple(touched.named))
+        self.apply_in_room(patch, touched)
+        touched.numbering = Numbering(numbering.freed, numbering.added, tuple(touched.named))
+        return touched
+
+    def grow(self, more: dict[Subject, int]) -> None:
+        """Adds so many blank slots, with their series."""
+        self.catalog.extend(self.policy, more)
+        self.topology.slots.follow_growth()
+        self.topology.fit_catalog()
+        self._index_series()
+
+    def apply_in_room(self, patch: Patch, touched: Touched, new_groups: Iterable[str] = ()) -> None:
+        """Applies a patch that is known to be right, and for which there are enough blank slots."""
+        topology = self.topology
+        Patcher(topology, touched).apply(patch, new_groups)
         # Which instance an event is about depends on which are present, so frames must say what they knew.
         is_relisted = touched.joined["instance"] or any(map(topology.is_listed, touched.left["instance"]))
         self.catalog.version += bool(touched.named or touched.grew or is_relisted)
@@ -221,7 +231,6 @@ class World(Needs):
             for slots, is_present in (touched.left[of], False), (touched.joined[of], True):
                 for signal in self._signals_about[of] if slots else ():
                     self.present[self.series[signal].take(slots)] = is_present
-        return touched
 
     def changed_kinds(self, old: "World") -> set[str]:
         """Those that are new, gone, or mean something else under this policy. Rules do not count."""

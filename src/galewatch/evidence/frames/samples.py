@@ -211,10 +211,10 @@ class Samples:
         row = self.positions.searchsorted(position, "right")
         return self.select(slice(row)), self.select(slice(row, None))
 
-    def pack(self, counts: Sequence[int]) -> list[PackedSamples]:
-        """As consecutive pieces of so many rows."""
+    def pack(self, counts: Sequence[int], compact: bool = True) -> list[PackedSamples]:
+        """As consecutive pieces of so many rows. Plain bytes are quicker than `compact` ones, and larger."""
         first, pieces = self.spans[0][0], list[Sequence[Packed | bytes]]()
-        if len(self.series) >= PACKED_ROWS_MIN:
+        if compact and len(self.series) >= PACKED_ROWS_MIN:
             pieces.append(
                 [Packed(piece.base - first, piece.planes) for piece in pack(self.positions, counts)]
             )
@@ -299,11 +299,11 @@ class Resolver:
     def __init__(self, samples: Samples) -> None:
         self._sent, count = samples, len(samples.series)
         self._series = samples.series.copy()
-        self._variants = np.zeros(count, np.int64) if samples.variants is None else samples.variants.copy()
+        self.variants = np.zeros(count, np.int64) if samples.variants is None else samples.variants.copy()
         self._pods = np.zeros(count, np.int64)
         if samples.pods is not None:
             np.copyto(self._pods, samples.pods, where=samples.pods != NO_HOST)
-        self.samples = replace(samples, series=self._series, variants=self._variants, pods=self._pods)
+        self.samples = replace(samples, series=self._series, variants=self.variants, pods=self._pods)
         """Right as far as they have been resolved. The original's columns stay as they were sent."""
         self._done = 0
 
@@ -348,7 +348,7 @@ class Resolver:
         declared = world.policy.signals.get(signal)
         if found == STRAY and was_freed and names and declared and declared.role != "sample":
             sent.strays[position] = signal, *names[:3]
-            self._variants[row] = mark_early(self._variants.item(row))
+            self.variants[row] = mark_early(self.variants.item(row))
 
 
 def _series_and_pod(signal: str, names: Names, pod: int, world: World) -> tuple[int, int]:

@@ -1,0 +1,1 @@
+"""Cuts the fleet into slices, so that a shard or a worker holds only its own services."""

@@ -1,0 +1,104 @@
+"""Which consumers read which targets. A set of consumers is a number with one bit for each."""
+
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from functools import lru_cache
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.native.deal import CONSUMERS_MAX
+from galewatch.policy.partitions import partition_of
+from galewatch.policy.schema import Policy, Target
+from galewatch.policy.topology import Topology
+
+Bits = NDArray[np.uint64]
+Key = TypeVar("Key")
+
+
+@lru_cache(4096)
+def consumers_in(bits: int) -> tuple[int, ...]:
+    return tuple(one for one in range(bits.bit_length()) if bits >> one & 1)
+
+
+def reads_across(policy: Policy) -> bool:
+    """Whether an action on a host or a tenant reads an instance's signal.
+
+    Any service may come to any host or tenant, with its past. So every consumer must then read every service.
+    """
+    return any(
+        policy.signals[signal].of != action.target
+        for action in policy.actions.values()
+        if action.target != "service"
+        for signal in (
+            *(policy.conditions[premise.condition].signal for premise in action.when),
+            *(caution.fact for caution in action.unless if caution.fact),
+        )
+    )
+
+
+class Audience(ABC):
+    def __init__(self, consumers: Collection[int]) -> None:
+        if not all(0 <= one < CONSUMERS_MAX for one in consumers):
+            raise ValueError(f"consumers are numbered from 0 to {CONSUMERS_MAX - 1}, not {sorted(consumers)}")
+        self.everyone = sum(1 << one for one in consumers)
+
+    @abstractmethod
+    def readers(self, topology: Topology, of: Target, name: str) -> int:
+        """For a target that is not in the inventory: all who may read it once it is."""
+
+    @abstractmethod
+    def table(self, topology: Topology, of: Target) -> Bits:
+        """`readers` by slot. A blank slot may have any."""
+
+    def add_groups(self, groups: Iterable[str]) -> None:
+        """Takes the groups that a patch has founded."""
+        return
+
+
+class ByPartition(Audience):
+    """Shards. A target stays with one of them for life."""
+
+    def __init__(self, shares: Mapping[int, Collection[int]]) -> None:
+        super().__init__(shares)
+        self._by_partition = _inverted(shares)
+
+    def readers(self, topology: Topology, of: Target, name: str) -> int:
+        return self._by_partition[partition_of(of, name)]
+
+    def table(self, topology: Topology, of: Target) -> Bits:
+        return np.array([self.readers(topology, of, name) for name in topology.catalog.names(of)], np.uint64)
+
+
+class ByGroup(Audience):
+    """Workers, each of which reads the targets that its groups decide or second."""
+
+    def __init__(self, shares: Mapping[int, Collection[str]]) -> None:
+        super().__init__(shares)
+        self._by_group = _inverted(shares)
+
+    def readers(self, topology: Topology, of: Target, name: str) -> int:
+        if (slot := topology.targets[of].get(name)) is None:
+            return self.everyone
+        (owners, seconds), groups = topology.deciders(of), topology.groups
+        return self._by_group[groups[owners.item(slot)]] | self._by_group[groups[seconds.item(slot)]]
+
+    def table(self, topology: Topology, of: Target) -> Bits:
+        # A retired target's group is -1, which takes the last place.
+        by_number = np.array([*map(self._by_group.__getitem__, topology.groups), self.everyone], np.uint64)
+        owners, seconds = topology.deciders(of)
+        return by_number[owners] | by_number[seconds]
+
+    def add_groups(self, groups: Iterable[str]) -> None:
+        """Any worker may come to run a new group, so all read it for as long as this audience is seated."""
+        self._by_group.update(dict.fromkeys(groups, self.everyone))
+
+
+def _inverted(shares: Mapping[int, Collection[Key]]) -> defaultdict[Key, int]:
+    readers = defaultdict[Key, int](int)
+    for consumer, keys in shares.items():
+        for key in keys:
+            readers[key] |= 1 << consumer
+    return readers

@@ -1,0 +1,67 @@
+"""What a `Cutter` tells a `Slice`. Every slot in these messages is the fleet's."""
+
+import msgspec
+
+from galewatch.policy.catalog import Block, Naming
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Policy, Subject
+
+
+class Retired(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An instance that has left, and whose slot still has its name."""
+
+    slot: int
+    host: int
+    id: str
+    version: str | None
+    ready: bool
+
+
+class Placed(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """Where the fleet's catalog has a service, and those of its instances that a slice may not know."""
+
+    slot: int
+    joined: list[int]
+    """In the order in which the patch lists them."""
+    retired: tuple[Retired, ...] = ()
+
+
+class Upheaval(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a patch did to the parts of the catalog that every slice shares with the fleet, and to groups."""
+
+    freed: dict[Subject, list[int]] = {}
+    """Of services and instances, only this slice's."""
+    sizes: dict[Subject, int] = {}
+    """How many slots the fleet has, if it has grown."""
+    blocks: list[Block] = []
+    """The fleet's, if it has grown."""
+    named: list[Naming] = []
+    """Of hosts and tenants."""
+    dropped_groups: list[str] = []
+    new_groups: list[str] = []
+
+
+class Cut(msgspec.Struct, omit_defaults=True):
+    """One accepted patch, or one change of shares, as one consumer needs it."""
+
+    patch: Patch = msgspec.field(default_factory=Patch)
+    """It gives the services that have `arrived`, and removes those that have `departed`."""
+    placed: dict[str, Placed] = {}
+    """By service. One that the patch does not name is retired."""
+    arrived: list[str] = []
+    """Services that were in the inventory before, and are new only to this slice."""
+    departed: list[str] = []
+    """Services that stay in the inventory, and leave only this slice."""
+    dropped: list[int] = []
+    """The services that this slice no longer reads: those that departed, and retired ones."""
+    upheaval: Upheaval | None = None
+    lost_aliases: list[str] = []
+    """Those that an instance outside this slice has claimed."""
+    renamed: list[tuple[str, str]] | None = None
+    """This slice's part of `Touched.renamed`, if claims from outside have had a say in it."""
+
+
+class PolicyCut(msgspec.Struct, frozen=True):
+    policy: Policy
+    blocks: list[Block]
+    """The fleet's, under this policy."""

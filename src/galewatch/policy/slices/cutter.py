@@ -1,0 +1,229 @@
+"""Stands beside the whole `World`, and gives each consumer its part of every edit.
+
+Invariant: a consumer's slice names exactly the services and instances, live or retired, whose slots have its
+bit here. All of that follows from the world and the audience, so none of it is stored.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from galewatch.native.deal import Route, Routes
+from galewatch.policy.catalog import SUBJECTS, lengthened
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Subject, Target
+from galewatch.policy.slices import opening
+from galewatch.policy.slices.audience import Audience, Bits, consumers_in, reads_across
+from galewatch.policy.slices.cut import Cut, Placed, PolicyCut, Retired, Upheaval
+from galewatch.policy.slots import by_subject
+from galewatch.policy.topology import TARGETS, Touched
+from galewatch.policy.world import World
+
+SHARED: tuple[Target, ...] = "host", "tenant"
+"""Every slice has all of these, in the fleet's own slots."""
+
+Cuts = defaultdict[int, Cut]
+
+
+class Cutter:
+    def __init__(self, world: World, audience: Audience) -> None:
+        self.world = world
+        self._seat(audience)
+
+    def _seat(self, audience: Audience) -> None:
+        catalog = self.world.catalog
+        self.audience, self._reads_across = audience, reads_across(self.world.policy)
+        self._readers: dict[Subject, Bits] = {of: audience.table(self.world.topology, of) for of in TARGETS}
+        """By slot. A blank slot has none."""
+        if self._reads_across:
+            self._readers["service"].fill(audience.everyone)
+        for of in TARGETS:
+            self._readers[of] *= catalog.is_named(of)
+        # A blank instance's service is -1, which takes the last place.
+        self._readers["instance"] = np.pad(self._readers["service"], (0, 1))[catalog.instances["service"]]
+        self._route()
+
+    def _route(self) -> None:
+        policy, routes = self.world.policy, []
+        for block in self.world.catalog.blocks:
+            if not block.is_declared_in(policy):
+                routes.append(Route(block.size, 0, False))
+                continue
+            is_stated = policy.signals[block.signal].role != "sample"
+            if is_stated and block.of in SHARED:  # A fact can move to another host.
+                routes.append(Route(block.size, self.audience.everyone, True))
+            else:
+                routes.append(Route(block.size, self._readers[block.of][block.start : block.stop], is_stated))
+        self.routes = Routes(routes)
+        """The readers of each of the fleet's series."""
+
+    def readers(self, of: Target, name: str) -> list[int]:
+        """Who gets a target's samples. For one that is not in the inventory: all who may come to."""
+        return list(consumers_in(self.reader_bits(of, name)))
+
+    def reader_bits(self, of: Target, name: str) -> int:
+        if self._reads_across and of == "service":
+            return self.audience.everyone
+        return self.audience.readers(self.world.topology, of, name)
+
+    def opening(self, consumer: int) -> Iterator[bytes]:
+        """The consumer's slice as it is now. The pieces may be read later, on any thread."""
+        bit, readers = np.uint64(1 << consumer), self._readers
+        return opening.write(
+            self.world, np.flatnonzero(readers["service"] & bit), np.flatnonzero(readers["instance"] & bit)
+        )
+
+    # Changes of shares
+
+    def follow_policy(self, world: World) -> tuple[PolicyCut, dict[int, Cut]]:
+        """Takes what `with_policy` returned. Every slice follows the `PolicyCut`, and then its `Cut`."""
+        self.world, cuts = world, {}
+        if reads_across(world.policy) == self._reads_across:
+            self._route()
+        else:
+            cuts = self.reseat(self.audience)
+        return PolicyCut(world.policy, world.catalog.blocks), cuts
+
+    def reseat(self, audience: Audience) -> dict[int, Cut]:
+        """A consumer that the last audience lacked gets no cut. It takes an `opening`."""
+        staying, before = np.uint64(self.audience.everyone & audience.everyone), self._readers["service"]
+        self._seat(audience)
+        cuts, changes = Cuts(Cut), (before ^ self._readers["service"]) & staying
+        moved = np.flatnonzero(changes)
+        self._hand_over(dict(zip(moved.tolist(), changes[moved].tolist(), strict=True)), cuts)
+        return dict(cuts)
+
+    def _hand_over(self, changes: dict[int, int], cuts: Cuts, returned: frozenset[int] = frozenset()) -> None:
+        """`changes` has the consumers that have gained or lost each service. Those that lose a service which
+        has just `returned` know it only as retired."""
+        topology, retired = self.world.topology, self._retired_instances(changes)
+        for slot, changed in changes.items():
+            name, readers = topology.catalog.services[slot], self._readers["service"].item(slot)
+            for consumer in consumers_in(changed & ~readers):
+                (cut := cuts[consumer]).dropped.append(slot)
+                if name in topology and slot not in returned:
+                    cut.departed.append(name)
+                    cut.patch.remove.services.append(name)
+            for consumer in consumers_in(changed & readers):
+                (cut := cuts[consumer]).placed[name] = Placed(
+                    slot, topology.ranked(slot), tuple(retired[slot])
+                )
+                if name in topology:
+                    cut.arrived.append(name)
+                    cut.patch.services.append(topology[name])
+
+    def _retired_instances(self, changes: dict[int, int]) -> defaultdict[int, list[Retired]]:
+        """By service. All the instances of these services get their services' new readers on the way."""
+        topology, catalog, found = (
+            self.world.topology,
+            self.world.catalog,
+            defaultdict[int, list[Retired]](list),
+        )
+        for service in changes:
+            slots = topology.slots.retired_instances(service)
+            self._readers["instance"][[*slots, *topology.ranked(service)]] = self._readers["service"][service]
+            for slot in slots:
+                names = catalog.instance_hosts[slot], catalog.instance_ids[slot]
+                found[service].append(
+                    Retired(slot, *names, topology.instance_version(slot), topology.is_ready(slot))
+                )
+        return found
+
+    # Patches
+
+    def cut(self, patch: Patch, touched: Touched) -> dict[int, Cut]:
+        """Call it after every patch, before the next. Consumers that it does not concern are left out."""
+        cuts = Cuts(Cut)
+        is_shared = patch.hosts or patch.tenants or patch.remove.hosts or patch.remove.tenants
+        if is_shared or touched.grew or touched.closed or touched.groups_changed:
+            self._cut_shared(patch, touched, cuts)
+        self._cut_services(patch, touched, cuts)
+        if touched.lost_aliases:
+            self._cut_aliases(touched, cuts)
+        return dict(cuts)
+
+    def _cut_shared(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
+        catalog, readers = self.world.catalog, self._readers
+        freed = {of: np.array(slots) for of, slots in by_subject(touched.numbering.freed).items()}
+        named = [naming for naming in touched.named if naming.of in SHARED]
+        for consumer in consumers_in(self.audience.everyone):
+            cut, bit = cuts[consumer], np.uint64(1 << consumer)
+            cut.patch.hosts.extend(patch.hosts)
+            cut.patch.tenants.extend(patch.tenants)
+            cut.patch.remove.hosts.extend(patch.remove.hosts)
+            cut.patch.remove.tenants.extend(patch.remove.tenants)
+            cut.upheaval = Upheaval(
+                {
+                    of: (slots if of in SHARED else slots[readers[of][slots] & bit != 0]).tolist()
+                    for of, slots in freed.items()
+                },
+                {of: catalog.subjects(of) for of in SUBJECTS} if touched.grew else {},
+                catalog.blocks if touched.grew else [],
+                named,
+                touched.dropped_groups,
+                touched.new_groups,
+            )
+        for of, slots in freed.items():
+            readers[of][slots] = 0
+        if touched.grew:
+            readers.update({of: lengthened(its, catalog.subjects(of)) for of, its in readers.items()})
+            self._route()
+        self.audience.add_groups(touched.new_groups)
+        for target in SHARED:
+            names, live = catalog.names(target), self.world.targets[target]
+            given = (live[name] for its, name in touched.given if its == target and name in live)
+            for slot in (*given, *touched.left[target]):
+                readers[target][slot] = self.reader_bits(target, names[slot])
+
+    def _cut_services(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
+        catalog, slots = self.world.catalog, self.world.targets["service"]
+        of_services, of_instances = self._readers["service"], self._readers["instance"]
+        joined: dict[int, list[int]] = {slot: [] for slot in touched.joined["service"]}
+        if joined:
+            for of, slot, _ in touched.named:
+                if of == "service":
+                    of_services[slot] = self.reader_bits(of, catalog.services[slot])
+        changes: dict[int, int] = {}
+
+        def keepers(slot: int, name: str) -> tuple[int, ...]:
+            """Those that read a service both before and after the patch."""
+            before, after = of_services.item(slot), self.reader_bits("service", name)
+            if before != after:
+                of_services[slot], changes[slot] = after, before ^ after
+            return consumers_in(before & after)
+
+        for service in patch.services:
+            for consumer in keepers(slots[service.id], service.id):
+                cuts[consumer].patch.services.append(service)
+        for update in patch.updates:
+            for consumer in consumers_in(of_services.item(slots[update.service])):
+                cuts[consumer].patch.updates.append(update)
+        for slot in touched.left["service"]:
+            for consumer in keepers(slot, catalog.services[slot]):
+                cuts[consumer].patch.remove.services.append(catalog.services[slot])
+        for instance in touched.joined["instance"]:
+            joined.setdefault(slot := catalog.instance_services[instance], []).append(instance)
+            of_instances[instance] = of_services[slot]
+        for slot, instances in joined.items():
+            for consumer in consumers_in(of_services.item(slot)):
+                cuts[consumer].placed[catalog.services[slot]] = Placed(slot, instances)
+        if changes:
+            self._hand_over(changes, cuts, frozenset(touched.joined["service"]))
+
+    def _cut_aliases(self, touched: Touched, cuts: Cuts) -> None:
+        """An instance may claim an alias of any other service's, which the loser's slice cannot see."""
+        topology = self.world.topology
+        left = {topology.catalog.services[slot]: slot for slot in touched.left["service"]}
+
+        def readers(service: str) -> tuple[int, ...]:
+            slot = left[service] if service in left else topology.targets["service"][service]
+            return consumers_in(self._readers["service"].item(slot))
+
+        for loser, alias in touched.lost_aliases:
+            owner = topology.aliases.of_services.owner_of.get(alias)
+            for consumer in readers(loser):
+                if (cut := cuts[consumer]).renamed is None:
+                    cut.renamed = [pair for pair in touched.renamed if consumer in readers(pair[0])]
+                if owner is None or consumer not in readers(topology.service_owning(owner)):
+                    cut.lost_aliases.append(alias)

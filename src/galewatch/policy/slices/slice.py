@@ -1,0 +1,198 @@
+"""One consumer's part of the fleet: an ordinary `World`, and how its numbers map to the fleet's.
+
+Hosts, tenants and groups have the fleet's own numbers. Services and instances have dense slots of the slice's
+own. A slice frees a slot only when it is told to, so it knows a retired subject as long as the fleet does.
+"""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.native.deal import Renumbering, Stretch
+from galewatch.policy.catalog import BLANK, Block, Numbers, lengthened
+from galewatch.policy.patching import drop_groups
+from galewatch.policy.schema import Subject
+from galewatch.policy.slices import opening
+from galewatch.policy.slices.cut import Cut, Placed, PolicyCut, Upheaval
+from galewatch.policy.slots import Numbering, by_subject
+from galewatch.policy.topology import Topology, Touched
+from galewatch.policy.world import World
+
+SlotMaps = dict[Subject, NDArray[np.int32]]
+"""For services and instances: by one side's slot, the other side's, or `BLANK`."""
+
+
+class Slice:
+    def __init__(self, world: World, to_fleet: SlotMaps, to_own: SlotMaps, fleet_blocks: list[Block]) -> None:
+        self.world, self.is_whole = world, not to_fleet
+        self._to_fleet, self._to_own, self._fleet_blocks = to_fleet, to_own, fleet_blocks
+        self._dropped: list[tuple[Subject, int]] = []
+        """Own slots that the last cut took away. They keep their names until the next, for its `Touched`."""
+
+    @classmethod
+    def whole(cls, world: World) -> "Slice":
+        """Of a consumer of everything. It shares the world, and so follows no cuts."""
+        return cls(world, {}, {}, [])
+
+    @classmethod
+    def open(cls, pieces: Iterable[bytes]) -> "Slice":
+        first = opening.read(pieces)
+        first.topology.catalog.extend(first.policy, {})
+        to_fleet = {of: np.frombuffer(its, "<i4").astype(np.int32) for of, its in first.fleet_slots.items()}
+        to_own = {of: np.full(first.fleet_sizes[of], BLANK, np.int32) for of in to_fleet}
+        for of, slots in to_fleet.items():
+            to_own[of][slots] = np.arange(len(slots))
+        return cls(World(first.policy, Topology(first.topology)), to_fleet, to_own, first.fleet_blocks)
+
+    # Numbers
+
+    def own_slots(self, of: Subject, fleet_slots: Numbers) -> Numbers:
+        """`BLANK` for a subject that the slice lacks."""
+        return self._to_own[of].take(fleet_slots).astype(np.int64) if of in self._to_own else fleet_slots
+
+    def fleet_slots(self, of: Subject, own_slots: Numbers) -> Numbers:
+        """`BLANK` for a blank slot of a service or an instance."""
+        return self._to_fleet[of].take(own_slots).astype(np.int64) if of in self._to_fleet else own_slots
+
+    def own_slot(self, of: Subject, fleet_slot: int) -> int:
+        return self._to_own[of].item(fleet_slot) if of in self._to_own else fleet_slot
+
+    def fleet_slot(self, of: Subject, own_slot: int) -> int:
+        return self._to_fleet[of].item(own_slot) if of in self._to_fleet else own_slot
+
+    def own_numbers(self, fleet_series: Numbers) -> Numbers:
+        """`STRAY` for a series whose subject the slice lacks, or whose signal the policy does not declare."""
+        return fleet_series if self.is_whole else self.inward.of(fleet_series)
+
+    def fleet_numbers(self, own_series: Numbers) -> Numbers:
+        return own_series if self.is_whole else self._outward.of(own_series)
+
+    def own_number(self, fleet_series: int) -> int:
+        return fleet_series if self.is_whole else self.inward.of_one(fleet_series)
+
+    def fleet_number(self, own_series: int) -> int:
+        return own_series if self.is_whole else self._outward.of_one(own_series)
+
+    @cached_property
+    def inward(self) -> Renumbering:
+        return self._renumbering(self._fleet_blocks, self._to_own, self.world.catalog.blocks)
+
+    @cached_property
+    def _outward(self) -> Renumbering:
+        return self._renumbering(self.world.catalog.blocks, self._to_fleet, self._fleet_blocks)
+
+    def _renumbering(self, source: list[Block], slots: SlotMaps, target: list[Block]) -> Renumbering:
+        policy = self.world.policy
+        signals = {name: number for number, name in enumerate(policy.signals)}
+
+        def stretches(blocks: list[Block]) -> list[Stretch]:
+            return [
+                Stretch(signals[one.signal] if one.is_declared_in(policy) else None, one.start, one.stop)
+                for one in blocks
+            ]
+
+        maps = [slots.get(signal.of) for signal in policy.signals.values()]
+        return Renumbering(stretches(source), maps, stretches(target))
+
+    def _forget_renumberings(self) -> None:
+        """Call it when either catalog has other blocks."""
+        for name in "inward", "_outward":
+            self.__dict__.pop(name, None)
+
+    # Edits
+
+    def follow_policy(self, cut: PolicyCut, time: float) -> World:
+        """The old world can still be read, as after `World.with_policy`."""
+        self.world.free_dropped_signals(cut.policy, time)
+        self.world, self._fleet_blocks = self.world.with_policy(cut.policy), cut.blocks
+        self._forget_renumberings()
+        return self.world
+
+    def follow(self, cut: Cut, time: float) -> Touched:
+        """Returns what the cut did, in own slots. `time` is log time."""
+        world, topology, touched = self.world, self.world.topology, Touched()
+        topology.former.expire(time)
+        freed, added = self._free(cut.upheaval), self._grow(cut)
+        touched.grew, touched.numbering = bool(added), Numbering(freed, added)
+        if upheaval := cut.upheaval:
+            drop_groups(topology, upheaval.dropped_groups, touched)
+            topology.slots.dictate(upheaval.named)
+        world.apply_in_room(cut.patch, touched, upheaval.new_groups if upheaval else ())
+        if cut.placed:
+            self._place(cut.placed, touched)
+        for slot in cut.dropped:
+            self._drop(self.own_slot("service", slot))
+        for alias in cut.lost_aliases:
+            topology.aliases.of_services.take(alias)
+        if cut.renamed is not None:
+            touched.renamed = dict.fromkeys(cut.renamed)
+        return touched
+
+    def _free(self, upheaval: Upheaval | None) -> tuple[tuple[Subject, int], ...]:
+        freed, self._dropped = self._dropped, []
+        for of, slots in upheaval.freed.items() if upheaval else ():
+            freed += [(of, own) for own in self.own_slots(of, np.array(slots, np.int64)).tolist()]
+            if of in self._to_own:
+                self._to_own[of][slots] = BLANK
+        if freed:
+            self.world.topology.slots.release(by_subject(freed))
+        for of, own in freed:
+            if of in self._to_fleet:
+                self._to_fleet[of][own] = BLANK
+        return tuple(freed)
+
+    def _grow(self, cut: Cut) -> dict[Subject, int]:
+        """Makes room for all that the cut names. Returns how many slots that took."""
+        catalog, services, instances = self.world.catalog, 0, 0
+        for one in cut.placed.values():
+            services += (
+                self._to_own["service"].size <= one.slot or self.own_slot("service", one.slot) == BLANK
+            )
+            instances += len(one.joined) + len(one.retired)
+        added = self.world.topology.slots.growth_for({"service": services, "instance": instances})
+        if cut.upheaval and cut.upheaval.sizes:
+            self._fleet_blocks = cut.upheaval.blocks
+            self._forget_renumberings()
+            for of, size in cut.upheaval.sizes.items():
+                if of in self._to_own:
+                    self._to_own[of] = lengthened(self._to_own[of], size, BLANK)
+                elif size > catalog.subjects(of):
+                    added[of] = size - catalog.subjects(of)
+        if added:
+            self.world.grow(added)
+            self._forget_renumberings()
+            for of, slots in self._to_fleet.items():
+                self._to_fleet[of] = lengthened(slots, catalog.subjects(of), BLANK)
+        return added
+
+    def _place(self, placed: dict[str, Placed], touched: Touched) -> None:
+        topology, catalog = self.world.topology, self.world.catalog
+        joining = {}
+        for name, one in placed.items():
+            if (service := topology.targets["service"].get(name)) is None:
+                topology.slots.retire(
+                    "service", service := topology.slots.take("service", name, touched.named)
+                )
+            self._pair("service", service, one.slot)
+            joining[service] = iter(one.joined)
+            for gone in one.retired:
+                own = topology.slots.take("instance", (service, gone.host, gone.id), touched.named)
+                topology.instance_versions[own], topology.columns["ready"][own] = gone.version, gone.ready
+                topology.slots.retire("instance", own)
+                self._pair("instance", own, gone.slot)
+        for own in touched.joined["instance"]:
+            self._pair("instance", own, next(joining[catalog.instance_services[own]]))
+
+    def _pair(self, of: Subject, own: int, fleet: int) -> None:
+        self._to_fleet[of][own], self._to_own[of][fleet] = fleet, own
+
+    def _drop(self, service: int) -> None:
+        """Gives up a service that is retired by now, with its instances."""
+        instances = self.world.topology.slots.retired_instances(service)
+        dropped: list[tuple[Subject, int]] = [("instance", one) for one in instances]
+        dropped.append(("service", service))
+        for of, own in dropped:
+            self._to_own[of][self.fleet_slot(of, own)] = BLANK
+        self._dropped += dropped
