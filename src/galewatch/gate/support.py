@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from galewatch.cluster.workers import machine_of
 from galewatch.evidence.causes import Culprit
 from galewatch.policy.schema import Params
 
@@ -68,8 +69,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def is_seconded(votes: Sequence[Vote]) -> bool:
-    """Two groups' replicas on one worker share their perception, and so cannot second each other."""
-    return len({vote.worker for vote in votes}) >= 2
+    """Two groups' replicas on one machine may share a fault, and so cannot second each other."""
+    return len({machine_of(vote.worker) for vote in votes}) >= 2
 
 
 def culprit_among(ayes: Sequence[Vote], noes: Sequence[Vote], alive: int) -> Culprit | None:

@@ -68,7 +68,7 @@ def logged_in(found: Salvage) -> Logged:
     for seal in reversed(found.seals):
         if content := snapshot_of(seal, found.sources):
             memory = msgspec.msgpack.decode(snapshot.parse(content)[1], type=_Checkpoint).memory
-            machines = {name: worker.machine for name, worker in memory.roster.workers.items()}
+            machines = {worker.machine.name: worker.machine for worker in memory.roster.workers.values()}
             logged = Logged(machines, {name: one.value for name, one in memory.controls.settings.items()})
             start = seal.index
             break

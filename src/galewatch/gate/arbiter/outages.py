@@ -17,6 +17,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.cluster.workers import machine_of
 from galewatch.evidence.causes import Culprit, Excuse
 from galewatch.evidence.deploys.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
@@ -102,7 +103,7 @@ class Outages:
             if outage is None or outage.idle_since < NEVER or prefix < outage.position:
                 continue
             sightings = {w: one for w, one in outage.sightings.items() if time - one.heard < WITNESS_LASTS_S}
-            sightings[worker] = SeenHealthy(recovery.ts if recovery.ts < time else time, time)
+            sightings[machine_of(worker)] = SeenHealthy(recovery.ts if recovery.ts < time else time, time)
             if len(sightings) < WITNESSES_MIN:
                 self._rows[name] = replace(outage, sightings=sightings)
                 continue

@@ -92,7 +92,7 @@ class Queries:
         memory = self._gate.memory
         groups = memory.roster.workers[session.worker].groups
         others = [group for group in self._gate.world.groups if group not in groups]
-        machines = [worker.machine for worker in memory.roster.workers.values()]
+        machines = memory.roster.machines
         return api.Assignment(list(groups), others, machines, memory.controls.setting("reasoner"))
 
     async def _open_feed(self, session: api.Session) -> bytes:
@@ -142,7 +142,7 @@ class Queries:
         return api.Settings(
             self._gate.clock.index,
             memory.controls,
-            [worker.machine for worker in memory.roster.workers.values()],
+            memory.roster.machines,
             world.version,
             world.policy,
             memory.policy_text,

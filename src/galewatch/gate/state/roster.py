@@ -1,19 +1,24 @@
 """Who reasons for whom: the machines, their workers' sessions, and the groups placed on each.
 
+A machine's replicas processes are numbered from 0, and each is a worker here. The first has the machine's own
+name, and says how many there are. The others are named as in `n6#2`.
+
 Invariants:
 - In each zone a group is placed on at most one worker, and only that worker's current session votes for it.
 - Moving a group ends its workers' sessions, so a replaced replica cannot vote beside its successor.
-- A move silences its workers while they load beliefs. So zones take turns, and a group loses one voice at a
-  time however many machines come or go at once.
+- A group that moves is silent while its new worker loads beliefs. So zones take turns, and a group loses one
+  voice at a time however many machines come or go at once.
 """
 
+import heapq
 import math
-from collections import Counter
+from collections import ChainMap, Counter
 from collections.abc import Collection
 
 import msgspec
 
-from galewatch.cluster.config import ZONES, Machine
+from galewatch.cluster.config import PROCESSES_MAX, ZONES, Machine
+from galewatch.cluster.workers import worker_name
 from galewatch.gate.records import Enlist, Join, Report
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.topology import Touched
@@ -29,8 +34,10 @@ SHORT_FOR_S = 2.0
 """If a group has been silent in most zones for so long, its silent workers are taken to be gone."""
 TURN_S_MAX = 60.0
 """The longest that a zone's move waits for the workers of the last move to vote again."""
-IMBALANCE_MAX = 1.5
+IMBALANCE_MAX = 1.25
 """Groups move for balance only when a worker carries this many times its fair share."""
+CREW_MAX = 1 + PROCESSES_MAX["workers"]
+"""Where a log member has several workers, its first replicas process only feeds them."""
 
 
 def replica_name(group: str, zone: int) -> str:
@@ -58,6 +65,9 @@ class Worker(msgspec.Struct):
     """Its groups' events a second, and those of its busiest group."""
     mute_steady: float = math.inf
     """Since when it has been heard, and has not voted."""
+    number: int = 0
+    is_loading: bool = False
+    """It votes, but not yet for the groups that last moved to it."""
 
     def weigh(self, loads: dict[str, int]) -> None:
         its = [load for group, load in loads.items() if group in self.groups]
@@ -94,13 +104,29 @@ class Roster(msgspec.Struct):
     short_steady: float = math.inf
     """Since when some group has been silent in most zones."""
 
+    @property
+    def machines(self) -> list[Machine]:
+        return [worker.machine for worker in self.workers.values() if not worker.number]
+
+    def crew(self, machine: str) -> list[Worker]:
+        """A machine's workers, in order."""
+        crew: list[Worker] = []
+        while worker := self.workers.get(worker_name(machine, len(crew))):
+            crew.append(worker)
+        return crew
+
+    def groups_on(self, machine: str) -> Collection[str]:
+        placed = [worker.groups for worker in self.crew(machine)]
+        return placed[0] if len(placed) == 1 else ChainMap(*placed)
+
     def enlist(self, enlist: Enlist, clock: Clock) -> None:
         # Founders are expected at once. A later machine gets no group until it has been heard.
         heard_steady = -math.inf if self.workers else clock.steady
         for name in enlist.without:
-            self.workers.pop(name, None)
+            self._dismiss(name)
         for machine in enlist.machines:
             if machine.name not in self.workers or self.workers[machine.name].machine != machine:
+                self._dismiss(machine.name)
                 self.workers[machine.name] = Worker(machine, heard_steady=heard_steady)
 
     def replace_all(self, machines: list[Machine], clock: Clock) -> None:
@@ -112,6 +138,10 @@ class Roster(msgspec.Struct):
         if worker and worker.session != join.session:
             worker.session, worker.seq = join.session, 0
             worker.hear(0, clock)
+
+    def _dismiss(self, machine: str, keep: int = 0) -> None:
+        for worker in self.crew(machine)[keep:]:
+            del self.workers[worker_name(machine, worker.number)]
 
     def end_sessions(self) -> None:
         for worker in self.workers.values():
@@ -188,8 +218,8 @@ class Roster(msgspec.Struct):
             if not workers or _is_in_order(workers, able := _able(workers, clock), len(groups)):
                 continue
             weights = weights or self._weights(groups)
-            placed = _balance(able, weights)
-            moves = [(worker, placed.get(worker.machine.name, {})) for worker in workers]
+            placed = dict(zip(map(id, able), _balance(able, weights), strict=True))
+            moves = [(worker, placed.get(id(worker), {})) for worker in workers]
             moves = [(worker, new) for worker, new in moves if new.keys() != worker.groups.keys()]
             if any(worker.groups and worker.is_voting(clock) for worker, _ in moves):
                 if self._is_settling(clock):
@@ -208,20 +238,21 @@ class Roster(msgspec.Struct):
 
     def _is_settling(self, clock: Clock) -> bool:
         return clock.steady - self.moved_steady < TURN_S_MAX and any(
-            worker.groups and not worker.is_voting(clock) and not worker.is_gone(clock)
+            worker.groups and (worker.is_loading or not worker.is_voting(clock)) and not worker.is_gone(clock)
             for worker in self.workers.values()
         )
 
 
 def _able(workers: list[Worker], clock: Clock) -> list[Worker]:
-    """A log member has the whole fleet's events to fold, so it reasons only if nobody else can.
+    """A log member has the whole fleet's events to fold, so it reasons only if nobody else can. Its first
+    process feeds any others, and so comes last of all.
 
     A zone that is gone altogether keeps its placement, for which its workers hold the beliefs.
     """
     up = [worker for worker in workers if not worker.is_gone(clock)]
     up = [worker for worker in up if not worker.is_stuck(clock)] or up
     up = up or [worker for worker in workers if worker.groups] or workers
-    return [worker for worker in up if not worker.machine.holds_log] or up
+    return [w for w in up if not w.machine.holds_log] or [worker for worker in up if worker.number] or up
 
 
 def _usual_load(total: int, group_count: int) -> int:
@@ -245,19 +276,21 @@ def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int) ->
     return not (has_idle or _is_lopsided(carried, usual + max(worker.peak_load for worker in able)))
 
 
-def _balance(workers: list[Worker], weights: dict[str, int]) -> dict[str, dict[str, None]]:
-    placed = {w.machine.name: {group: None for group in w.groups if group in weights} for w in workers}
-    carried = {name: sum(map(weights.__getitem__, groups)) for name, groups in placed.items()}
+def _balance(workers: list[Worker], weights: dict[str, int]) -> list[dict[str, None]]:
+    """Each worker's groups."""
+    placed = [{group: None for group in worker.groups if group in weights} for worker in workers]
+    carried = [sum(map(weights.__getitem__, groups)) for groups in placed]
     fair, heaviest = sum(weights.values()) / len(workers), max(weights.values(), default=0)
-    if _is_lopsided(carried.values(), heaviest) or not all(carried.values()):
-        for name, groups in placed.items():
+    if _is_lopsided(carried, heaviest) or not all(carried):
+        for at, groups in enumerate(placed):
             for group in sorted(groups, key=weights.__getitem__, reverse=True):
-                if carried[name] - weights[group] / 2 > fair:
-                    carried[name] -= weights[group]
+                if carried[at] - weights[group] / 2 > fair:
+                    carried[at] -= weights[group]
                     del groups[group]
-    homeless = weights.keys() - {group for groups in placed.values() for group in groups}
-    for group in sorted(homeless, key=lambda group: (-weights[group], group)):
-        name = min(carried, key=carried.__getitem__)
-        placed[name][group] = None
-        carried[name] += weights[group]
+    homeless = weights.keys() - {group for groups in placed for group in groups}
+    lightest = sorted((load, at) for at, load in enumerate(carried))
+    for group in sorted(sorted(homeless), key=weights.__getitem__, reverse=True):
+        load, at = lightest[0]
+        placed[at][group] = None
+        heapq.heapreplace(lightest, (load + weights[group], at))
     return placed

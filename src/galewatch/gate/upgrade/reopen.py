@@ -169,7 +169,7 @@ class Reopening:
 
     def finish(self) -> Gate:
         saved, memory = self._saved, self._saved.memory
-        machines = self._noted.machines or [worker.machine for worker in memory.roster.workers.values()]
+        machines = self._noted.machines or memory.roster.machines
         memory.roster, memory.chores_steady, memory.stop_seen_at = Roster(), self.clock.steady, 0
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
