@@ -19,30 +19,33 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.conditions import edits, forerunners, silence
 from galewatch.evidence.conditions.conditions import Moment, Reading, State, reading_of
-from galewatch.evidence.conditions.tables import StoredTable, Tables
+from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys import backlog, repeats
 from galewatch.evidence.deploys.census import Censuses
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.histories import Histories
 from galewatch.evidence.deploys.holes import Hole
-from galewatch.evidence.deploys.ledger import BLANK, Ledger
+from galewatch.evidence.deploys.ledger import BLANK
 from galewatch.evidence.deploys.releases import UNKNOWN, Notice
 from galewatch.evidence.deploys.rollouts import Rollouts
-from galewatch.evidence.deploys.unlisted import Gap, Newcomer, Rations, Unlisted
+from galewatch.evidence.deploys.unlisted import Rations, Unlisted
 from galewatch.evidence.facts import facts, renames
 from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.doubles import Doubles
-from galewatch.evidence.facts.early import EARLY_S_MAX, Awaited, Dropped, Early, WaitingRoom, spellings
+from galewatch.evidence.facts.early import EARLY_S_MAX, Early, WaitingRoom, spellings
 from galewatch.evidence.facts.facts import Facts
 from galewatch.evidence.frames.samples import Resolver, Samples
 from galewatch.evidence.frames.variants import EARLY, UNLABELLED, Origin, family_of, origin_of
+from galewatch.evidence.stored.capture import Capture
+from galewatch.evidence.stored.numbers import SAME, FleetNumbers
+from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
 from galewatch.log.entries import Entry
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
+from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -58,31 +61,6 @@ LOOKS_PER_WAIT = 5
 """How often in `resolved_for_s` a subject that is out of touch is looked at, while a resolved alert holds."""
 
 
-class Observed(msgspec.Struct, frozen=True):
-    """What a checkpoint keeps of some series."""
-
-    tables: list[StoredTable]
-    records: memoryview
-    """The tables' own bytes."""
-    facts: dict[int, Facts]
-    notices: dict[int, tuple[Notice, ...]]
-    awaited: list[Awaited]
-    changes: memoryview
-    """Pairs of a series that has changed, and the position where it last did."""
-    time: float
-    ledgers: dict[int, Ledger] = {}
-    newcomers: list[Newcomer] = []
-    verdict_turns: Allowance = msgspec.field(default_factory=backlog.new_turns)
-    gaps: list[Gap] = []
-    rations: Rations = msgspec.field(default_factory=Rations)
-    dropped: list[Dropped] = []
-    absent: list[Absent] = []
-
-
-OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "absent", "changes", "newcomers"
-"""The fields that a capture may encode later."""
-
-
 class Watcher(Protocol):
     def moved(self, series: int, position: int) -> None:
         """Called at the position where a reading, a fact or a service's notices may have changed. A run that
@@ -94,8 +72,11 @@ def _count_unsure(its: Facts) -> int:
 
 
 class Observations:
-    def __init__(self, world: World, watcher: Watcher, gives_hints: bool = False) -> None:
-        self._watcher = watcher
+    def __init__(
+        self, world: World, watcher: Watcher, gives_hints: bool = False, numbers: FleetNumbers = SAME
+    ) -> None:
+        """`numbers` is for a world that is only a slice of the fleet."""
+        self._watcher, self.numbers = watcher, numbers
         self.facts: dict[int, Facts] = {}
         self._reviews: list[tuple[float, int]] = []
         """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
@@ -347,7 +328,8 @@ class Observations:
             if cursor.next == len(positions) or positions.item(cursor.next) >= end:
                 return
             resolver.resolve_before(end, self.world)
-            self.deploys.strays(samples, cursor.next, int(positions.searchsorted(end)))
+            self.deploys.strays(samples, cursor.next, stop := int(positions.searchsorted(end)))
+            self.tables.announce(numbers[cursor.next : stop])
             fold.aim(self.tables.routes, end)
             while why := fold.go():
                 at = cursor.next
@@ -509,6 +491,10 @@ class Observations:
         if touched.grew:
             self._follow_growth()
             tables.route()
+        if freed := touched.numbering.freed:  # The next subject in a slot inherits nothing.
+            by_sort = {of: [slot for its, slot in freed if its == of] for of in touched.left}
+            for signal, slots in self._by_signal(by_sort):
+                self._changed[world.series[signal][slots]] = 0
         for signal, slots in self._by_signal(touched.joined):
             if signal in tables.by_signal:
                 tables.join(signal, slots)
@@ -581,49 +567,81 @@ class Observations:
             if self.facts.pop(series, None) or self.histories.forget(series):
                 self.note(series, position)
 
-    # Checkpoints
+    # Stored evidence
+
+    def own_series(self, fleet_series: Iterable[int]) -> list[int]:
+        """Of those that this fold has, in the same order."""
+        own = self.numbers.own_numbers(np.fromiter(fleet_series, np.int64))
+        return [one for one in own.tolist() if one != STRAY]
+
+    def fleet_instances(self, own_slots: list[int]) -> list[int]:
+        if self.numbers is SAME or not own_slots:
+            return own_slots
+        slots: list[int] = self.numbers.fleet_slots("instance", np.array(own_slots, np.int64)).tolist()
+        return slots
+
+    def capture(self, only: NDArray[np.bool_] | None = None) -> Capture:
+        """Of all series, or `only` some. It copies no rows yet."""
+        histories = self.histories
+        rest = Observed(
+            facts=self.facts.copy(),
+            notices=histories.by_series.copy(),
+            ledgers=histories.ledgers.copy(),
+            time=self.time,
+            awaited=self._waiting.save(),
+            newcomers=list(histories.unlisted.newcomers.values()),
+            verdict_turns=copy.copy(self.verdict_turns),
+            gaps=list(histories.unlisted.gaps.values()),
+            rations=copy.deepcopy(histories.unlisted.rations),
+            dropped=self._waiting.save_dropped(),
+            absent=list(self._absent),
+        )
+        return Capture(self.tables, self._changed.copy(), rest, self.numbers, only)
 
     def save(self, only: NDArray[np.bool_] | None = None) -> Observed:
-        """Of all series, or `only` some. A whole state shares its dictionaries with the fold."""
+        """As one part."""
+        series = np.arange(len(self._changed)) if only is None else np.flatnonzero(only)
+        return self.capture(only).part(series, range(COMMON, PARTITIONS))
 
-        def sifted(by_series: dict[int, T]) -> dict[int, T]:
-            return by_series if only is None else {one: its for one, its in by_series.items() if only[one]}
+    def restore(self, *parts: Observed) -> None:
+        """Takes what the parts have of its own series, which must have no evidence yet. A fold that is
+        running must stand where the parts were captured. The watcher is not told."""
+        for saved in parts:
+            self.time = saved.time
+            self.tables.restore(saved.tables, saved.records, self.numbers)
+            self.tables.set_time(saved.time)
+            for series, its in self._owned(saved.facts):
+                self._keep_facts(series, its)
+            self.histories.by_series.update(self._owned(saved.notices))
+            for series, ledger in self._owned(saved.ledgers):
+                self.histories.put(series, ledger)
+            changed, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
+            self._changed[self.numbers.own_numbers(changed.astype(np.int64))] = positions
+            self._changed[STRAY] = 0
+            self._restore_rooms(saved)
+        self.censuses = Censuses(weakref.proxy(self))
 
-        changed = np.flatnonzero(self._changed if only is None else self._changed * only)
-        changes = np.stack([changed, self._changed[changed]], axis=1).astype("<i8")
-        return Observed(
-            *self.tables.save(only),
-            sifted(self.facts),
-            sifted(self.histories.by_series),
-            self._waiting.save(),
-            changes.reshape(-1).view(np.uint8).data,
-            self.time,
-            sifted(self.histories.ledgers),
-            list(self.histories.unlisted.newcomers.values()),
-            copy.copy(self.verdict_turns),
-            list(self.histories.unlisted.gaps.values()),
-            copy.deepcopy(self.histories.unlisted.rations),
-            self._waiting.save_dropped(),
-            list(self._absent),
-        )
+    def _owned(self, by_fleet_series: dict[int, T]) -> Iterator[tuple[int, T]]:
+        own = self.numbers.own_numbers(np.fromiter(by_fleet_series, np.int64)).tolist()
+        return (pair for pair in zip(own, by_fleet_series.values(), strict=True) if pair[0] != STRAY)
 
-    def restore(self, saved: Observed) -> None:
-        """Nothing may have been folded yet."""
-        self.tables.restore(saved.tables, saved.records, saved.time)
-        self.facts.update(saved.facts)
-        self._reviews = sorted(
-            (one.unsure_until, series)
-            for series, its in self.facts.items()
-            for one in its
-            if one.unsure_until
-        )
-        self._absent = Absentees(saved.absent)
-        self._find_doubles()
-        self.time, self.verdict_turns = saved.time, copy.copy(saved.verdict_turns)
-        self.histories.by_series.update(saved.notices)
-        for series, ledger in saved.ledgers.items():
-            self.histories.put(series, ledger)
-        self.histories.unlisted = Unlisted(saved.newcomers, saved.gaps, saved.rations)
-        self._waiting.load(saved.awaited, saved.dropped)
-        series, positions = np.frombuffer(saved.changes, "<i8").reshape(-1, 2).T
-        self._changed[series] = positions
+    def _restore_rooms(self, saved: Observed) -> None:
+        if saved.verdict_turns != backlog.new_turns():
+            self.verdict_turns = copy.copy(saved.verdict_turns)
+        if saved.absent:
+            self._absent = Absentees(saved.absent)
+        if saved.newcomers or saved.gaps or saved.rations != Rations():
+            self.histories.unlisted = Unlisted(saved.newcomers, saved.gaps, saved.rations)
+        if saved.awaited or saved.dropped:
+            self._waiting.load(saved.awaited, saved.dropped)
+
+    def drop(self, series: Integers) -> None:
+        """Forgets their evidence, so that `restore` can replace it. The watcher is not told."""
+        is_dropped = np.zeros(len(self._changed), np.bool_)
+        is_dropped[series], self._changed[series] = True, 0
+        for signal, _, table in self.tables:
+            table.forget(np.flatnonzero(is_dropped[self.world.series[signal]]).tolist())
+        for one in series.tolist():
+            self.facts.pop(one, None)
+            self.histories.forget(one)
+        self.censuses = Censuses(weakref.proxy(self))

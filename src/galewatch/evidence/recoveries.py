@@ -26,7 +26,7 @@ def has_recovered_since(found: Premises, since: float, retractions: Iterable[Ret
     """
     retracted_to: dict[int, float] = {}
     for retraction in retractions:
-        for series in retraction.series:
+        for series in found.seen.own_series(retraction.series):
             retracted_to[series] = max(retracted_to.get(series, -math.inf), retraction.last_time)
     return any(_was_false(census, found, since, retracted_to) for census in found.censuses)
 

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 class Retraction(msgspec.Struct, frozen=True):
     series: list[int]
+    """In the fleet's numbers."""
     first: int
     last: int
     last_time: float = math.inf
@@ -47,7 +48,7 @@ class Retraction(msgspec.Struct, frozen=True):
 
 def retract(seen: Observations, retraction: Retraction, position: int) -> None:
     """Applies the retraction that the log holds at `position`."""
-    for series in retraction.series:
+    for series in seen.own_series(retraction.series):
         if facts := seen.facts.get(series):
             seen.set_facts(
                 series, tuple(one.without(retraction.first, retraction.last) for one in facts), position

@@ -6,9 +6,10 @@ Series are known here by the slots of their subjects.
 import ctypes
 import math
 import struct
+import weakref
 from collections.abc import Iterator
 from ctypes import c_double, c_int64, c_void_p
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -117,12 +118,18 @@ _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_
 _forget = _of_slots("forget")
 
 
+class Listener(Protocol):
+    def before_change(self, slots: Integers) -> None:
+        """The rows or the records of these slots may be about to change. A slot may come more than once."""
+
+
 class Table:
     def __init__(self, rule: Rule, slots: int, gives_hints: bool = False) -> None:
         earlier = min(max(rule.samples - 1, EARLIER_MIN), EARLIER_MAX)
         self.row_type, self._gives_hints = row_type(earlier), gives_hints
         self.native = _Table(earlier=earlier, stride=self.row_type.itemsize, used=1, hint_run=1)
         self.address = ctypes.addressof(self.native)
+        self.listeners: list[weakref.ref[Listener]] = []
         self._readings = ctypes.create_string_buffer((VARIANTS_MAX + 1) * _READING.size)
         self._pasts = ctypes.create_string_buffer(_PAST.size)
         self.rows: Records = np.zeros(1, self.row_type)
@@ -146,9 +153,26 @@ class Table:
     def _look_at_all(self) -> None:
         self._due[self.first != 0] = self._due[self.remembered()] = self._blocks_due[:] = 0
 
+    # Captures
+
+    def tell_of_changes(self, listener: Listener) -> None:
+        """For as long as something else refers to the listener."""
+        self.listeners = [*(one for one in self.listeners if one()), weakref.ref(listener)]
+
+    def announce(self, slots: Integers | list[int] | None = None) -> None:
+        """Whatever writes to some slots, or with None may write to any, must call this first."""
+        for reference in self.listeners:
+            if listener := reference():
+                listener.before_change(
+                    np.arange(len(self.first)) if slots is None else np.asarray(slots, np.int64)
+                )
+            else:
+                self.listeners = [one for one in self.listeners if one()]
+
     # Memory. Pages of zeros that are never written take none.
 
     def grow(self, slots: int) -> None:
+        self.announce()  # No other thread may be reading the arrays while they move.
         remembered, series = self.remembered(), np.zeros(slots, SERIES)
         series[remembered] = self.series[remembered]
         more, native = (0, slots - len(self.first)), self.native
@@ -171,6 +195,7 @@ class Table:
             self._hold(self.native.capacity * 3 // 2)
 
     def _hold(self, capacity: int) -> None:
+        self.announce()
         rows, used = np.zeros(capacity, self.row_type), self.native.used
         rows[:used].view(np.uint8)[:] = self.rows[:used].view(np.uint8)
         self.rows, self.native.rows, self.native.capacity = rows, rows.ctypes.data, capacity
@@ -225,6 +250,7 @@ class Table:
 
     def rows_of(self, slot: int) -> Iterator[np.void]:
         """Views, through which a row can be changed. `refresh` must follow."""
+        self.announce([slot])
         number = self.first[slot]
         while number:
             yield (row := self.rows[number])
@@ -264,10 +290,12 @@ class Table:
                 break
         return filed[: len(rows) + stride * is_new].tobytes()
 
-    def remembered(self) -> Integers:
+    def remembered(self, among: Integers | None = None) -> Integers:
         """The slots whose record in `series` is not blank."""
+        records = self.series if among is None else self.series.take(among)
         names = "heard", "recovered", "replaced", "overflowed", "strangers", "reset_position"
-        return np.flatnonzero(np.logical_or.reduce([self.series[name] != 0 for name in names]))
+        found = np.flatnonzero(np.logical_or.reduce([records[name] != 0 for name in names]))
+        return found if among is None else among[found]
 
     def unwell(self) -> Integers:
         """The slots with a row that is not clear, or is turning."""
@@ -289,11 +317,14 @@ class Table:
 
     def expire(self, time: float) -> Integers:
         """The result lasts until the next call."""
+        if self.listeners:
+            self.announce(np.flatnonzero(self._due < time))
         count = _expire(self.address, time, self._changed_at)
         return self._changed[:count] if count else _NO_SLOTS
 
     def unjudge_alerts(self, time: float, position: int) -> Integers:
         """Gives every alert a notification with no value. The result lasts until the next call."""
+        self.announce()
         return self._changed[: _unjudge_alerts(self.address, time, position, self._changed_at)]
 
     def set_debt(self, row: np.void, owes: bool) -> None:
@@ -303,18 +334,22 @@ class Table:
             self.owing[row["slot"]] = self.owing.item(row["slot"]) + (1 if owes else -1)
 
     def refresh(self, slots: Integers, position: int) -> Integers:
+        self.announce(slots)
         return self._column(_refresh, slots, np.int64, position)
 
     def add_reset(self, slots: Integers, moment: tuple[float, int], spares: bool, position: int) -> Integers:
+        self.announce(slots)
         return self._column(_add_reset, slots, np.int64, *moment, spares, position)
 
     def stand_in(self, left: int, joined: int, variant: int, time: float, position: int) -> bool:
+        self.announce([joined])
         self.make_room()
         return bool(
             _stand_in(self.address, self._checked(left), self._checked(joined), variant, time, position)
         )
 
     def forget(self, slots: list[int]) -> None:
+        self.announce(slots)
         _forget(self.address, struct.pack(f"{len(slots)}q", *map(self._checked, slots)), len(slots))
 
     # Copies
@@ -332,35 +367,38 @@ class Table:
         return out[:size].view(self.row_type)
 
     def parted_rows(self, slot: int) -> bytes:
-        """Copies of one slot's rows that owe no reset, for `with_late_sample`."""
+        """Copies of one slot's rows that owe no reset and name no slot, for `with_late_sample`."""
         slots, stride = struct.pack("q", self._checked(slot)), self.row_type.itemsize
         out = ctypes.create_string_buffer(_copy_rows(self.address, slots, 1, None) * stride)
         _copy_rows(self.address, slots, 1, out)
-        np.frombuffer(memoryview(out), self.row_type)["base_resets_owed"] = 0
+        rows = np.frombuffer(memoryview(out), self.row_type)
+        rows["base_resets_owed"] = rows["slot"] = 0
         return out.raw
 
     def reload(self, rows: Records) -> None:
         """Replaces its rows. Each series that has some must keep some."""
-        self.native.free = self.native.last_found = 0
+        self.announce()
+        self.native.used, self.native.free, self.native.further, self.native.last_found = 1, 0, 0, 0
+        self.first[:] = self.firing[:] = self.owing[:] = self._doubled[:] = 0
         self.load(rows, remembered := self.remembered(), self.series[remembered])
 
     def load(self, rows: Records, slots: Integers, series: Records) -> None:
-        """Fills an empty table with rows, which are in order of slot, and with some slots' records."""
-        count, owners = len(rows), rows["slot"].astype(np.int64)
-        if (np.diff(owners) < 0).any() or max(owners.max(initial=-1), slots.max(initial=-1)) >= len(
-            self.first
-        ):
-            raise Malformed("a stored table's rows are out of order, or beyond the catalog")
-        if count >= self.native.capacity:
-            self._hold(count + count // 8 + 64)
-        loaded, numbers = self.rows[1 : count + 1], np.arange(1, count + 1)
+        """Fills some empty slots with rows, which are in order of slot, and gives some their records."""
+        count, owners, start = len(rows), rows["slot"].astype(np.int64), self.native.used
+        highest = max(owners.max(initial=-1), slots.max(initial=-1))
+        if (np.diff(owners) < 0).any() or highest >= len(self.first) or self.first[owners].any():
+            raise Malformed("a stored table's rows are out of order, repeated, or beyond the catalog")
+        self.announce(filled := np.append(owners, slots))
+        if start + count > self.native.capacity:
+            self._hold((start + count) * 5 // 4 + 64)
+        loaded, numbers = self.rows[start : start + count], np.arange(start, start + count)
         loaded.view(np.uint8)[:] = np.ascontiguousarray(converted(rows, self.row_type)).view(np.uint8)
         is_first, is_last = np.diff(owners, prepend=-1) != 0, np.diff(owners, append=-1) != 0
         loaded["next"], self.first[owners[is_first]] = np.where(is_last, 0, numbers + 1), numbers[is_first]
-        self.native.used, self.native.further = count + 1, count - int(is_first.sum())
+        self.native.used += count
+        self.native.further += count - int(is_first.sum())
         for counts, flag in (self.firing, FIRES), (self.owing, OWES):
-            counts[:] = np.bincount(owners[loaded["flags"] & flag != 0], minlength=len(counts))
-        doubled = loaded["variant"][loaded["flags"] & DOUBLED != 0]
-        self._doubled[:] = np.bincount((doubled >> 48) % FAMILIES, minlength=FAMILIES)
+            np.add.at(counts, owners[loaded["flags"] & flag != 0], 1)
+        np.add.at(self._doubled, (loaded["variant"][loaded["flags"] & DOUBLED != 0] >> 48) % FAMILIES, 1)
         self.series[slots] = converted(series, SERIES)
-        self._look_at_all()
+        self._due[filled] = self._blocks_due[filled // _SLOTS_PER_BLOCK] = 0

@@ -1,6 +1,7 @@
 """A world's tables of samples: one for each condition, and one for each signal that no condition reads."""
 
 from collections.abc import Iterator
+from functools import cache
 from typing import Any
 
 import msgspec
@@ -9,10 +10,12 @@ from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
 from galewatch.evidence.conditions.conditions import rule_of
+from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
-from galewatch.native.layouts import SERIES, Records
+from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
 from galewatch.native.table import Table
+from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
@@ -24,6 +27,11 @@ BySignal = dict[str, dict[str, Table]]
 """By signal, and then by condition."""
 
 
+@cache
+def _columns_of(dtype: np.dtype[Any]) -> list[Column]:
+    return [(name, dtype[name].base.str, sum(dtype[name].shape)) for name in dtype.names or ()]
+
+
 class StoredRecords(msgspec.Struct, frozen=True):
     """Where some records lie among a checkpoint's bytes. A reader takes the columns that it knows."""
 
@@ -33,8 +41,7 @@ class StoredRecords(msgspec.Struct, frozen=True):
 
     @classmethod
     def of(cls, dtype: np.dtype[Any], offset: int, count: int) -> "StoredRecords":
-        columns = [(name, dtype[name].base.str, sum(dtype[name].shape)) for name in dtype.names or ()]
-        return cls(columns, offset, count)
+        return cls(_columns_of(dtype), offset, count)
 
     def read(self, data: memoryview | NDArray[np.uint8]) -> Records:
         dtype = np.dtype([(name, kind, (items,) if items else ()) for name, kind, items in self.columns])
@@ -130,36 +137,30 @@ class Tables:
 
     # Checkpoints
 
-    def save(self, only: NDArray[np.bool_] | None) -> tuple[list[StoredTable], memoryview]:
-        """A copy of all series, or `only` of some."""
-        plans, size = [], 0
-        for signal, name, table in self:
-            used, remembered = np.flatnonzero(table.first), table.remembered()
-            if only is not None:
-                used, remembered = (its[only[self.world.series[signal][its]]] for its in (used, remembered))
-            places = []
-            counts = table.count_rows(used), len(remembered), len(remembered)
-            for dtype, count in zip((table.row_type, SERIES, SLOT), counts, strict=True):
-                places.append(StoredRecords.of(dtype, size, count))
-                size += count * dtype.itemsize
-            plans.append((StoredTable(signal, name, *places), table, used, remembered))
-        data = np.empty(size, np.uint8)
-        for stored, table, used, remembered in plans:
-            table.copy_rows(used, data[stored.rows.offset :])
-            stored.series.read(data)[:], stored.slots.read(data)["slot"] = (
-                table.series[remembered],
-                remembered,
-            )
-        return [stored for stored, *_ in plans], data.data
+    def announce(self, series: Integers) -> None:
+        """Call it before folding samples of these series, for the captures that are still being read."""
+        if any(table.listeners for table in self.routes.tables):
+            routes = self.routes.by_series.take(series, mode="clip")
+            for signal, tables in self.by_signal.items():
+                if len(slots := routes["slot"][routes["table"] == self._numbers[signal]]):
+                    for table in tables.values():
+                        table.announce(slots)
 
-    def restore(self, tables: list[StoredTable], data: memoryview, time: float) -> None:
+    def restore(self, tables: list[StoredTable], data: memoryview, numbers: FleetNumbers) -> None:
+        """Takes what is stored of its own subjects, and passes over the rest."""
         for stored in tables:
             if (table := self.by_signal.get(stored.signal, {}).get(stored.condition)) is None:
                 raise Malformed(
                     f"a stored table is of {stored.condition!r}, which the policy does not declare"
                 )
-            table.load(stored.rows.read(data), stored.slots.read(data)["slot"], stored.series.read(data))
-        self.set_time(time)
+            of, rows = self.world.policy.signals[stored.signal].of, stored.rows.read(data)
+            owners = numbers.own_slots(of, rows["slot"].astype(np.int64))
+            if not np.array_equal(owners, rows["slot"]):
+                order = owners.argsort(kind="stable")[np.count_nonzero(owners == BLANK) :]
+                rows = rows.take(order)
+                rows["slot"] = owners[order]
+            slots = numbers.own_slots(of, stored.slots.read(data)["slot"].astype(np.int64))
+            table.load(rows, slots[slots != BLANK], stored.series.read(data).compress(slots != BLANK))
 
     def set_time(self, time: float) -> None:
         for _, _, table in self:

@@ -171,11 +171,11 @@ class Deploys:
     ) -> bool:
         """Takes a sample of an instance that has left. False if no more of that series are of any use."""
         ledger = self._histories.ledgers.get(deploys := self._world.deploy_series_of(series), BLANK)
-        slot, stays = self._world.instance_of(series), ledger.departed
+        (slot,), stays = self._seen.fleet_instances([self._world.instance_of(series)]), ledger.departed
         at = next((at for at in reversed(range(len(stays))) if stays[at].slot == slot), None)
         if at is None or time > (stay := stays[at]).left + LATE_S:
             return False
-        names = [name for name in stay.rows if stay.series[name] == series]
+        names = [name for name in stay.rows if stay.series[name] == self._seen.numbers.fleet_number(series)]
         if names and time - self._world.policy.unknown_after_s <= ts <= stay.left and not math.isnan(value):
             rows, traces = dict(stay.rows), dict(stay.traces)
             for name in names:
@@ -195,12 +195,15 @@ class Deploys:
     def retract(self, retraction: Retraction, position: int) -> None:
         world, histories = self._world, self._histories
         histories.unlisted.retract(retraction)
-        taken = {one for one in retraction.series if world.signal_of(one) in self._symptom_signals}
-        for deploys in sorted(set(map(world.deploy_series_of, taken))):
+        by_service, in_fleet = dict[int, set[int]](), self._seen.numbers.fleet_number
+        for one in self._seen.own_series(retraction.series):
+            if world.signal_of(one) in self._symptom_signals:
+                by_service.setdefault(world.deploy_series_of(one), set()).add(in_fleet(one))
+        for deploys in sorted(by_service, key=in_fleet):
             if not world.present[deploys]:
                 continue
-            ledger = histories.ledgers.get(deploys, BLANK)
-            its = replace(retraction, series=sorted(s for s in taken if world.deploy_series_of(s) == deploys))
+            ledger, taken = histories.ledgers.get(deploys, BLANK), by_service[deploys]
+            its = replace(retraction, series=sorted(taken))
             retractions = (*ledger.retractions, its)[-RETRACTIONS_KEPT:]
             histories.put(deploys, replace(ledger, retractions=retractions).due_by(URGENTLY))
             old = histories.by_series.get(deploys, ())

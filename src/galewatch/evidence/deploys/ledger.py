@@ -2,6 +2,9 @@
 
 Nothing of that depends on a deploy's notice, which may come before or after any of it. The ledger also keeps
 the service's holes. `timeline.py` and `verdicts.py` draw the conclusions.
+
+Slots and series have the fleet's numbers here and in a verdict's proofs, even in a slice. They outlive their
+instances, and by the next seal a slice may have given its own number to another.
 """
 
 import math

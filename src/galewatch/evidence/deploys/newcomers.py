@@ -29,7 +29,9 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
         return False
     start = deploys[-1].ts
     end = start + (found.action.reverts_deploy_within_s or 0)
-    joined = {slot: since for slot, since in ledger.joined.items() if start <= since <= end}
+    slots = found.seen.numbers.own_slots("instance", np.fromiter(ledger.joined, np.int64)).tolist()
+    came = zip(slots, ledger.joined.values(), strict=True)
+    joined = {slot: since for slot, since in came if start <= since <= end}
     may_be_move = len(joined) == 1 and all(one.version != deploys[-1].version for one in ledger.shown)
     replaced = [one for one in ledger.departed if may_be_move and one.left in joined.values()]
     return bool(joined) and any(

@@ -78,8 +78,9 @@ def _same_verdict(
     fired_at = {one.series: one.positions[1] for one in verdict.proofs}
     for name in seen.deploys.shares:
         for one in seen.world.series_about(seen.world.policy.conditions[name].signal, "service", service):
-            if seen.fires(one) != (one in fired_at) or seen.changed_at(one) > fired_at.get(
-                one, last.position
+            its = seen.numbers.fleet_number(one)
+            if seen.fires(one) != (its in fired_at) or seen.changed_at(one) > fired_at.get(
+                its, last.position
             ):
                 return None
     proofs, unwell = (

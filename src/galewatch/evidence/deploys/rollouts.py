@@ -148,29 +148,30 @@ class Rollouts:
         before = touched.old_census.get(service, self._topology.census(service))
         totals = {its and bounded(its): count.total for its, count in before.items()}
         stays: list[Stay] = []
-        ended = [*move.left, *reversioned]
-        for stay in stays_of(self._seen, service, ended, self._deploys.shares) if ended else ():
+        ended, in_fleet = [*move.left, *reversioned], self._seen.fleet_instances
+        as_they_were = stays_of(self._seen, service, ended, self._deploys.shares) if ended else []
+        for slot, stay in zip(ended, as_they_were, strict=True):
             stays.append(
                 replace(
                     stay,
                     version=(
-                        version := (its := touched.reversioned.get(stay.slot, stay.version)) and bounded(its)
+                        version := (its := touched.reversioned.get(slot, stay.version)) and bounded(its)
                     ),
                     since=joined.pop(stay.slot, -math.inf),
                     left=self._time,
                     among=max(totals.get(version, 0), len(move.left) * (version is None)),
-                    rows={} if stay.slot in touched.reversioned else self._rows_of(stay),
+                    rows={} if slot in touched.reversioned else self._rows_of(slot, stay),
                     passed_at=passed.pop(stay.slot, -math.inf),
-                    is_lost=stay.slot not in touched.reversioned and self._is_lost(service, stay),
+                    is_lost=slot not in touched.reversioned and self._is_lost(service, slot, stay),
                     early=early.pop(stay.slot, {}),
                 )
             )
         is_news = bool(heard) or self._bears_on_verdict(service, move, reversioned)
         return replace(
             ledger,
-            early=early | heard,
-            joined=joined | dict.fromkeys([*move.joined, *reversioned], self._time),
-            passed=passed | dict.fromkeys(reversioned, self._time),
+            early=early | dict(zip(in_fleet(list(heard)), heard.values(), strict=True)),
+            joined=joined | dict.fromkeys(in_fleet([*move.joined, *reversioned]), self._time),
+            passed=passed | dict.fromkeys(in_fleet(reversioned), self._time),
             departed=(*ledger.departed, *stays)[
                 -max(
                     DEPARTED_MIN,
@@ -180,10 +181,10 @@ class Rollouts:
             reported=min(ledger.reported, first_heard(stays)),
         ).due_by(self._time if is_news else self._time + KEPT_S)
 
-    def _is_lost(self, service: int, stay: Stay) -> bool:
+    def _is_lost(self, service: int, slot: int, stay: Stay) -> bool:
         by_host = any(trace.by_host for its in stay.traces.values() for trace in its)
         is_realiased = self._world.catalog.services[service] in self._realiased
-        return is_realiased or (by_host and not self._on_its_host(service, stay.slot))
+        return is_realiased or (by_host and not self._on_its_host(service, slot))
 
     def _early_traces(self, move: Move) -> dict[int, dict[str, list[Trace]]]:
         """Of those that join, by slot and condition."""
@@ -208,8 +209,8 @@ class Rollouts:
             bounded(one or "") != newest.version for one in versions
         )
 
-    def _rows_of(self, stay: Stay) -> dict[str, bytes]:
-        return {name: self._seen.tables.by_condition[name].parted_rows(stay.slot) for name in stay.traces}
+    def _rows_of(self, slot: int, stay: Stay) -> dict[str, bytes]:
+        return {name: self._seen.tables.by_condition[name].parted_rows(slot) for name in stay.traces}
 
     def _with_readiness(self, ledger: Ledger, service: int, before: Census) -> Ledger:
         now = self._topology.census(service)

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import takewhile
+from operator import attrgetter
 from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
@@ -69,16 +70,16 @@ def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Share
             judged += its
             others += () if its else (seen.tables.any_of(signal),)
     stays = []
-    for slot in slots:
+    for slot, fleet_slot in zip(slots, slots if is_whole else seen.fleet_instances(slots), strict=True):
         subject, version = (service, None) if is_whole else (slot, topology.instance_version(slot))
         stay = Stay(
-            slot,
+            fleet_slot,
             version=version and bounded(version),
             is_named=not is_whole and topology.is_listed(slot),
             is_ready=is_whole or topology.is_ready(slot),
             traces={name: traces_at(table, subject) for name, table, _ in judged},
             signs=[trace for table in others for trace in traces_at(table, subject)],
-            series={name: series.item(subject) for name, _, series in judged},
+            series={name: seen.numbers.fleet_number(series.item(subject)) for name, _, series in judged},
         )
         stays.append(stay)
     return stays
@@ -129,7 +130,7 @@ class Judge:
                 passed_at=ledger.passed.get(one.slot, -math.inf),
                 early=ledger.early.get(one.slot, {}),
             )
-            for one in stays_of(seen, service, sorted(slots), shares)
+            for one in sorted(stays_of(seen, service, slots, shares), key=attrgetter("slot"))
         ]
         self._whole = stays_of(seen, service, [WHOLE_SERVICE], shares)
         self._stays, successors = present, {one.slot: one for one in present}

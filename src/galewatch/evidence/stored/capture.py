@@ -1,0 +1,110 @@
+"""A fold's state at one instant, from which parts are cut later while the fold goes on.
+
+Invariant: a part's bytes depend only on the log and on which series it has. They show nothing of the slice's
+own numbers, of where rows lay, or of restores on the way.
+"""
+
+from collections.abc import Collection
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
+from galewatch.evidence.stored.numbers import FleetNumbers
+from galewatch.evidence.stored.observed import COMMON, Observed
+from galewatch.evidence.stored.rows import FrozenTable, Owned
+from galewatch.native.layouts import SERIES
+from galewatch.policy.catalog import SUBJECTS, Numbers
+
+T = TypeVar("T")
+
+
+class Capture:
+    """While it is referred to, the fold copies the rows that it changes."""
+
+    def __init__(
+        self,
+        tables: Tables,
+        changed: Numbers,
+        rest: Observed,
+        numbers: FleetNumbers,
+        only: NDArray[np.bool_] | None,
+    ) -> None:
+        """`changed` and `rest` are copies of all but the tables, still in the fold's own numbers."""
+        world, self._changed, self._rest = tables.world, changed, rest
+        self._series, self._signals = world.series, world.policy.signals
+        self._fleet_series = numbers.fleet_numbers(np.arange(len(changed)))
+        self._fleet_slots = {
+            of: numbers.fleet_slots(of, np.arange(world.catalog.subjects(of))) for of in SUBJECTS
+        }
+        self._signal_of, self._slot_of = world.series_signal, tables.slots
+        self._tables = {
+            (signal, name): FrozenTable(
+                table, np.ones(len(table.first), np.bool_) if only is None else only[world.series[signal]]
+            )
+            for signal, name, table in tables
+        }
+        self._keys: dict[int, NDArray[np.bool_]] = {}
+
+    def close(self) -> None:
+        del self._tables
+
+    def part(self, series: Numbers, partitions: Collection[int] = ()) -> Observed:
+        """No series may be asked for twice. `partitions` says whose rations and waiting rooms go along."""
+        series, rest = series[self._fleet_series[series].argsort(kind="stable")], self._rest
+        changed = series[self._changed[series] != 0]
+        changes = np.stack([self._fleet_series[changed], self._changed[changed]], axis=1).astype("<i8")
+        tables, records = self._stored_tables(series)
+        return replace(
+            rest if COMMON in partitions else Observed(time=rest.time),
+            tables=tables,
+            records=records,
+            facts=self._among(rest.facts, series),
+            notices=self._among(rest.notices, series),
+            ledgers=self._among(rest.ledgers, series),
+            changes=memoryview(changes.tobytes()),
+        )
+
+    def _among(self, by_series: dict[int, T], series: Numbers) -> dict[int, T]:
+        if not by_series:
+            return {}
+        if (is_key := self._keys.get(id(by_series))) is None:
+            is_key = np.zeros(len(self._changed), np.bool_)
+            is_key[np.fromiter(by_series, np.int64)] = True
+            self._keys[id(by_series)] = is_key
+        own = series[is_key[series]]
+        values = map(by_series.__getitem__, own.tolist())
+        return dict(zip(self._fleet_series[own].tolist(), values, strict=True))
+
+    def _stored_tables(self, series: Numbers) -> tuple[list[StoredTable], memoryview]:
+        signals, names = self._signal_of[series], [None, *self._signals]
+        taken: list[tuple[StoredTable, Owned, Owned]] = []
+        size = 0
+        for (signal, name), table in self._tables.items():
+            if not len(its := series[signals == names.index(signal)]):
+                continue
+            rows, records = table.take(self._slot_of[its].astype(np.int64))
+            if len(rows[0]) or len(records[0]):
+                places = []
+                for dtype, (owners, _) in (table.row_type, rows), (SERIES, records), (SLOT, records):
+                    places.append(StoredRecords.of(dtype, size, len(owners)))
+                    size += len(owners) * dtype.itemsize
+                taken.append((StoredTable(signal, name, *places), rows, records))
+        data = np.empty(size, np.uint8)
+        for stored, rows, records in taken:
+            fleet_slots = self._fleet_slots[self._signals[stored.signal].of]
+            stored.rows.read(data)["slot"] = _put_in_order(rows, fleet_slots, data[stored.rows.offset :])
+            stored.slots.read(data)["slot"] = _put_in_order(
+                records, fleet_slots, data[stored.series.offset :]
+            )
+        return [stored for stored, *_ in taken], data.data
+
+
+def _put_in_order(owned: Owned, fleet_slots: Numbers, out: NDArray[np.uint8]) -> Numbers:
+    """Returns the fleet's slot of each. The rows of one series keep their order."""
+    owners, records = fleet_slots[owned[0]], owned[1]
+    order = owners.argsort(kind="stable")
+    records.take(order, 0, out[: records.size].reshape(records.shape), "clip")
+    return owners[order]

@@ -1,0 +1,54 @@
+"""Which series go into which part."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import numpy as np
+
+from galewatch.evidence.stored.observed import COMMON
+from galewatch.policy.catalog import Numbers
+from galewatch.policy.partitions import PARTITIONS, partition_of
+from galewatch.policy.schema import Policy, Subject, Target
+from galewatch.policy.topology import TARGETS
+from galewatch.policy.world import World
+
+PIECE_SERIES_MAX = 16_384
+"""They take about 6 MB, or 1 MB compressed."""
+_UNNAMED = PARTITIONS
+
+
+def by_partition(world: World) -> dict[int, Numbers]:
+    """An instance's series go with its service. The facts of hosts and tenants are `COMMON`."""
+    return partitioner(world)()
+
+
+def partitioner(world: World) -> Callable[[], dict[int, Numbers]]:
+    """`by_partition` as of now, to be worked out later on any thread."""
+    catalog = world.catalog
+    names = {of: catalog.names(of).copy() for of in TARGETS}
+    services = catalog.instances["service"].copy()
+    return partial(_split, world.policy, world.series, catalog.size, names, services)
+
+
+def _split(
+    policy: Policy, series: dict[str, Numbers], size: int, names: dict[Target, list[str]], services: Numbers
+) -> dict[int, Numbers]:
+    by_slot: dict[Subject, Numbers] = {
+        of: np.fromiter((partition_of(of, name) if name else _UNNAMED for name in its), np.int64)
+        for of, its in names.items()
+    }
+    by_slot["instance"] = np.append(by_slot["service"], _UNNAMED)[services]  # A blank one's service is -1.
+    owners = np.full(size, _UNNAMED, np.int8)
+    for signal, declared in policy.signals.items():
+        its = by_slot[declared.of]
+        if declared.role == "fact" and declared.of in ("host", "tenant"):
+            its = np.where(its == _UNNAMED, _UNNAMED, COMMON)
+        owners[series[signal]] = its
+    order = owners.argsort(kind="stable")
+    runs = np.split(order, owners[order].searchsorted(np.arange(PARTITIONS + 1, dtype=np.int8)))
+    return {number: run for number, run in enumerate(runs[:-1], COMMON) if len(run)}
+
+
+def in_pieces(series: Numbers) -> Iterator[Numbers]:
+    """At least one, since a part also carries the time."""
+    return (series[at : at + PIECE_SERIES_MAX] for at in range(0, len(series) or 1, PIECE_SERIES_MAX))
