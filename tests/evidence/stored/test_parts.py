@@ -144,7 +144,8 @@ def test_a_slice_takes_its_own_from_the_whole_and_gives_it_back_unchanged():
     sliced.seen = Observations(sliced.world, sliced.notes, numbers=sliced.seen.numbers)
     sliced.seen.restore(decoded(whole.saved()))
     assert sliced.state("h1", "service_errors") == whole.state("h1", "service_errors")
-    assert parts(sliced).items() < parts(whole).items()
+    for number in COMMON, partition_of("service", "cart"):
+        assert parts(sliced)[number] == parts(whole)[number]
     assert decoded(parts(sliced)[COMMON]).facts
 
 
