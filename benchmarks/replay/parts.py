@@ -20,7 +20,8 @@ from benchmarks.replay.race import Result
 from benchmarks.replay.stopwatch import Profile, Stopwatch
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api, records
-from galewatch.gate.arbiter.arbiter import Arbiter
+from galewatch.gate.arbiter.end import ArbiterEnd
+from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.dealer.opening import captured, compress, opening
 from galewatch.gate.gate import Gate
@@ -30,13 +31,7 @@ from galewatch.log.entries import Entry
 
 Calls = list[tuple[type, str]]
 """Methods, of which none calls another."""
-ARBITERS_CALLS: Calls = [
-    (Arbiter, "hear"),
-    (Arbiter, "follow"),
-    (Arbiter, "settle"),
-    (Gate, "_tell_arbiter"),
-    (Gate, "_collect"),
-]
+ARBITERS_CALLS: Calls = [(ArbiterEnd, "tell")]
 
 
 def _around(calls: Calls, before: Callable[[], None], after: Callable[[], None]) -> None:
@@ -131,7 +126,7 @@ PARTS = {
     "gate": WholeGate,
     "shard": ShardAlone,
     "arbiter": partial(CallsAlone, ARBITERS_CALLS),
-    "patches": partial(CallsAlone, [(Gate, "_change")]),
+    "patches": partial(CallsAlone, [(Dealer, "_change")]),
     "levels": partial(CallsAlone, [(Shard, "step")]),
     "worker": WorkerAlone,
 }

@@ -68,7 +68,7 @@ def test_a_producers_last_64_patches_are_remembered_and_no_others(rig):
     assert rig.record(change("p", 7)).position == start + 7
     assert rig.record(change("p", 7, **host("other"))).error == "conflict"
     assert rig.record(change("p", 6)).error == "too_old"
-    assert len(rig.gate.memory.patch_receipts) == 64
+    assert len(rig.gate.dealer.state.patch_receipts) == 64
 
 
 def test_as_many_producers_of_patches_are_remembered_as_of_events(rig):

@@ -243,8 +243,8 @@ BUGS = [
         "leave operators' keys out of the checkpoint",
         "restores",
         RESTORES_WRONGLY,
-        "gate/gate.py",
-        {"= saved.memory if saved": "= msgspec.structs.replace(saved.memory, receipts={}) if saved"},
+        "gate/arbiter/end.py",
+        {"self._answers = Answers(": "memory.receipts.clear(); self._answers = Answers("},
     ),
     Bug(
         "start a session without the gate's evidence",
@@ -292,7 +292,7 @@ BUGS = [
         "give a restored cluster's actions their old ids",
         "backup_falls_behind",
         "an? (id|fence) was used again",
-        "gate/gate.py",
+        "gate/dealer/dealer.py",
         {"if entry.kind is Kind.TICK and entry.payload:": "if False:"},
     ),
     Bug(
@@ -348,8 +348,8 @@ BUGS = [
         "go on acting past an entry that was set aside",
         "gates_fail_on_an_entry",
         "the agent went on after a disaster",
-        "gate/gate.py",
-        {'            self.arbiter.orders.stop_unasked(f"set aside {entry.first}", cause)\n': ""},
+        "gate/arbiter/end.py",
+        {"            self.arbiter.orders.stop_unasked(key, cause)\n": ""},
     ),
     Bug(
         "count a budget's window from the clock at a restore",
@@ -396,8 +396,8 @@ BUGS = [
         "take a former follower's patches",
         "follower_wakes_late",
         "the inventory ",
-        "gate/gate.py",
-        {"if change.session and change.session != self.memory.controls.following:": "if False:"},
+        "gate/dealer/dealer.py",
+        {"if change.session and change.session != self._terms.following:": "if False:"},
     ),
     Bug(
         "doubt every loss",

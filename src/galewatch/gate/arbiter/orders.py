@@ -58,8 +58,6 @@ class Orders:
                         del controls.settings[order.name]
                     kinds = self._world.policy.actions
                     self._follow_modes({one for one in kinds if controls.actuator_setting(one) == order.name})
-                elif order.name == "reasoner":
-                    self._memory.roster.end_sessions()  # A worker learns of it when it joins.
                 elif order.name == "inventory":
                     controls.follower, controls.source_notes = None, b""
                     controls.scrape_intervals_s.clear()
@@ -221,9 +219,6 @@ class Orders:
         controls.generation_at = self._clock.position
         if controls.inherited_series is None:
             controls.inherited_series = self._world.catalog.ever_named()
-        if order.machines:
-            self._memory.roster.replace_all(order.machines, self._clock)
-            self._memory.roster.place(self._world.groups, self._clock)
         for act in sorted(self._targets.live.values(), key=lambda act: act.number):
             self._lifecycle.doubt(act, order.cause)
         self.stop_unasked(f"generation {order.generation}", order.cause)

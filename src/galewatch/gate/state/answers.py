@@ -16,7 +16,8 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
-from galewatch.gate.state.memory import Answer, Memory, Receipt, remember
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.memory import Answer, DealerState, Receipt, remember
 from galewatch.log.ledger import dormant
 from galewatch.log.ledger.ledger import BATCHES_REMEMBERED, out_of_turn
 from galewatch.log.ledger.orders import content_hash
@@ -31,27 +32,25 @@ MESSAGE_CHARACTERS_MAX = 2000
 
 
 class Answers:
-    def __init__(self, memory: Memory) -> None:
-        self._memory = memory
-        self.ordered = False
-        """Whether an order other than a patch has been answered since the gate last looked."""
+    """For the arbiter's orders."""
 
-    def once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
+    def __init__(self, clock: Clock, receipts: dict[str, Receipt]) -> None:
+        self._clock, self._receipts = clock, receipts
+        self.has_obeyed = False
+        """Whether the last order was new, and was accepted."""
+
+    def once(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
         """Calls `obey` unless this is a repeat. It must change nothing if it raises `InvalidInput`."""
-        memory, order = self._memory, order.order if isinstance(order, records.Refused) else order
+        self.has_obeyed = False
         try:
-            answer = self._answer(order, obey)
+            return self._answer(order.order if isinstance(order, records.Refused) else order, obey)
         except Refusal as error:
-            answer = _refusal(error)
-        remember(memory.answers, memory.clock.position, answer, ANSWERS_MAX)
-        self.ordered |= not isinstance(order, records.Change)
+            return refusal(error)
 
     def _answer(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
-        memory, is_patch = self._memory, isinstance(order, records.Change)
-        producer, seq = (order.producer, order.seq) if isinstance(order, records.Change) else (None, 0)
-        if not order.key and producer is None:
-            return self._obeyed(obey)
-        receipts = memory.patch_receipts if is_patch else memory.receipts
+        if not (order.key or (isinstance(order, records.Change) and order.producer is not None)):
+            return self._obeyed(order, obey)
+        receipts, is_patch = self._receipts, isinstance(order, records.Change)
         fingerprint = str(content_hash(_as_sent(order)))
         name, content = _name_and_content(order) or (fingerprint, 0)
         refused_as = _fingerprint_if_refused(order)
@@ -62,41 +61,54 @@ class Answers:
         for known_as in fingerprint, *(str(content_hash(one)) for one in _as_once_kept(order)):
             if receipt := receipts.get(known_as):
                 return receipt.answer
-        # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
-        if producer is not None and seq != (last := self._last_number(producer)) + 1:
-            refused = out_of_turn(producer, seq, last, len(memory.last_numbers) >= PRODUCERS_MAX)
-            raise Refusal(refused.code, refused.message)
-        answer = self._obeyed(obey)
+        answer = self._obeyed(order, obey)
         if answer.error:
             name, content = refused_as or fingerprint, 0
         elif isinstance(order, records.Intent):
             if not order.outcome:
                 return answer  # The gateway may yet refuse it.
             answer = replace(answer, message=order.outcome)
-        elif producer is not None:
-            self._count(producer, seq)
         remember(receipts, name, Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX)
         return answer
 
-    def _obeyed(self, obey: Callable[[], Answer | None]) -> Answer:
+    def _obeyed(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
         try:
-            return replace(obey() or Answer(), position=self._memory.clock.position)
+            answer = replace(obey() or Answer(), position=self._clock.position)
         except InvalidInput as error:
-            return _refusal(error)
+            return refusal(error)
+        self.has_obeyed = not answer.error
+        return answer
 
-    def _last_number(self, producer: str) -> int:
-        memory = self._memory
-        return memory.last_numbers.get(producer) or dormant.last_number(memory.dormant_producers, producer)
+
+class PatchAnswers(Answers):
+    """For the dealer's patches, of which a producer's must come in the order of their numbers."""
+
+    def __init__(self, state: DealerState) -> None:
+        super().__init__(state.clock, state.patch_receipts)
+        self._state = state
+
+    def _obeyed(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:
+        if not isinstance(order, records.Change) or (producer := order.producer) is None:
+            return super()._obeyed(order, obey)
+        numbers = self._state.last_numbers
+        last = numbers.get(producer) or dormant.last_number(self._state.dormant_producers, producer)
+        # This refusal leaves no receipt: after a gap, a producer is meant to send the same patch again.
+        if order.seq != last + 1:
+            refused = out_of_turn(producer, order.seq, last, len(numbers) >= PRODUCERS_MAX)
+            raise Refusal(refused.code, refused.message)
+        if not (answer := super()._obeyed(order, obey)).error:
+            self._count(producer, order.seq)
+        return answer
 
     def _count(self, producer: str, seq: int) -> None:
         """Notes a producer's newest number. The one that has been silent the longest makes room."""
-        numbers, receipts = self._memory.last_numbers, self._memory.patch_receipts
+        numbers, receipts = self._state.last_numbers, self._state.patch_receipts
         numbers.pop(producer, None)
         numbers[producer] = seq
         receipts.pop(patch_name(producer, seq - BATCHES_REMEMBERED), None)
         if len(numbers) > PRODUCERS_MAX:
             last = numbers.pop(oldest := next(iter(numbers)))
-            dormant.keep(self._memory.dormant_producers, oldest, last)
+            dormant.keep(self._state.dormant_producers, oldest, last)
             for old in range(max(0, last - BATCHES_REMEMBERED), last):
                 receipts.pop(patch_name(oldest, old + 1), None)
 
@@ -163,6 +175,6 @@ def _as_once_kept(order: records.Order) -> list[records.Order]:
     return []
 
 
-def _refusal(error: InvalidInput) -> Answer:
+def refusal(error: InvalidInput) -> Answer:
     code, prefix = (error.code, error.prefix) if isinstance(error, Refusal) else ("invalid", None)
     return Answer(error=code, message=str(error)[:MESSAGE_CHARACTERS_MAX], prefix=prefix)

@@ -20,6 +20,19 @@ class Moment(NamedTuple):
     steady: float
 
 
+class Lapse(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How a clock has moved on, for a copy of it that sees no entries."""
+
+    log_index: int
+    term: int
+    position: int
+    time: float
+    steady: float
+    resumed: float
+    added: list[tuple[int, float]]
+    recent_count: int
+
+
 class Clock(msgspec.Struct):
     index: int = 0
     term: int = 0
@@ -42,6 +55,17 @@ class Clock(msgspec.Struct):
             self.recent.append((entry.first, entry.time))
         while self.recent and self.time - self.recent[0][1] > LAG_S_MAX:
             del self.recent[0]
+
+    def since(self, position: int) -> Lapse:
+        added = self.recent[bisect_right(self.recent, (position, math.inf)) :]
+        place = self.index, self.term, self.position, self.time, self.steady
+        return Lapse(*place, self.resumed, added, len(self.recent))
+
+    def follow(self, lapse: Lapse) -> None:
+        self.index, self.term, self.position = lapse.log_index, lapse.term, lapse.position
+        self.time, self.steady, self.resumed = lapse.time, lapse.steady, lapse.resumed
+        self.recent += lapse.added
+        del self.recent[: len(self.recent) - lapse.recent_count]
 
     @property
     def now(self) -> Moment:

@@ -84,6 +84,31 @@ class Memory(msgspec.Struct, dict=True):
         return {}
 
 
+class DealerState(msgspec.Struct):
+    """The fields of a checkpoint's `Memory` that the dealer owns. The rest are the arbiter's."""
+
+    clock: Clock = msgspec.field(default_factory=Clock)
+    roster: Roster = msgspec.field(default_factory=Roster)
+    patch_receipts: dict[str, Receipt] = {}
+    last_numbers: dict[str, int] = {}
+    dormant_producers: Dormant = {}
+    chores_steady: float = 0
+    stop_seen_at: int = 0
+    follows_unlabelled: bool = False
+
+    @classmethod
+    def taken_from(cls, memory: Memory) -> "DealerState":
+        """Leaves blanks in their place."""
+        state = cls()
+        for name, blank in msgspec.structs.asdict(state).items():
+            setattr(state, name, getattr(memory, name))
+            setattr(memory, name, blank)
+        return state
+
+    def joined_with(self, memory: Memory) -> Memory:
+        return msgspec.structs.replace(memory, **msgspec.structs.asdict(self))
+
+
 def remember(table: dict[K, V], key: K, value: V, limit: int) -> None:
     """Forgets the oldest to make room."""
     table[key] = value

@@ -1,0 +1,312 @@
+"""The arbiter's end of the dealer's link: it follows cues, and collects what was decided. It does no IO."""
+
+from collections.abc import Callable
+from operator import attrgetter
+from typing import Any
+
+import msgspec
+
+from galewatch.errors import Refusal
+from galewatch.gate import lasting, records, retractions
+from galewatch.gate import messages as cues
+from galewatch.gate.arbiter import edits
+from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
+from galewatch.gate.arbiter.fences import Fences
+from galewatch.gate.decisions import Decision
+from galewatch.gate.levels import Batch
+from galewatch.gate.messages import ArbiterCue, Findings, Ruling, Terms
+from galewatch.gate.news import News
+from galewatch.gate.output import Output, Step
+from galewatch.gate.state.actions import Act
+from galewatch.gate.state.answers import ANSWERS_MAX, Answers
+from galewatch.gate.state.memory import Answer, Memory, remember
+from galewatch.gate.state.pages import Cause
+from galewatch.policy.world import Need, World
+
+PAGES_EVERY_S = 1.0
+VETOES_EVERY_S = 3600.0
+POLICIES_MAX = 1000
+FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
+_DISMISSALS = "partition.dismissals"
+
+
+class ArbiterEnd:
+    def __init__(
+        self,
+        world: World,
+        memory: Memory,
+        state: ArbiterState,
+        watch: lasting.Watch,
+        news: Callable[[], list[News]],
+        origin: Callable[[], bytes],
+    ) -> None:
+        """`watch` is over the memory and the state. `news` gives the next from each shard, and `origin` the
+        checkpoint of a blank gate."""
+        self._world, self.memory, self._clock = world, memory, memory.clock
+        self._lasting, self._news, self._origin = watch, news, origin
+        self.arbiter = Arbiter(world, memory, state)
+        self._answers = Answers(memory.clock, memory.receipts)
+        self._dismissals: dict[Need, Any] = {}
+        self._in_play: list[Need] = []
+        self._output = Output()
+
+    def take_output(self) -> Output:
+        output, self._output = self._output, Output()
+        return output
+
+    def ask(self, cue: ArbiterCue) -> Ruling:
+        self._answers.has_obeyed, self._in_play = False, []
+        self.tell(cue)
+        controls, vetoes = self.memory.controls, self.arbiter.vetoes
+        terms = Terms(*attrgetter(*Terms.__struct_fields__)(controls))
+        ruling = Ruling(terms, self._answers.has_obeyed, self._in_play)
+        if isinstance(cue, cues.Inquire):
+            self._inquire(cue, ruling)
+        if controls.is_halted:
+            ruling.vetoed = {need: vetoes.awaited_since(need) for need in vetoes.needs()}
+        return ruling
+
+    def _inquire(self, wanted: cues.Inquire, ruling: Ruling) -> None:
+        ruling.retractions = list(self.memory.retractions.values())
+        if wanted.in_play:
+            ruling.in_play = self.arbiter.needs_in_play(self._world.policy)
+        if wanted.awaited:
+            ruling.awaited = self.arbiter.vetoes.awaited(wanted.on)
+        if wanted.ended:
+            ended, actions = self.memory.controls.ended_vetoes.values(), self._world.policy.actions
+            ruling.ended = {
+                Need(kind, one.veto.target): one
+                for one in ended
+                if (kind := one.veto.kind or "") in actions and actions[kind].target == one.veto.of
+            }
+
+    def tell(self, cue: ArbiterCue) -> None:
+        match cue:
+            case cues.Advance(lapse):
+                self._clock.follow(lapse)
+            case cues.Answered(position, answer):
+                remember(self.memory.answers, position, answer, ANSWERS_MAX)
+            case cues.Patched(touched):
+                self.arbiter.follow(touched)
+            case cues.Chores():
+                self._do_chores(cue)
+            case cues.Attendance() | cues.Seating():
+                cue.copy_to(self.memory.roster)
+            case cues.Hear(waiting):
+                self._hear(waiting)
+            case cues.Settle(decides):
+                (self.arbiter.settle if decides else self.arbiter.postpone)()
+            case cues.Close(changes):
+                self._collect(changes)
+            case _:
+                self._follow_rare(cue)
+
+    def _follow_rare(self, cue: ArbiterCue) -> None:
+        arbiter, memory = self.arbiter, self.memory
+        match cue:
+            case cues.Absence():
+                self._note_absence(cue)
+            case cues.NewEra(era):
+                memory.totals.era = era
+            case cues.Judge(order):
+                self._once(order, lambda: self._judge(cue))
+            case cues.NewPolicy(world, is_founding):
+                self._follow_policy(world, is_founding)
+            case cues.BeginGeneration(generation):
+                self._hear_record(generation)
+            case cues.Hindsight(findings):
+                self._put_vetoes_right(findings)
+            case cues.Skip():
+                self._skip(cue)
+            case cues.StayHaltedOrResume():
+                arbiter.review_targets()
+                memory.controls.is_halted = memory.controls.stop is not None
+            case cues.HearAfresh():
+                arbiter.review_all()
+                arbiter.hear(self._batches())
+                arbiter.drop_leftovers()
+            case _ if not isinstance(cue, cues.Inquire):
+                raise AssertionError(f"the arbiter cannot follow {cue!r}")
+
+    # A round
+
+    def _do_chores(self, chores: cues.Chores) -> None:
+        controls, before, now = self.memory.controls, chores.last_steady, self._clock.steady
+        if chores.stop_seen_at:
+            if controls.stop:
+                controls.set_at["stop"] = max(controls.set_at["stop"], chores.stop_seen_at)
+            controls.unseen_stop = 0
+        if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
+            if not controls.is_halted:
+                self.arbiter.outages.review()
+            self.arbiter.pages.review()
+        if before // VETOES_EVERY_S != now // VETOES_EVERY_S:
+            self.arbiter.vetoes.forget_departed()
+
+    def _batches(self) -> list[Batch]:
+        batches = []
+        for news in self._news():
+            batches += news.batches
+            self._dismissals |= news.dismissals
+        return batches
+
+    def _hear(self, waiting: list[records.Record]) -> None:
+        """The levels come first, so that a claim is judged by all the evidence so far."""
+        if self.memory.controls.is_halted:
+            levels = {need: level for batch in self._batches() for need, level in batch.levels.items()}
+            for need in sorted(levels):
+                self.arbiter.vetoes.hear(need, levels[need])
+        else:
+            self.arbiter.hear(self._batches())
+        for record in waiting:
+            self._hear_record(record)
+
+    def _hear_record(self, record: records.Record) -> None:
+        arbiter, is_halted = self.arbiter, self.memory.controls.is_halted
+        match record:
+            case records.Report():
+                arbiter.slots.confirm(record.worker, record.prefix)
+                if record.recoveries and self.memory.roster.in_session(record.worker, record.session):
+                    arbiter.outages.hear(record.worker, record.prefix, record.recoveries)
+            case records.Claim() | records.Result():
+                arbiter.hear_executor(record)
+            case records.Steps():
+                for step in record.steps:
+                    arbiter.hear_executor(step)
+            case records.Reverted():
+                arbiter.hear_reverted(record)
+            case records.Paged():
+                arbiter.pages.delivered(record.numbers)
+            case records.Warn():
+                arbiter.pages.warn(Cause(record.key, record.summary, {}))
+            case records.Request() if is_halted:
+                self._once(record, _refuse_while_halted)
+            case records.Request():
+                self._once(record, lambda: Answer(arbiter.requests.decide(record)))
+            case _ if isinstance(record, records.Control):
+                self._once(record, lambda: arbiter.orders.obey(record))
+
+    def _once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
+        remember(self.memory.answers, self._clock.position, self._answers.once(order, obey), ANSWERS_MAX)
+        self._output.ordered = True
+
+    def _collect(self, dealers: cues.Changes | None) -> None:
+        output, arbiter = self._output, self.arbiter
+        decided, acts, asked = arbiter.sequence.decided, arbiter.targets.acts, arbiter.cases.asked
+        self._extend_digest(decided, acts, dealers)
+        if decided or acts or arbiter.retitled or asked:
+            output.decisions += decided
+            output.acts.update((act.id, act) for act in acts)
+            output.targets |= arbiter.retitled
+            output.needs |= asked
+            for taken in decided, acts, arbiter.retitled, asked:
+                taken.clear()
+        output.paged |= arbiter.pages.changed
+        output.ordered |= arbiter.vetoes.changed
+        arbiter.pages.changed = arbiter.vetoes.changed = False
+
+    def _extend_digest(
+        self, decided: list[tuple[Decision, bytes, str]], acts: list[Act], dealers: cues.Changes | None
+    ) -> None:
+        memory, index, rows = self.memory, self._clock.index, self._lasting.take()
+        if dealers:
+            dealers.add_to(rows)
+        for need in sorted(self._dismissals):
+            dismissal = self._dismissals.pop(need)
+            (rows.put if dismissal else rows.removed).setdefault(_DISMISSALS, {})[need] = dismissal
+        if decided or acts:
+            rows.decisions = [line for _, line, _ in decided]
+            rows.ended = sorted([act for act in acts if act.finished is not None], key=attrgetter("number"))
+        if rows != lasting.NO_ROWS:
+            rows.origin = b"" if memory.digest else self._origin()
+            encoded = msgspec.msgpack.encode(rows)
+            memory.digest = lasting.digest_after(memory.digest, index, encoded)
+            self._output.steps.append(Step(index, memory.digest, encoded, bool(decided or acts)))
+
+    # Edits
+
+    def _judge(self, cue: cues.Judge) -> Answer | None:
+        if cue.verdict is None:
+            self._accept(cue)
+        return cue.verdict
+
+    def _accept(self, cue: cues.Judge) -> None:
+        """The arbiter's share of an order that the dealer is about to carry out."""
+        memory, order, position = self.memory, cue.order, self._clock.position
+        if cue.retraction:
+            remember(memory.retractions, position, cue.retraction, retractions.RETRACTIONS_MAX)
+        if not isinstance(order, records.Configure):
+            return
+        if order.policy:
+            edits.check(self._world.policy, order.policy, self.arbiter.state.targets, memory.controls)
+            self._in_play = self.arbiter.needs_in_play(order.policy)
+            memory.controls.policies_at = (*memory.controls.policies_at, position)[-POLICIES_MAX:]
+        memory.cluster, memory.policy_text = order.cluster, order.policy_text or memory.policy_text
+        for name, value in order.settings.items():
+            memory.controls.settings[name] = records.Setting(name, value, author=order.author)
+            memory.controls.founded_with[name] = value
+        if order.founders:
+            Fences(memory).begin()
+
+    def _follow_policy(self, world: World, is_founding: bool) -> None:
+        old, self._world, memory = self._world, world, self.memory
+        if not is_founding:
+            states, expiry = self.arbiter.state.targets, self.arbiter.expiry
+            edits.follow_policy(
+                old.policy, world.policy, states, memory.controls, expiry, self._clock.position
+            )
+        self.arbiter = self.arbiter.successor(world, memory)
+        self.arbiter.review_all()
+        self.arbiter.orders.follow_actuators()
+
+    def _put_vetoes_right(self, findings: Findings) -> None:
+        """A person is told of a symptom with no recovery, since its veto may be for an earlier fault."""
+        vetoes = self.arbiter.vetoes
+        for ended in filter(None, map(vetoes.ended, findings.undermined)):
+            vetoes.restore(ended)
+        for need in findings.recovered:
+            vetoes.end_by_recovery(need)
+        for kind, target in findings.still_ailing:
+            summary = (
+                f"{kind} is vetoed on {target}, and the halted gates may have missed a recovery."
+                f" If its symptom is a new one, run `galewatch release {target} --kind {kind}`"
+            )
+            self.arbiter.pages.notify(Cause(f"unwatched {kind} {target}", summary, {"target": target}))
+
+    # Mishaps
+
+    def _note_absence(self, absence: cues.Absence) -> None:
+        """Only a person can tell a power cut from snapshots of every member that were put back."""
+        self.memory.totals.away_from, away_s = absence.began, absence.lasted_s
+        if absence.is_paged:
+            span = f"{away_s:.0f} seconds" if away_s < 120 else f"{away_s / 60:,.0f} minutes"
+            summary = (
+                f"The log has nothing from the {span} before position {self._clock.position}."
+                " If its machines were only down, all is well. If they were put back from snapshots, every"
+                " later stop, hold and action is forgotten: run `galewatch stop`, and check the fleet"
+            )
+            self.arbiter.pages.notify(Cause("away", summary, {}))
+
+    def _skip(self, skip: cues.Skip) -> None:
+        """A lost report costs its session. Anything else stops all actions, since nobody knows what was
+        missed. So does a second failure, and a third halts the gate: the fault is then more likely in its
+        state than in the entries. Nothing is decided here, because that may be what failed."""
+        self._batches()
+        controls, now, key = self.memory.controls, self._clock.steady, f"set aside {skip.position}"
+        earlier = [then for then in controls.set_aside_at if now - then < FAILURES_WITHIN_S]
+        controls.set_aside_at = (*earlier, now)[-FAILURES_TO_HALT:]
+        cause = f"the entry at position {skip.position} could not be handled, and was set aside"
+        if skip.is_report and not earlier:
+            self.arbiter.pages.notify(Cause(key, f"A report was lost: {cause}", {}))
+        else:
+            if controls.is_halted or len(controls.set_aside_at) == FAILURES_TO_HALT:
+                controls.fails_while_halted, controls.is_halted = controls.is_halted, True
+                cause += ". The gates keep failing, so they decide nothing. Undo any recent edit first"
+            self.arbiter.orders.stop_unasked(key, cause)
+            controls.unseen_stop = self._clock.index
+            self.arbiter.wind_down("the gates failed on an entry, and stopped all actions")
+        self._output.ordered = True
+
+
+def _refuse_while_halted() -> None:
+    raise Refusal("conflict", "the gates kept failing, so all actions are stopped until you resume")

@@ -1,0 +1,379 @@
+"""The dealer: it reads each entry once, and tells the shards and the arbiter what to do. It does no IO.
+
+It owns the whole world, the roster and the receipts of patches. The order of a gate's work is written here.
+
+Events, patches and votes reach the shards at their own positions. At the entry that ends a round, the shards
+say which levels have changed. The arbiter hears those, then the round's claims, results and reports, then the
+order if there is one, and last it decides whatever has fallen due.
+
+A gate that keeps failing is *halted*: it folds evidence and obeys orders, and runs none of the deciding code.
+So no state can keep it from taking the policy that mends it. Lifting the stop works everything out afresh.
+"""
+
+import contextlib
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate import lasting, records, retractions
+from galewatch.gate import messages as cues
+from galewatch.gate.checkpoint import Effect
+from galewatch.gate.dealer.editor import Dealt, Editor
+from galewatch.gate.dealer.hands import Hands
+from galewatch.gate.levels import joined_targets
+from galewatch.gate.messages import ArbiterCue, Link, Ruling
+from galewatch.gate.state.answers import PatchAnswers, refusal
+from galewatch.gate.state.clock import DOWN_S, Moment
+from galewatch.gate.state.controls import check_tenants
+from galewatch.gate.state.memory import Answer, DealerState
+from galewatch.log.entries import Entry, Kind
+from galewatch.log.ledger import rounds
+from galewatch.log.ledger.attestations import Mark
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import Edit, Need, World
+
+PLACE_EVERY_S = 5.0
+RESTORE_S_MIN = 1.0
+"""No cluster acts, is put back from snapshots and elects a leader in less."""
+_WORKING = [f"memory.{name}" for name in ("clock", "roster", "chores_steady", "stop_seen_at")]
+"""The part of its state that does not last."""
+
+
+class Dealer:
+    def __init__(
+        self, world: World, state: DealerState, shards: Hands, arbiter: Link[ArbiterCue, Ruling]
+    ) -> None:
+        self.state, self.clock, self.roster = state, state.clock, state.roster
+        self._shards, self._arbiter, self._editor = shards, arbiter, Editor(world, state.clock, shards)
+        self._lasting = lasting.Watch({"memory": state}, _WORKING, {})
+        self._answers = PatchAnswers(state)
+        self.decides_after = 0
+        """Up to this index another release had the log, and this one only catches up with it."""
+        self.stepwise: Sequence[rounds.Span] = ()
+        """Where gates have failed in mid-round."""
+        self.round_index = self.clock.index
+        """The last index at which no round was open."""
+        self.has_waiting = False
+        """Whether the open round has a record."""
+        self._waiting: list[records.Record] = []
+        """Those of its records that the arbiter has yet to hear."""
+        self._arbiter_index = self._arbiter_position = -1
+        """Of the arbiter's clock."""
+        self._placements = -1
+        self._attendance = cues.Attendance([])
+        """These two are as the other parts last heard them."""
+        shards.reach(self.clock)
+        self._share_seats()
+        self._ask(cues.Inquire())
+
+    @property
+    def world(self) -> World:
+        return self._editor.world
+
+    def ends_round(self, entry: Entry) -> bool:
+        """An earlier release ruled on each record at once, so its last ones are not joined either."""
+        return rounds.ends_round(entry, [(0, self.decides_after), *self.stepwise])
+
+    def apply(self, entries: Sequence[Entry], samples: Samples) -> Dealt:
+        unlabelled_through = self.decides_after * self.state.follows_unlabelled
+        for entry, before in self._editor.walk(entries, samples, unlabelled_through):
+            if before:
+                self._note_any_absence(before)
+                self._follow(entry)
+            elif entry.kind is Kind.MARK and self._terms.unseen_stop:
+                self._read_mark(entry)
+            if not entry.count and self.round_index == entry.index - 1:
+                self.round_index = entry.index
+        return self._editor.take_dealt()
+
+    def set_aside(self, entry: Entry) -> None:
+        """Passes an entry that gates have failed to fold, and assumes the worst of it."""
+        if self._editor.salvage(entry):
+            self.roster.end_sessions()  # Workers are fed nothing of it, so they fetch the evidence.
+        self.round_index = entry.index
+        if worker := self.roster.workers.get(records.reporter(entry) or ""):
+            worker.session = None  # Its report may have withdrawn a vote.
+        self._share_attendance()
+        if self._ask(cues.Skip(entry.first, is_report=bool(worker))).terms.unseen_stop == entry.index:
+            self.state.stop_seen_at = 0
+            if self._terms.is_halted:
+                self._shards.tell(cues.ForgetLevels())
+        self._close()
+
+    def take_over(self) -> None:
+        """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
+        if not self._terms.is_halted:
+            self._begin_afresh()
+            self._tell(cues.Settle(decides=False))
+        self._close()
+
+    # The other parts
+
+    def _tell(self, cue: ArbiterCue) -> None:
+        self._prepare(cue)
+        self._arbiter.tell(cue)
+
+    def _ask(self, cue: ArbiterCue) -> Ruling:
+        self._prepare(cue)
+        ruling = self._arbiter.ask(cue)
+        self._terms = ruling.terms
+        if ruling.terms.is_halted:
+            self._shards.tell(cues.Halt(ruling.vetoed))
+        return ruling
+
+    def _prepare(self, cue: ArbiterCue) -> None:
+        """Sees to it that the arbiter has the time, and whatever news it will expect."""
+        if self._arbiter_index != self.clock.index:
+            self._arbiter.tell(cues.Advance(self.clock.since(self._arbiter_position)))
+            self._arbiter_index, self._arbiter_position = self.clock.index, self.clock.position
+        if isinstance(cue, cues.Hear | cues.HearAfresh | cues.Skip):
+            self._shards.tell(cues.SendNews(with_levels=not isinstance(cue, cues.Skip)))
+
+    def _share_seats(self, are_machines_new: bool = False) -> None:
+        if are_machines_new or self._placements != self.roster.placements:
+            self._placements, self._attendance = self.roster.placements, cues.Attendance.of(self.roster)
+            self._shards.tell(seating := cues.Seating.of(self.roster))
+            self._arbiter.tell(seating)
+
+    def _share_attendance(self) -> None:
+        if (attendance := cues.Attendance.of(self.roster)) != self._attendance:
+            self._attendance = attendance
+            self._shards.tell(attendance)
+            self._arbiter.tell(attendance)
+
+    # Entries
+
+    def _note_any_absence(self, before: Moment) -> None:
+        clock = self.clock
+        away_s = (clock.time - before.time) - (clock.steady - before.steady)
+        if away_s > RESTORE_S_MIN and clock.index > self.decides_after:
+            is_paged = away_s > DOWN_S and clock.index > self.decides_after + 1
+            self._tell(cues.Absence(float(before.time), away_s, is_paged))
+
+    def _read_mark(self, entry: Entry) -> None:
+        with contextlib.suppress(msgspec.DecodeError):  # Another sort of statement.
+            through = msgspec.msgpack.decode(entry.payload, type=Mark).through
+            if through >= self._terms.unseen_stop and not self.state.stop_seen_at:
+                self.state.stop_seen_at = self.clock.position
+
+    def _follow(self, entry: Entry) -> None:
+        record = records.unpack_record(entry.payload) if entry.holds_record else None
+        if entry.kind is Kind.TICK and entry.payload:
+            self._tell(cues.NewEra(entry.payload.hex()))
+        if entry.index <= self.decides_after and isinstance(record, records.Join | records.Report):
+            record = None  # Those votes were cast under other rules.
+        if self.ends_round(entry):
+            self._end_round(record)
+            self.round_index = entry.index
+        elif record:
+            self._take(record)
+
+    def _take(self, record: records.Record) -> None:
+        """Does what is due at a record's own position, and keeps the rest for the round's end."""
+        self.has_waiting = True
+        match record:
+            case records.Report():
+                self._hear_report(record)
+            case records.Change():
+                answer = self._answers.once(record, lambda: self._change(record))
+                self._arbiter.tell(cues.Answered(self.clock.position, answer))
+            case records.Refused(order=records.Change()):
+                answer = self._answers.once(record, lambda: Answer(error=record.code, message=record.message))
+                self._arbiter.tell(cues.Answered(self.clock.position, answer))
+            case records.Join():
+                self.roster.join(record, self.clock)
+                self._share_attendance()
+            case records.Request():
+                self._shards.tell(cues.Examine([Need(record.kind, record.target)]))
+                self._waiting.append(record)
+            case records.Configure():
+                self._configure(record)
+            case records.Enlist():
+                if self._ask(cues.Judge(record, None)).is_obeyed:
+                    self._enlist(record)
+            case _:
+                self._waiting.append(record)
+
+    def _hear_report(self, report: records.Report) -> None:
+        worker = self.roster.hear(report, self.clock)
+        if self._terms.is_halted:
+            return
+        heading = report.worker, report.session, report.seq, report.prefix
+        if worker and (report.proposals or report.withdrawals):
+            self._shards.tell(cues.Votes(records.Report(*heading, report.withdrawals, report.proposals)))
+        self._waiting.append(records.Report(*heading, recoveries=report.recoveries))
+
+    # A round's end
+
+    def _end_round(self, record: records.Record | None) -> None:
+        self._do_chores()
+        retraction = None
+        if isinstance(record, records.NewGeneration):
+            # The rest of this round may be lost, so the part that is left must not cancel an action that ran.
+            self._begin_generation(record)
+        elif record:
+            if self.has_waiting:  # They came before this record, so it has no bearing on them.
+                self._rule_on_waiting()
+            if isinstance(record, records.Retract):
+                retraction = self._retract(record)
+            else:
+                self._take(record)
+        self._rule_on_waiting()
+        if retraction:  # By now the arbiter has heard of any recovery that came just before it.
+            ruling = self._ask(cues.Inquire(ended=True))
+            asked = cues.Undermined(retraction, ruling.ended, ruling.retractions)
+            self._tell(cues.Hindsight(self._shards.ask(asked)))
+        if self._terms.is_halted:
+            self._stay_halted_or_resume()
+        if not self._terms.is_halted:
+            self._tell(cues.Settle(decides=self.clock.index > self.decides_after))
+        self._close()
+
+    def _do_chores(self) -> None:
+        state, terms, before, now = self.state, self._terms, self.state.chores_steady, self.clock.steady
+        state.chores_steady, is_new_second = now, before // 1 != now // 1
+        is_short = is_new_second and self.roster.give_up_on_silent(self.clock)
+        if is_short or before // PLACE_EVERY_S != now // PLACE_EVERY_S:
+            self.roster.place(self.world.groups, self.clock)
+            self._share_seats()
+        if is_new_second and terms.is_halted and not terms.fails_while_halted:
+            self._shards.tell(cues.LookForRecoveries())  # A new series' healthy run moves nothing.
+        self._tell(cues.Chores(before, state.stop_seen_at))
+        if state.stop_seen_at:
+            state.stop_seen_at, self._terms = 0, replace(terms, unseen_stop=0)
+        self.world.topology.former.expire(self.clock.time)
+
+    def _rule_on_waiting(self) -> None:
+        waiting, self._waiting, self.has_waiting = self._waiting, [], False
+        self._share_attendance()
+        order = waiting[-1] if waiting else None
+        if not isinstance(order, records.Setting | records.Follow):
+            self._tell(cues.Hear(waiting))
+            return
+        is_obeyed = self._ask(cues.Hear(waiting)).is_obeyed
+        if is_obeyed and isinstance(order, records.Setting) and order.name == "reasoner":
+            self.roster.end_sessions()  # A worker learns of it when it joins.
+            self._share_attendance()
+
+    def _close(self) -> None:
+        self._tell(cues.Close(cues.Changes.of(self._lasting.take())))
+
+    def _stay_halted_or_resume(self) -> None:
+        self._shards.tell(cues.Idle())
+        self._shards.tell(cues.ForgetLevels())
+        if self._ask(cues.StayHaltedOrResume()).terms.is_halted:
+            return
+        if self._terms.fails_while_halted:
+            ruling = self._ask(cues.Inquire(awaited=True))
+            self._tell(cues.Hindsight(self._shards.ask(cues.Unwatched(ruling.awaited, ruling.retractions))))
+        self.roster.end_sessions()  # Each worker then gives its votes again.
+        self._share_attendance()
+        self._begin_afresh()
+
+    def _begin_afresh(self) -> None:
+        """For shards with no watches."""
+        ruling = self._ask(cues.Inquire(in_play=True, awaited=True))
+        for cue in cues.ExamineAll(), cues.Retell(ruling.in_play), cues.AwaitRecoveries(ruling.awaited):
+            self._shards.tell(cue)
+        self._tell(cues.HearAfresh())
+
+    # Orders
+
+    def _begin_generation(self, order: records.NewGeneration) -> None:
+        before = self._terms.generation
+        ruling = self._ask(cues.BeginGeneration(order, self.world.catalog.ever_named()))
+        if ruling.terms.generation > before and order.machines:
+            self.roster.workers.clear()
+            self._enlist(records.Enlist(order.machines))
+
+    def _enlist(self, enlist: records.Enlist) -> None:
+        self.roster.enlist(enlist, self.clock)
+        self.roster.place(self.world.groups, self.clock)
+        self._share_seats(are_machines_new=True)
+        self._lasting.note("noted", "machines", [worker.machine for worker in self.roster.workers.values()])
+
+    def _retract(self, order: records.Retract) -> Retraction | None:
+        """Returns what it has retracted."""
+        try:
+            retraction, verdict = retractions.resolve(order, self.world), None
+        except InvalidInput as error:
+            retraction, verdict = None, refusal(error)
+        if not (self._ask(cues.Judge(order, verdict, retraction)).is_obeyed and retraction):
+            return None
+        self._editor.retract(retraction)
+        self._lasting.note("noted.effects", self.clock.position, Effect(retraction))
+        return retraction
+
+    # Edits
+
+    def _change(self, change: records.Change) -> None:
+        if change.session and change.session != self._terms.following:
+            raise Refusal("stale", "its sender no longer follows the inventory's source")
+        patch = records.unpack_patch(change.patch)
+        if self.clock.index > self.decides_after:  # An earlier release may have acknowledged it.
+            self.world.vet(patch)
+        self._check_tenants(patch)
+        self._edit(None, patch)
+        if self._terms.is_halted:
+            self._ask(cues.Inquire())  # A veto counts from when its target left.
+
+    def _check_tenants(self, patch: Patch) -> None:
+        if patch.tenants:
+            check_tenants(self._terms.actuators, None, any(one.by_label for one in patch.tenants))
+
+    def _configure(self, order: records.Configure) -> None:
+        try:
+            verdict, patch = self._vet(order)
+        except InvalidInput as error:
+            verdict, patch = refusal(error), None
+        ruling = self._ask(cues.Judge(replace(order, patch=b""), verdict))
+        if verdict or not ruling.is_obeyed:
+            return
+        self._edit(order.policy, patch, is_founding=bool(order.founders))
+        self._shards.tell(cues.Retell(ruling.in_play))
+        self.world.version += 1
+        if order.founders:
+            self._enlist(records.Enlist(order.founders))
+
+    def _vet(self, order: records.Configure) -> tuple[Answer | None, Patch | None]:
+        """Returns the answer if there is nothing to do, and otherwise the order's patch."""
+        world = self.world
+        if order.refusal:
+            return Answer(error=order.refusal[0], message=order.refusal[1]), None
+        if not (order.policy or order.patch):
+            return Answer(unchanged=True, version=order.in_force_at), None
+        if order.replaces != world.version:
+            cause = f"the configuration is now at version {world.version}"
+            raise Refusal(
+                "conflict", f"{cause}, so nothing was applied: compare with that one, and try again"
+            )
+        patch = records.unpack_patch(order.patch) if order.patch else None
+        world.check(order.policy or world.policy, patch or Patch())
+        self._check_tenants(patch or Patch())
+        return None, patch
+
+    def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
+        clock, numbering, has_freed = self.clock, None, False
+        if policy:
+            read_before, has_freed = set(self.world.reading_rules()), self._editor.follow_policy(policy)
+            if not set(self.world.reading_rules()) <= read_before:
+                self.roster.end_partial_sessions(len(self.world.groups))
+            self._tell(cues.NewPolicy(self.world, is_founding))
+        if patch:
+            touched = self._editor.follow_patch(patch)
+            numbering = touched.numbering
+            self._tell(cues.Patched(touched))
+            if joined := list(joined_targets(self.world, touched)):
+                vetoed = self._ask(cues.Inquire(awaited=True, on=joined)).awaited
+                self._shards.tell(cues.AwaitRecoveries(vetoed))
+            self.roster.follow(touched)
+            self._share_seats()
+            if touched.regrouped:
+                self._share_attendance()
+        self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))
+        self._editor.dealt.edits.append(Edit(clock.position, clock.time, policy, patch))

@@ -1,0 +1,101 @@
+"""Takes the shards through a run of entries: the events up to an edit, then the edit, and so on.
+
+It judges nothing. A dealer says which edits were accepted or, after an upgrade, the marks do.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate import messages as cues
+from galewatch.gate.dealer.hands import Hands
+from galewatch.gate.output import Revision
+from galewatch.gate.state.clock import Clock, Moment
+from galewatch.gate.state.memory import Retracted
+from galewatch.log.entries import Entry, Kind
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Policy
+from galewatch.policy.slots import Numbering
+from galewatch.policy.topology import ClosedEpoch, Touched
+from galewatch.policy.world import Edit, World
+
+
+@dataclass
+class Dealt:
+    """What a run of entries did to the world and the evidence."""
+
+    samples: list[Samples] = field(default_factory=list)
+    edits: list[Edit] = field(default_factory=list)
+    retractions: list[Retracted] = field(default_factory=list)
+    revisions: list[Revision] = field(default_factory=list)
+    closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
+
+
+class Editor:
+    def __init__(self, world: World, clock: Clock, shards: Hands) -> None:
+        self.world, self._clock, self._shards = world, clock, shards
+        self.dealt = Dealt()
+
+    def take_dealt(self) -> Dealt:
+        dealt, self.dealt = self.dealt, Dealt()
+        return dealt
+
+    def walk(
+        self, entries: Sequence[Entry], samples: Samples, unlabelled_through: int
+    ) -> Iterator[tuple[Entry, Moment | None]]:
+        """Yields each entry once the clock is there. For a tick or a record the shards are there too, and the
+        moment of the entry before comes with it.
+
+        Up to the index `unlabelled_through`, frames tell no series apart by labels or scopes.
+        """
+        clock, shards = self._clock, self._shards
+        if clock.index < unlabelled_through:
+            samples = samples.labelled_through(unlabelled_through)
+        shards.take(samples)
+        for entry in entries:
+            before = clock.now if entry.count and entry.kind is not Kind.EVENTS else None
+            self._advance(entry)
+            if before:
+                shards.reach(clock)
+            yield entry, before
+            if entry.index == unlabelled_through:
+                shards.reach(clock)
+                shards.tell(cues.AwaitScopes())
+        shards.reach(clock)
+        self.dealt.samples.append(samples)
+
+    def salvage(self, entry: Entry) -> bool:
+        """Passes an entry that is set aside. Only a frame's facts and deploy notices count, since they may
+        never be stated again. Returns whether the evidence may have changed."""
+        self._advance(entry)
+        self._shards.reach(self._clock)
+        return self._shards.ask(cues.Salvage(entry)).has_salvaged
+
+    def _advance(self, entry: Entry) -> None:
+        if entry.index != self._clock.index + 1 or entry.first != self._clock.position + 1:
+            raise AssertionError(f"entry {entry.index} at {entry.first} does not follow {self._clock.index}")
+        self._clock.advance(entry)
+
+    def follow_policy(self, policy: Policy, frees_signals: bool = True) -> bool:
+        """Returns whether it freed the numbers of dropped signals."""
+        closed = self.world.free_dropped_signals(policy, self._clock.time) if frees_signals else None
+        self.world = self.world.with_policy(policy)
+        self._shards.tell(cues.NewPolicy(self.world))
+        self._note(None, closed)
+        return bool(closed)
+
+    def follow_patch(self, patch: Patch, numbering: Numbering | None = None) -> Touched:
+        touched = self.world.apply(patch, self._clock.time, numbering)
+        self._shards.tell(cues.Patched(touched))
+        self._note(touched, touched.closed)
+        return touched
+
+    def _note(self, touched: Touched | None, closed: ClosedEpoch | None) -> None:
+        self.dealt.revisions.append(Revision(self._clock.index, self.world.catalog.version, touched))
+        if closed:
+            self.dealt.closed_catalogs.append(closed)
+
+    def retract(self, retraction: Retraction) -> None:
+        self._shards.tell(cues.Retracted(retraction))
+        self.dealt.retractions.append(Retracted(self._clock.position, retraction))

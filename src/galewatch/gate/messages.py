@@ -1,0 +1,368 @@
+"""What the dealer tells a gate's other parts, and what they answer.
+
+    log ─▶ dealer ─Deal─▶ shards ─News─▶ arbiter
+             └─────────── Agenda ──────────▲
+
+A *cue* is one piece of work. The dealer gives each part its cues in the order of the log, and that order is
+all that a part knows of the others. `tell` does not wait. `ask` waits until the part has followed every cue
+so far, so only rare entries use it.
+
+Invariant: nobody changes a cue, or anything in it, once it has been told.
+"""
+
+from typing import Any, Protocol, TypeVar, cast
+
+import msgspec
+
+from galewatch.evidence.frames.samples import PackedSamples
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate import records
+from galewatch.gate.lasting import Rows
+from galewatch.gate.state.clock import Lapse
+from galewatch.gate.state.controls import EndedVeto
+from galewatch.gate.state.memory import Answer
+from galewatch.gate.state.roster import Roster, Worker
+from galewatch.log.entries import Entry
+from galewatch.policy.schema import Target
+from galewatch.policy.world import Need
+
+C = TypeVar("C", contravariant=True)
+A = TypeVar("A", covariant=True)
+
+
+class Link(Protocol[C, A]):
+    """The way to one part. In one process that is the part itself."""
+
+    def tell(self, cue: C) -> None: ...
+
+    def ask(self, cue: C) -> A: ...
+
+
+class Cue(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
+    pass
+
+
+# For the shards and the arbiter
+
+
+class Seating(Cue, frozen=True):
+    """The machines, or the groups that are placed on them, have changed."""
+
+    workers: bytes
+    placements: int
+
+    @classmethod
+    def of(cls, roster: Roster) -> "Seating":
+        return cls(msgspec.msgpack.encode(roster.workers), roster.placements)
+
+    def copy_to(self, roster: Roster) -> None:
+        """A worker's `groups` stay the same dictionary, since its feed holds that."""
+        before, roster.workers = roster.workers, msgspec.msgpack.decode(self.workers, type=dict[str, Worker])
+        for name in before.keys() & roster.workers.keys():
+            groups, worker = before[name].groups, roster.workers[name]
+            groups.clear()
+            groups.update(worker.groups)
+            worker.groups = groups
+        roster.placements = self.placements
+
+
+class Attendance(Cue, frozen=True):
+    """What has been heard from each worker, in the order of the last `Seating`."""
+
+    workers: list[tuple[str | None, int, int, float]]
+
+    @classmethod
+    def of(cls, roster: Roster) -> "Attendance":
+        return cls([(one.session, one.seq, one.prefix, one.heard_steady) for one in roster.workers.values()])
+
+    def copy_to(self, roster: Roster) -> None:
+        for worker, heard in zip(roster.workers.values(), self.workers, strict=True):
+            worker.session, worker.seq, worker.prefix, worker.heard_steady = heard
+
+
+class NewPolicy(Cue, frozen=True):
+    world: Any
+    is_founding: bool = False
+
+
+class Patched(Cue, frozen=True):
+    touched: Any
+
+
+# For the shards. Each ignores the needs of other shards.
+
+
+class Reach(Cue, frozen=True):
+    """Fold the rows up to this position. The cues that follow take effect there."""
+
+    position: int
+    time: float
+    steady: float
+
+
+class Votes(Cue, frozen=True):
+    """A report that the roster has accepted."""
+
+    report: records.Report
+
+
+class Examine(Cue, frozen=True):
+    needs: list[Need]
+
+
+class Retell(Cue, frozen=True):
+    needs: list[Need]
+
+
+class AwaitRecoveries(Cue, frozen=True):
+    since: dict[Need, float]
+
+
+class Retracted(Cue, frozen=True):
+    retraction: Retraction
+
+
+class AwaitScopes(Cue, frozen=True):
+    """This was the last entry of a release whose frames had no scopes."""
+
+
+class SendNews(Cue, frozen=True):
+    """Tell the arbiter what has changed. It expects that at a `Hear`, `HearAfresh` or `Skip`."""
+
+    with_levels: bool = True
+
+
+class Halt(Cue, frozen=True):
+    """Work out no levels. It is repeated whenever the vetoes may have changed."""
+
+    vetoed: dict[Need, float | None]
+    """As in `Ruling`."""
+
+
+class LookForRecoveries(Cue, frozen=True):
+    """Of the vetoed needs, while halted."""
+
+
+class Idle(Cue, frozen=True):
+    """A round has ended while halted."""
+
+
+class ForgetLevels(Cue, frozen=True):
+    pass
+
+
+class ExamineAll(Cue, frozen=True):
+    """Ends a halt, if there is one."""
+
+
+class Salvage(Cue, frozen=True):
+    """Take the facts and deploy notices of an entry that is set aside."""
+
+    entry: Entry
+
+
+class Undermined(Cue, frozen=True):
+    """Which of these vetoes were ended by a recovery that is now retracted?"""
+
+    retraction: Retraction
+    ended: dict[Need, EndedVeto]
+    retractions: list[Retraction]
+
+
+class Unwatched(Cue, frozen=True):
+    """What does the evidence show of these vetoed needs, whose recoveries nobody looked for?"""
+
+    since: dict[Need, float]
+    retractions: list[Retraction]
+
+
+class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A shard's answer."""
+
+    has_salvaged: bool = False
+    undermined: list[Need] = []
+    recovered: list[Need] = []
+    still_ailing: list[Need] = []
+
+    def __add__(self, other: "Findings") -> "Findings":
+        """The result does not show how the needs were shared out."""
+        return Findings(
+            self.has_salvaged or other.has_salvaged,
+            sorted(self.undermined + other.undermined),
+            sorted(self.recovered + other.recovered),
+            sorted(self.still_ailing + other.still_ailing),
+        )
+
+
+NOTHING_FOUND = Findings()
+
+_Routine = Reach | Votes | Attendance | SendNews | Patched | Seating | Examine
+_Edits = NewPolicy | Retell | AwaitRecoveries | Retracted | Undermined | AwaitScopes
+ShardCue = (
+    _Routine | _Edits | Salvage | Halt | LookForRecoveries | Idle | ForgetLevels | Unwatched | ExamineAll
+)
+
+
+class Deal(msgspec.Struct, frozen=True, array_like=True):
+    """One shard's rows and cues, of any stretch of the log."""
+
+    rows: PackedSamples | None
+    cues: list[ShardCue]
+
+
+# For the arbiter
+
+
+class Advance(Cue, frozen=True):
+    """The cues that follow take effect where this leaves the clock."""
+
+    lapse: Lapse
+
+
+class Absence(Cue, frozen=True):
+    """Log time has run ahead of steady time since the last entry."""
+
+    began: float
+    lasted_s: float
+    is_paged: bool
+
+
+class NewEra(Cue, frozen=True):
+    era: str
+
+
+class Answered(Cue, frozen=True):
+    """A patch's verdict."""
+
+    position: int
+    answer: Answer
+
+
+class Judge(Cue, frozen=True):
+    """An order that the dealer carries out, unless it is a repeat or the arbiter refuses it."""
+
+    order: records.Configure | records.Enlist | records.Retract
+    verdict: Answer | None
+    """Given if the dealer has found a reason not to carry it out."""
+    retraction: Retraction | None = None
+
+
+class Chores(Cue, frozen=True):
+    """A round is about to be decided."""
+
+    last_steady: float
+    """Of the round before."""
+    stop_seen_at: int
+
+
+class BeginGeneration(Cue, frozen=True):
+    order: records.NewGeneration
+    ever_named: tuple[int, ...]
+    """`Catalog.ever_named`."""
+
+
+class Hear(Cue, frozen=True):
+    """Hear the shards' news, and then these records."""
+
+    records: list[records.Record]
+
+
+class Hindsight(Cue, frozen=True):
+    """Put the vetoes right by what the shards have found."""
+
+    findings: Findings
+
+
+class Changes(msgspec.Struct, frozen=True, array_like=True):
+    """The dealer's lasting rows, each table encoded. No other part has rows in those tables."""
+
+    removed: dict[str, bytes]
+    put: dict[str, bytes]
+
+    @classmethod
+    def of(cls, rows: Rows) -> "Changes | None":
+        if not (rows.removed or rows.put):
+            return None
+        encode = msgspec.msgpack.encode
+        return cls(*({path: encode(its) for path, its in one.items()} for one in (rows.removed, rows.put)))
+
+    def add_to(self, rows: Rows) -> None:
+        """The rows can then only be encoded."""
+        for ours, theirs in (self.removed, rows.removed), (self.put, rows.put):
+            for path, encoded in ours.items():
+                theirs[path] = cast(Any, msgspec.Raw(encoded))
+
+
+class Close(Cue, frozen=True):
+    """The round is over."""
+
+    changes: Changes | None
+    """Of the dealer's lasting state."""
+
+
+class Settle(Cue, frozen=True):
+    decides: bool
+    """If not, whatever is due is left to the next round."""
+
+
+class Skip(Cue, frozen=True):
+    """The entry that the clock has just passed is set aside."""
+
+    position: int
+    is_report: bool
+
+
+class StayHaltedOrResume(Cue, frozen=True):
+    pass
+
+
+class HearAfresh(Cue, frozen=True):
+    """The shards have worked out every level again."""
+
+
+class Inquire(Cue, frozen=True):
+    """It changes nothing, and says what the `Ruling` should hold beside the terms."""
+
+    in_play: bool = False
+    awaited: bool = False
+    ended: bool = False
+    on: list[tuple[Target, str]] | None = None
+    """Limits `awaited` to these targets."""
+
+
+_EachRound = Advance | Answered | Patched | Chores | Attendance | Hear | Settle | Close
+_Rare = Seating | Absence | NewEra | Judge | NewPolicy | BeginGeneration | Hindsight | Inquire
+ArbiterCue = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
+
+
+class Agenda(msgspec.Struct, frozen=True, array_like=True):
+    """The arbiter's cues, of any stretch of the log."""
+
+    cues: list[ArbiterCue]
+
+
+class Terms(msgspec.Struct, frozen=True):
+    """All that the dealer reads of the controls. Only a cue that it asks, and does not tell, changes them."""
+
+    following: str | None
+    actuators: list[str]
+    generation: int
+    unseen_stop: int
+    is_halted: bool
+    fails_while_halted: bool
+
+
+class Ruling(msgspec.Struct, omit_defaults=True):
+    """The arbiter's answer."""
+
+    terms: Terms
+    is_obeyed: bool = False
+    """The cue's order was no repeat, and was not refused."""
+    in_play: list[Need] = []
+    """The needs whose levels the shards must tell again."""
+    awaited: dict[Need, float] = {}
+    """The vetoes that a healthy run ends, and from when it counts."""
+    ended: dict[Need, EndedVeto] = {}
+    retractions: list[Retraction] = []
+    vetoed: dict[Need, float | None] = {}
+    """While halted: every need under a veto, and from when a healthy run ends that, if one does."""
