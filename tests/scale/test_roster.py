@@ -1,9 +1,12 @@
 """Placement, healing and fencing, on the roster alone."""
 
+from types import SimpleNamespace
+
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate.records import Enlist, Join, Report
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import GONE_AFTER_S, TURN_S_MAX, Roster
+from galewatch.gate.support import is_seconded
 
 GROUPS = [f"g{number:03}" for number in range(120)]
 
@@ -127,3 +130,61 @@ def test_a_worker_that_never_finishes_loading_delays_other_zones_for_a_bounded_t
     assert scene.sizes(1)["n11"] == 0
     scene.step(loading={"n10"})
     assert scene.sizes(1)["n11"] == 60
+
+
+def resize(scene, name, crew):
+    scene.sessions += 1
+    scene.roster.join(Join(name, str(scene.sessions), crew), scene.clock)
+
+
+def test_a_machine_s_workers_share_its_zone_s_groups_as_soon_as_its_first_says_how_many_there_are():
+    scene = Scene(11)
+    resize(scene, "n5", 3)
+    scene.settle()
+    assert scene.sizes(0) == {"n0": 0, "n5": 30, "n5#1": 30, "n5#2": 30, "n10": 30}
+    assert len(scene.roster.groups_on("n5")) == 90 and len(scene.roster.machines) == 11
+    resize(scene, "n6", 2)
+    assert scene.sizes(1) == {"n1": 0, "n6": 60, "n6#1": 60}
+    resize(scene, "n6", 1)
+    assert scene.sizes(1) == {"n1": 0, "n6": 120}
+
+
+def test_a_member_s_first_process_reasons_only_if_its_other_workers_cannot():
+    scene = Scene(5)
+    resize(scene, "n0", 3)
+    assert scene.sizes(0) == {"n0": 0, "n0#1": 60, "n0#2": 60}
+    scene.down = {"n0#1", "n0#2"}
+    scene.settle()
+    assert scene.sizes(0) == {"n0": 120, "n0#1": 0, "n0#2": 0}
+
+
+def test_a_machine_takes_all_its_workers_with_it_and_only_its_first_can_add_any():
+    scene = Scene(6)
+    resize(scene, "n5", 2)
+    resize(scene, "n5#1", 5)
+    resize(scene, "n5#4", 0)
+    assert list(scene.sizes(0)) == ["n0", "n5", "n5#1"]
+    scene.roster.enlist(Enlist(without=["n5"]), scene.clock)
+    assert list(scene.sizes(0)) == ["n0"]
+
+
+def test_the_next_zone_waits_for_a_worker_that_votes_but_is_still_loading_its_new_groups():
+    scene = Scene(10)
+    scene.roster.enlist(Enlist([machine(10), machine(11)]), scene.clock)
+    scene.step()
+    for name in "n5", "n10":
+        scene.report(name)
+    worker = scene.roster.workers["n10"]
+    scene.roster.hear(Report("n10", worker.session, worker.seq + 1, 1, is_loading=True), scene.clock)
+    scene.roster.place(GROUPS, scene.clock)
+    assert (scene.sizes(0)["n10"], scene.sizes(1)["n11"]) == (60, 0)
+    scene.step()
+    assert scene.sizes(1)["n11"] == 60
+
+
+def test_two_workers_of_one_machine_cannot_second_each_other():
+    def votes(*workers):
+        return [SimpleNamespace(worker=name) for name in workers]
+
+    assert not is_seconded(votes("n5", "n5#1", "n5#2"))
+    assert is_seconded(votes("n5#1", "n6#1"))

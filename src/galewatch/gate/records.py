@@ -48,6 +48,8 @@ class Join(Tagged, frozen=True):
 
     worker: str
     session: str
+    crew: int = 0
+    """From a machine's first worker: how many the machine has from now on. With 0, as many as before."""
 
 
 class Reason(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -115,6 +117,8 @@ class Report(Tagged, frozen=True):
     recoveries: list[Recovery] = []
     grounds: bytes = b""
     """Each proposal's trace and lineage, compressed. They are most of a vote, and no gate reads them."""
+    is_loading: bool = False
+    """It has yet to get the past of some targets that have moved to it."""
 
     def packed(self) -> "Report":
         """With its proposals' traces and lineage moved to `grounds`."""

@@ -72,7 +72,7 @@ class Dispatcher:
             settings={name: s.value for name, s in gate.memory.controls.settings.items() if s.value},
             paged_index=self._paged_index,
             zones=sorted({w.machine.zone for w in workers.values() if w.groups and w.is_heard(gate.clock)}),
-            machines=len(workers),
+            machines=len(gate.memory.roster.machines),
             named_actuators=dict(gate.memory.controls.named_actuators),
         )
 
@@ -89,11 +89,10 @@ class Dispatcher:
 
     def _is_reserve(self, machine: str) -> bool:
         worker = self._gate.memory.roster.workers.get(machine)
-        return worker is not None and worker.machine.holds_log and not worker.groups
+        return worker is not None and worker.machine.holds_log and not self._groups_of(machine)
 
     def _groups_of(self, machine: str) -> Collection[str]:
-        worker = self._gate.memory.roster.workers.get(machine)
-        return worker.groups if worker else ()
+        return self._gate.memory.roster.groups_on(machine)
 
     def _group_of(self, key: str) -> str:
         groups = self._gate.world.groups

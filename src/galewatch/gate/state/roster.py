@@ -138,6 +138,19 @@ class Roster(msgspec.Struct):
         if worker and worker.session != join.session:
             worker.session, worker.seq = join.session, 0
             worker.hear(0, clock)
+            if not worker.number and 0 < join.crew != len(self.crew(join.worker)):
+                self._resize(worker.machine, min(join.crew, CREW_MAX), clock)
+
+    def _resize(self, machine: Machine, size: int, clock: Clock) -> None:
+        """Groups are placed at once, so that the first worker need not open a share that it cannot keep."""
+        zone = [worker for worker in self.workers.values() if worker.machine.zone == machine.zone]
+        groups = [group for worker in zone for group in worker.groups]
+        self._dismiss(machine.name, size)
+        for number in range(len(self.crew(machine.name)), size):
+            new = Worker(machine, heard_steady=clock.steady, number=number)
+            self.workers[worker_name(machine.name, number)] = new
+        if groups:
+            self.place(groups, clock)
 
     def _dismiss(self, machine: str, keep: int = 0) -> None:
         for worker in self.crew(machine)[keep:]:
@@ -173,7 +186,7 @@ class Roster(msgspec.Struct):
         worker = self.workers.get(report.worker)
         if worker is None or worker.session != report.session or report.seq <= worker.seq:
             return None
-        worker.seq = report.seq
+        worker.seq, worker.is_loading = report.seq, report.is_loading
         worker.hear(report.prefix, clock)
         if report.loads:
             self.loads.update(report.loads)
