@@ -1,6 +1,5 @@
 """Which series a retraction is about. The fold decides, so that no gateway's old numbers can mislead it."""
 
-import numpy as np
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
@@ -35,8 +34,7 @@ def _departed(world: World, signal: str, subject: dict[Target, str]) -> list[int
     """The series of instances that have left, the latest first. Their samples still speak of a version."""
     if world.policy.signals[signal].of != "instance":
         return []
-    retired = [slot for (of, _), slot in reversed(world.topology.slots.retired.items()) if of == "instance"]
-    slots = np.array(retired, np.int64)
+    slots = world.topology.slots.all_retired_instances()[::-1]
     for of, name in subject.items():
         slots = slots[world.catalog.instances[of][slots] == world.targets[of][name]]
     series: list[int] = world.series[signal][slots].tolist()

@@ -1,40 +1,48 @@
-"""Which items belong to each key, without a list for each key."""
+"""Which items belong to each key, without an object for each key."""
 
 import numpy as np
 
-from galewatch.policy.catalog import Numbers
+from galewatch.policy.catalog import Numbers, lengthened
 
-OVERLAY_SHARE_MAX = 0.25
+_SPARE_MIN = 4096
 _FEW = 100
 """Python's sets are quicker than NumPy for fewer items."""
 
 
 class Adjacency:
-    """One packed array, and an overlay for the keys that have changed since it was packed.
+    """Each key's items lie together in one array, in rising order.
 
-    A key's items are always in rising order, so nothing can tell whether it has been packed.
+    Changed items are written after all the others, and the array is packed anew when it is full. So an array
+    that `of` has returned never changes.
     """
 
     def __init__(self, items: Numbers, keys: Numbers, key_count: int) -> None:
         self.counts = np.bincount(keys, minlength=key_count)
-        self._items = np.sort(keys << 32 | items) & 0xFFFFFFFF
-        self._starts = np.concatenate([[0], self.counts.cumsum()])
-        self._overlay: dict[int, Numbers] = {}
+        self._keep(np.sort(keys << 32 | items) & 0xFFFFFFFF, 0)
+
+    def _keep(self, packed: Numbers, room: int) -> None:
+        self._starts, self._used = self.counts.cumsum() - self.counts, len(packed)
+        self._items = lengthened(packed, len(packed) + len(packed) // 2 + room + _SPARE_MIN)
 
     def of(self, key: int) -> Numbers:
-        if (changed := self._overlay.get(key)) is not None:
-            return changed
-        return self._items[self._starts.item(key) : self._starts.item(key + 1)]
+        start = self._starts.item(key)
+        return self._items[start : start + self.counts.item(key)]
 
-    def has_room_for(self, keys: int) -> bool:
-        """In the overlay. If not, it is cheaper to pack anew."""
-        return len(self._overlay) + keys <= 1000 + OVERLAY_SHARE_MAX * len(self.counts)
+    def lengthen(self, key_count: int) -> None:
+        self.counts, self._starts = lengthened(self.counts, key_count), lengthened(self._starts, key_count)
 
-    def toggle(self, key: int, items: set[int]) -> None:
+    def toggle(self, key: int, items: list[int]) -> None:
         """Removes those that it has, and adds the others."""
-        if len(before := self.of(key)) < _FEW:
-            now = np.array(sorted(items.symmetric_difference(before.tolist())), np.int64)
-        else:
-            now = np.setxor1d(before, np.fromiter(items, np.int64), assume_unique=True)
-        self._overlay[key] = now
-        self.counts[key] = len(now)
+        before = self.of(key)
+        now = (
+            sorted(set(items).symmetric_difference(before.tolist()))
+            if len(before) < _FEW
+            else np.setxor1d(before, items, assume_unique=True)
+        )
+        if self._used + len(now) > len(self._items):
+            places = np.repeat(self._starts - (self.counts.cumsum() - self.counts), self.counts)
+            places += np.arange(len(places))
+            self._keep(self._items.take(places), len(now))
+        start, self._used = self._used, self._used + len(now)
+        self._items[start : self._used] = now
+        self._starts[key], self.counts[key] = start, len(now)

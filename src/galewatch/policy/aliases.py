@@ -5,14 +5,16 @@ takes it from the last owner. Whether a patch may do that is decided before, by 
 """
 
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from operator import attrgetter
 from typing import Generic, TypeVar
 
 from galewatch.errors import Refusal
-from galewatch.policy.inventory import Patch
+from galewatch.policy.inventory import Host, Patch, Service
 from galewatch.policy.schema import Target
 
 Owner = TypeVar("Owner", str, str | int)
+_aliases_of = attrgetter("aliases")
 _WITH_PORT = re.compile(r"\[(.+)\]:\d+|([^:]+):\d+")
 
 
@@ -61,20 +63,20 @@ class Aliases:
 
     def vet(self, patch: Patch) -> None:
         """Refuses an alias that the patch gives twice, or takes from an owner that it leaves alone."""
-        hosts = {host.id: host.aliases for host in patch.hosts}
-        _refuse_doubles("host", hosts, self.of_hosts.owner_of.get, patch.remove.hosts)
-        services = {service.id: service.aliases for service in patch.services}
-        _refuse_doubles("service", services, self.of_services.owner_of.get, patch.remove.services)
+        if patch.hosts:
+            _refuse_doubles("host", patch.hosts, self.of_hosts.owner_of.get, patch.remove.hosts)
+        _refuse_doubles("service", patch.services, self.of_services.owner_of.get, patch.remove.services)
 
 
 def _refuse_doubles(
     of: Target,
-    claims: Mapping[str, Collection[str]],
+    items: Sequence[Host | Service],
     owner_of: Callable[[str], str | int | None],
     removed: Iterable[str],
 ) -> None:
-    if not any(claims.values()):
+    if not any(map(_aliases_of, items)):
         return
+    claims = {item.id: item.aliases for item in items}
     claimed, replaced = dict[str, str](), {*claims, *removed}
     for name, aliases in claims.items():
         for alias in aliases:

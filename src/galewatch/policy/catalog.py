@@ -11,6 +11,7 @@ one meaning, so an epoch's last catalog reads every frame of that epoch.
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
+from itertools import repeat
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import msgspec
@@ -127,6 +128,16 @@ class Catalog(msgspec.Struct, dict=True):
         name = self.names(of)[slot]
         return *needed_names(("", name, name, name), of)[1:], None
 
+    def names_of_subjects(self, of: Subject, slots: list[int]) -> Iterator[Names]:
+        """As `subject_names`, for many."""
+        if of != "instance":
+            return (self.subject_names(of, slot) for slot in slots)
+        chosen, ids = np.array(slots, np.int64), self.instance_ids
+        services, hosts = (
+            self._names[its].take(owners.take(chosen)).tolist() for its, owners in self.instances.items()
+        )
+        return zip(services, hosts, repeat(None), [ids[slot] or None for slot in slots])
+
     def is_named(self, of: Subject) -> NDArray[np.bool_]:
         return self.instances["host"] != BLANK if of == "instance" else self._names[of].astype(np.bool_)
 
@@ -155,7 +166,7 @@ class Catalog(msgspec.Struct, dict=True):
 
     @property
     def size(self) -> int:
-        return int(self.starts[-1])
+        return self.starts.item(-1)
 
     # Series
 
@@ -188,15 +199,17 @@ class Catalog(msgspec.Struct, dict=True):
         """The version at which each one's slot or block was last blanked, or 0. Before, it meant another."""
         versions = np.zeros(len(series), np.int64)
         for block, rows, slots in self._by_block(series):
-            versions[rows] = np.maximum(self._freed(block.of).take(slots), block.freed)
+            versions[rows] = block.freed
+            are_old = slots < len(freed := self._freed(block.of))
+            versions[rows[are_old]] = np.maximum(freed[slots[are_old]], block.freed)
         return versions
 
     def block_of(self, series: int) -> Block:
         return self.blocks[int(self.starts.searchsorted(series, side="right")) - 1]
 
     def _freed(self, of: Subject) -> Numbers:
-        stored = np.frombuffer(self.freed.get(of, b""), "<i8")
-        return np.pad(stored, (0, self.subjects(of) - len(stored)))
+        """Only of the slots that there were when the epoch began."""
+        return np.frombuffer(self.freed.get(of, b""), "<i8")
 
     def count_by_signal(self, series: Numbers) -> Iterator[tuple[str, int]]:
         """A signal comes once for each of its blocks. Strays are left out."""
@@ -260,26 +273,25 @@ class Catalog(msgspec.Struct, dict=True):
             if "_ids" in self.__dict__:
                 self._ids[slot] = name[2] or None
 
-    def blank(self, of: Subject, slots: list[int]) -> None:
+    def blank(self, of: Subject, slots: Numbers) -> None:
         if of != "instance":
-            for slot in slots:
+            for slot in slots.tolist():
                 self.assign(Naming(of, slot, ""))
             return
         services, hosts, ids = self.instance_services, self.instance_hosts, self.instance_ids
-        for slot in slots:
+        for slot in slots.tolist():
             services[slot] = hosts[slot] = BLANK
             ids[slot] = ""
-        chosen = np.array(slots, np.int64)
-        self.instances["service"][chosen] = self.instances["host"][chosen] = BLANK
+        self.instances["service"][slots] = self.instances["host"][slots] = BLANK
         if "_ids" in self.__dict__:
-            self._ids[chosen] = None
+            self._ids[slots] = None
 
     def begin_epoch(self, blanked: Mapping[Subject, list[int]]) -> None:
         self.epoch_start = self.version
-        freed = {of: self._freed(of) for of in SUBJECTS}
+        freed = {of: lengthened(self._freed(of).copy(), self.subjects(of)) for of in SUBJECTS}
         for of, slots in blanked.items():
             freed[of][slots] = self.version
-        self.freed = {of: versions.astype("<i8").tobytes() for of, versions in freed.items()}
+        self.freed = {of: versions.astype("<i8", copy=False).tobytes() for of, versions in freed.items()}
 
     def free_blocks(self, blocks: Collection[Block]) -> None:
         """Call it as an epoch begins."""
@@ -296,13 +308,19 @@ class Catalog(msgspec.Struct, dict=True):
         """Adds so many blank slots, and a series for each of the policy's signals wherever one is missing."""
         self.blocks = self._blocks_with(policy, more)
         for of, count in more.items():
+            size = self.subjects(of) + count
             if of == "instance":
+                self.instances = {
+                    its: lengthened(column, size, BLANK) for its, column in self.instances.items()
+                }
                 self.instance_services += [BLANK] * count
                 self.instance_hosts += [BLANK] * count
                 self.instance_ids += [""] * count
+                self.__dict__.pop("_ids", None)
             else:
+                self._names[of] = np.concatenate([self._names[of], np.full(count, "", object)])
                 self.names(of).extend([""] * count)
-        self.__dict__.clear()
+        self.__dict__.pop("starts", None)
 
     def _blocks_with(self, policy: Policy, more: dict[Subject, int]) -> list[Block]:
         """New series take the place of blank blocks, and then go at the end."""

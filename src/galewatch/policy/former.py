@@ -1,5 +1,6 @@
 """The names that freed slots had, so that a frame which a patch overtook is still read as it was meant."""
 
+from collections.abc import Mapping
 from functools import cached_property
 from typing import NamedTuple
 
@@ -32,11 +33,12 @@ class FormerNames(NamedTuple):
     epochs: list[Freed]
     """Consecutive, up to the last that closed."""
 
-    def keep(self, catalog: Catalog, freed: list[tuple[Subject, int]], time: float) -> None:
+    def keep(self, catalog: Catalog, freed: Mapping[Subject, list[int]], time: float) -> None:
         """Call it before the epoch closes."""
-        names: _BySlot = {}
-        for of, slot in freed:
-            names.setdefault(of, {})[slot] = catalog.subject_names(of, slot)
+        names: _BySlot = {
+            of: dict(zip(slots, catalog.names_of_subjects(of, slots), strict=True))
+            for of, slots in freed.items()
+        }
         packed = zstandard.compress(msgspec.msgpack.encode(names), 1)
         self.epochs.append(Freed(catalog.epoch_start, catalog.version, float(time), packed))
 

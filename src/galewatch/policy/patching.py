@@ -1,9 +1,8 @@
 """Checks a patch against a topology, and applies it at a cost that goes with its own size."""
 
 import sys
-from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 import xxhash
@@ -11,24 +10,32 @@ from msgspec import UNSET
 
 from galewatch.errors import Refusal
 from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
-from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
+from galewatch.policy.inventory import Host, Instance, Patch, Removed, Rollout, Service, Tenant, Update
 from galewatch.policy.schema import Subject, Target
+from galewatch.policy.slots import by_subject
 from galewatch.policy.topology import TARGETS, ClosedEpoch, Count, Move, Topology, Touched, in_order, shared
 
 NO_GROUP = "default"
 """It reasons about hosts and tenants while there is no service."""
 
+_NONE_REMOVED = Removed()
+REINDEXED_SHARE = 0.05
+"""If a patch moves instances of more services than this, it is quicker to index all of them anew."""
+
 Key = TypeVar("Key")
-Value = TypeVar("Value")
 
 
-def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
-    """How many blank slots a patch may need. Refuses one that would leave a reference dangling."""
-    targets, wanted, gone = topology.targets, dict.fromkeys(SUBJECTS, 0), patch.removed()
-    given: dict[Target, set[str]] = {}
-    for of, items in patch.items().items():
-        given[of] = {item.id for item in items} if items else set()
-        wanted[of] = len(given[of].difference(targets[of]))
+def check_references(topology: Topology, patch: Patch) -> None:
+    """Refuses a patch that would leave a reference dangling."""
+    targets, remove = topology.targets, patch.remove
+    if not (patch.updates or remove.hosts or remove.tenants):
+        has_host, tenants = targets["host"].__contains__, targets["tenant"]
+        for service in patch.services:
+            if service.tenant not in tenants or not all(map(has_host, service.hosts)):
+                break
+        else:
+            return  # Most patches refer only to what was there, and stays.
+    gone, given = patch.removed(), {of: {item.id for item in items} for of, items in patch.items().items()}
 
     def require(service: str, of: Target, names: Iterable[str]) -> None:
         for name in names:
@@ -38,7 +45,6 @@ def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
     for service in patch.services:
         require(service.id, "tenant", [service.tenant])
         require(service.id, "host", service.hosts)
-        wanted["instance"] += _joining(topology, service.id, service.hosts, service.instances)
     replaced: set[int] = set()
     for update in patch.updates:
         listed = topology.listed.get(targets["service"].get(update.service, BLANK))
@@ -46,7 +52,6 @@ def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
             cause = "it is not in the inventory with a list of `instances`"
             raise Refusal("conflict", f"service {update.service!r} cannot be updated: {cause}")
         require(update.service, "host", (instance.host for instance in update.instances))
-        wanted["instance"] += _joining(topology, update.service, (), update.instances)
         ids = *update.remove, *(instance.id for instance in update.instances)
         replaced.update(listed[id_] for id_ in ids if id_ in listed)
     for of in TARGETS:
@@ -54,6 +59,18 @@ def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
             for user in _users(topology, of, name, replaced):
                 if user not in gone["service"] and user not in given["service"]:
                     raise Refusal("conflict", f"the {of} {name!r} cannot be removed: {user!r} still has it")
+
+
+def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
+    """How many blank slots a patch may need. It must have passed `check_references`."""
+    wanted = dict.fromkeys(SUBJECTS, 0)
+    for of, items in patch.items().items():
+        if items:
+            wanted[of] = len({item.id for item in items}.difference(topology.targets[of]))
+    for service in patch.services:
+        wanted["instance"] += _joining(topology, service.id, service.hosts, service.instances)
+    for update in patch.updates:
+        wanted["instance"] += _joining(topology, update.service, (), update.instances)
     return wanted
 
 
@@ -82,14 +99,16 @@ def _users(topology: Topology, of: Target, name: str, replaced: set[int]) -> Ite
     return (catalog.services[catalog.instance_services[one]] for one in running if one not in replaced)
 
 
-def begin_epoch(topology: Topology, freed: list[tuple[Subject, int]], time: float) -> ClosedEpoch:
+def begin_epoch(topology: Topology, freed: dict[Subject, list[int]], time: float) -> ClosedEpoch:
     catalog = topology.catalog
     topology.former.keep(catalog, freed, time)
     return ClosedEpoch(catalog.epoch_start, catalog.version, topology.slots.close_epoch(freed))
 
 
-def free_slots(topology: Topology, freed: list[tuple[Subject, int]], time: float, touched: Touched) -> None:
-    touched.closed = begin_epoch(topology, freed, time)
+def free_slots(
+    topology: Topology, freed: Iterable[tuple[Subject, int]], time: float, touched: Touched
+) -> None:
+    touched.closed = begin_epoch(topology, by_subject(freed), time)
     drop_groups(topology, _idle_groups(topology), touched)
 
 
@@ -117,15 +136,18 @@ def drop_groups(topology: Topology, idle: list[str], touched: Touched) -> None:
 
 
 class Patcher:
-    """Applies one patch that has passed `slots_wanted`, once the catalog has room for it."""
+    """Applies one patch that has passed `check_references`, once the catalog has room for it."""
 
     def __init__(self, topology: Topology, touched: Touched) -> None:
         self._topology, self._touched = topology, touched
         self._catalog, self._columns, self._targets = topology.catalog, topology.columns, topology.targets
         # By key: the items to add to each adjacency, or to remove from it. They are changed last.
-        self._of_service: defaultdict[int, set[int]] = defaultdict(set)
-        self._of_host: defaultdict[int, set[int]] = defaultdict(set)
-        self._of_tenant: defaultdict[int, set[int]] = defaultdict(set)
+        self._of_service: dict[int, list[int]] = {}
+        self._of_host: dict[int, list[int]] = {}
+        self._of_tenant: dict[int, list[int]] = {}
+        self._counted: list[tuple[str | None, int, bool]] = []
+        """For the service at hand: each instance's version, whether it came (1) or went (-1), and whether it
+        is ready. One that changes goes and comes."""
 
     def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
         """A slice is told the `new_groups`, since it has all the fleet's and only some of its services."""
@@ -136,12 +158,6 @@ class Patcher:
             self._add_group(service.group)
         if not topology.groups:
             self._add_group(NO_GROUP)
-        old_labels = {
-            (of, item.id): topology.labels_of(of, item.id)
-            for of, items in patch.items().items()
-            for item in items
-            if item.id in self._targets[of]
-        }
         for tenant in patch.tenants:
             self._put("tenant", tenant)
             _set(topology.tenants_by_label, tenant.id, tenant.by_label)
@@ -151,18 +167,23 @@ class Patcher:
             self._put_service(service)
         for update in patch.updates:
             self._update(update)
-        for of, names in patch.removed().items():
+        for of, names in patch.removed().items() if patch.remove != _NONE_REMOVED else ():
             for name in names:
                 if name in self._targets[of]:
                     self._remove(of, name)
-        self._reindex()
-        for target, old in old_labels.items():
-            if old != topology.labels_of(*target):
-                touched.relabelled[target] = old
-                self._touch(target[0], self._targets[target[0]][target[1]])
-        touched.old_census = {s: old for s, old in touched.old_census.items() if old != topology.census(s)}
+        if self._of_tenant or touched.old_census:
+            self._reindex()
+            touched.old_census = {
+                s: old for s, old in touched.old_census.items() if old != topology.census(s)
+            }
         if groups_before == 1 and touched.new_groups:
             self._choose_missing_seconds()
+
+    def _relabel(self, of: Target, slot: int) -> None:
+        """Call it before one of the labels of a target that stays is changed."""
+        name = self._catalog.names(of)[slot]
+        self._touched.relabelled.setdefault((of, name), self._topology.labels_of(of, name))
+        self._touch(of, slot)
 
     def _touch(self, of: Target, slot: int) -> None:
         self._touched.targets[target := (of, self._catalog.names(of)[slot])] = None
@@ -180,10 +201,15 @@ class Patcher:
             self._touch(of, slot)
             if of != "service":
                 self._choose_deciders(of, slot)
-        _set(topology.labels[of], name, item.labels and shared(item.labels))
-        if _set(topology.protected[of], name, item.protected):
+        elif item.labels != topology.labels[of].get(name, {}):
+            self._relabel(of, slot)
+        if item.labels or topology.labels[of]:
+            _set(topology.labels[of], name, shared(item.labels))
+        if item.protected != (name in topology.protected[of]):
+            _set(topology.protected[of], name, item.protected)
             self._touch(of, slot)
-        if _set(topology.unlisted[of], name, item.unlisted):
+        if item.unlisted != (name in topology.unlisted[of]):
+            _set(topology.unlisted[of], name, item.unlisted)
             self._touch(of, slot)
             self._touched.relisted.add(of)
         return slot
@@ -219,6 +245,8 @@ class Patcher:
         old_rack, was_ready = topology.racks[slot], name not in topology.unready_hosts
         if (old_rack, was_ready) == (rack, ready):
             return
+        if old_rack and rack and old_rack != rack:
+            self._relabel("host", slot)
         topology.racks[slot] = sys.intern(rack)
         if _set(topology.unready_hosts, name, not ready) and old_rack and rack:
             self._touched.host_readiness.append(name)
@@ -235,16 +263,17 @@ class Patcher:
     # Services
 
     def _put_service(self, service: Service) -> None:
-        topology, touched, is_new = self._topology, self._touched, service.id not in self._topology
-        slot = self._put("service", service)
-        group = topology.group_numbers[service.group]
-        if not is_new and (old := self._columns["group"].item(slot)) != group:
-            touched.regrouped.append((topology.groups[old], service.group))
-            self._touch("service", slot)
-        self._columns["group"][slot] = group
-        if not is_new:
+        topology, touched, groups = self._topology, self._touched, self._columns["group"]
+        slot, tenant = self._put("service", service), self._targets["tenant"][service.tenant]
+        old, group = groups.item(slot), topology.group_numbers[service.group]
+        if not (is_new := old == BLANK):
+            if old != group or tenant != self._columns["tenant"].item(slot):
+                self._relabel("service", slot)
+            if old != group:
+                touched.regrouped.append((topology.groups[old], service.group))
             self._set_version(slot, service.version)
-        move = self._describe(slot, service, self._targets["tenant"][service.tenant])
+        groups[slot] = group
+        move = self._describe(slot, service, tenant)
         if not is_new and (move.left or move.joined):
             touched.moves.append(move)
 
@@ -253,17 +282,21 @@ class Patcher:
         topology = self._topology
         topology.versions[slot] = sys.intern(service.version)
         topology.set_depends_on(slot, service.depends_on)
-        _set(topology.gone, slot, service.gone)
-        _set(topology.templates, slot, service.templates)
-        _set(topology.version_by_label, slot, service.version_by_label)
-        _set(topology.namespaces, slot, service.namespace)
-        if _set(topology.unconfirmed, slot, service.unconfirmed):
-            self._touch("service", slot)
-        if _set(topology.redundant, slot, service.redundant):
-            self._touch("service", slot)
-        self._set_rollout(slot, service.rollout)
+        for table, value, bears_on_actions in (
+            (topology.gone, service.gone, False),
+            (topology.templates, service.templates, False),
+            (topology.version_by_label, service.version_by_label, False),
+            (topology.namespaces, service.namespace, False),
+            (topology.unconfirmed, service.unconfirmed, True),
+            (topology.redundant, service.redundant, True),
+        ):
+            if (value or slot in table) and _set(table, slot, value) and bears_on_actions:
+                self._touch("service", slot)
+        if service.rollout or slot in topology.rollouts:
+            self._set_rollout(slot, service.rollout)
         self._set_tenant(slot, tenant)
-        self._set_aliases(service.id, service.aliases)
+        if service.aliases or service.id in topology.aliases.of_services.held:
+            self._set_aliases(service.id, service.aliases)
         return self._set_instances(slot, service)
 
     def _update(self, update: Update) -> None:
@@ -274,7 +307,7 @@ class Patcher:
             self._set_rollout(slot, update.rollout)
         if update.templates is not UNSET:
             _set(topology.templates, slot, update.templates)
-        listed, move = topology.listed[slot], self._begin_move(slot)
+        listed, move = topology.listed[slot], Move(self._catalog.services[slot], [], [])
         rank = self._columns["rank"].item(next(reversed(listed.values()))) if listed else 0
         move.left.extend(listed.pop(id_) for id_ in update.remove if id_ in listed)
         for instance in update.instances:
@@ -307,7 +340,7 @@ class Patcher:
             self._columns["tenant"][service] = tenant
             for one in old, tenant:
                 if one != BLANK:
-                    self._of_tenant[one].add(service)
+                    self._of_tenant.setdefault(one, []).append(service)
                     self._touched.targets["tenant", self._catalog.tenants[one]] = None
 
     def _set_aliases(self, owner: str | int, aliases: dict[str, str]) -> None:
@@ -322,121 +355,128 @@ class Patcher:
     # Instances
 
     def _set_instances(self, slot: int, service: Service) -> Move:
-        topology, catalog, move = self._topology, self._catalog, self._begin_move(slot)
-        listed = topology.listed.pop(slot, None)
-        before = topology.ranked(slot) if listed is None else list(listed.values())
+        topology, catalog = self._topology, self._catalog
+        listed, move = topology.listed.pop(slot, None), Move(catalog.services[slot], [], [])
+        before = topology.instances["service"].of(slot).tolist() if listed is None else listed.values()
+        now = []
         if service.instances is None:
             entries = {} if listed else {catalog.instance_hosts[one]: one for one in before}
-            gone = set(service.gone)
-            now = [self._put_entry(slot, host, host not in gone, entries, move) for host in service.hosts]
+            gone, hosts, readiness = set(service.gone), self._targets["host"], self._columns["ready"]
+            for host in service.hosts:
+                on, ready = hosts[host], host not in gone
+                if (entry := entries.get(on)) is None:
+                    entry = self._join((slot, on, ""), None, ready, move)
+                elif readiness.item(entry) != ready:
+                    self._change(entry, None, ready)
+                now.append(entry)
+            if listed is not None:
+                self._touched.old_census[slot] = topology.censuses.pop(slot)
         else:
-            slot_of = (listed or {}).get
-            now = [self._put_instance(slot, one, slot_of(one.id), move) for one in service.instances]
-            topology.listed[slot] = {catalog.instance_ids[one]: one for one in now}
-        if len(now) - len(move.joined) < len(before):
-            staying = set(now)
-            move.left.extend(one for one in before if one not in staying)
+            slot_of, ids = (listed or {}).get, catalog.instance_ids
+            relisted = topology.listed[slot] = {}
+            for instance in service.instances:
+                now.append(one := self._put_instance(slot, instance, slot_of(instance.id), move))
+                relisted[ids[one]] = one
+            if listed is None:
+                self._touched.old_census[slot], topology.censuses[slot] = topology.census(slot), {}
         ranks = self._columns["rank"]
+        if len(now) - len(move.joined) < len(before):
+            move.left.extend(sorted(set(before).difference(now), key=ranks.item))
         for rank, one in enumerate(now):
             ranks[one] = rank
         self._finish_move(slot, move)
         return move
-
-    def _put_entry(self, service: int, host: str, ready: bool, entries: dict[int, int], move: Move) -> int:
-        on = self._targets["host"][host]
-        if (slot := entries.get(on)) is None:
-            return self._join((service, on, ""), None, ready, move)
-        self._set_ready(slot, ready)
-        return slot
 
     def _put_instance(self, service: int, instance: Instance, slot: int | None, move: Move) -> int:
         """`slot` is that of the instance which has had this id."""
         topology, on = self._topology, self._targets["host"][instance.host]
         if slot is None or self._catalog.instance_hosts[slot] != on:
             slot = self._join((service, on, instance.id), instance.version, instance.ready, move)
-        elif (topology.instance_versions[slot], topology.is_ready(slot)) != (
-            instance.version,
-            instance.ready,
+        elif (
+            topology.instance_versions[slot] != instance.version
+            or self._columns["ready"].item(slot) != instance.ready
         ):
-            self._count(slot, -1)
-            self._set_ready(slot, instance.ready)
-            if (old := topology.instance_versions[slot]) != instance.version:
-                topology.instance_versions[slot] = instance.version and sys.intern(instance.version)
-                self._touched.reversioned[slot] = old
-                self._touch_instance(slot)
-            self._count(slot, 1)
+            self._change(slot, instance.version, instance.ready)
         if instance.aliases or slot in topology.aliases.of_services.held:
             self._set_aliases(slot, dict.fromkeys(instance.aliases, instance.host))
         return slot
 
     def _join(self, name: tuple[int, int, str], version: str | None, ready: bool, move: Move) -> int:
-        slot = self._topology.slots.take("instance", name, self._touched.named)
-        self._topology.instance_versions[slot] = version and sys.intern(version)
-        self._columns["ready"][slot], self._topology.shares_host[slot] = ready, False
+        topology = self._topology
+        slot = topology.slots.take("instance", name, self._touched.named)
+        topology.instance_versions[slot] = version = version and sys.intern(version)
+        self._columns["ready"][slot], topology.shares_host[slot] = ready, False
+        if name[2]:
+            self._counted.append((version, 1, ready))
         move.joined.append(slot)
         return slot
 
-    def _set_ready(self, slot: int, ready: bool) -> None:
-        if self._columns["ready"].item(slot) != ready:
+    def _change(self, slot: int, version: str | None, ready: bool) -> None:
+        """Of an instance that stays."""
+        topology, catalog, touched = self._topology, self._catalog, self._touched
+        old, was_ready = topology.instance_versions[slot], topology.is_ready(slot)
+        if was_ready != ready:
             self._columns["ready"][slot] = ready
-            self._touched.readiness.append(slot)
-            self._touch_instance(slot)
-
-    def _touch_instance(self, slot: int) -> None:
-        catalog, targets = self._catalog, self._touched.targets
-        targets["service", catalog.services[catalog.instance_services[slot]]] = None
-        targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
-
-    def _begin_move(self, service: int) -> Move:
-        census = self._touched.old_census[service] = self._topology.census(service)
-        self._census = dict(census) if self._topology.lists_instances(service) else {}
-        """Of the listed instances of the service that is being changed."""
-        return Move(self._catalog.services[service], [], [])
-
-    def _count(self, slot: int, change: int) -> None:
-        version = self._topology.instance_versions[slot]
-        total, ready = self._census.pop(version, (0, 0))
-        if total + change:
-            self._census[version] = Count(total + change, ready + change * self._topology.is_ready(slot))
+            touched.readiness.append(slot)
+        if old != version:
+            topology.instance_versions[slot] = version and sys.intern(version)
+            touched.reversioned[slot] = old
+        self._counted += (old, -1, was_ready), (topology.instance_versions[slot], 1, ready)
+        touched.targets["service", catalog.services[catalog.instance_services[slot]]] = None
+        touched.targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
 
     def _finish_move(self, service: int, move: Move) -> None:
         topology, catalog, touched = self._topology, self._catalog, self._touched
-        for slot in move.left:
-            self._columns["rank"][slot] = BLANK
-            self._set_aliases(slot, {})
-            topology.slots.retire("instance", slot)
-        for slots, change in (move.left, -1), (move.joined, 1):
-            for slot in slots:
-                self._of_service[service].add(slot)
-                self._of_host[catalog.instance_hosts[slot]].add(slot)
-                self._touch_instance(slot)
+        name, left, joined = move
+        if left or joined:
+            for slot in left:
+                self._columns["rank"][slot] = BLANK
                 if catalog.instance_ids[slot]:
-                    self._count(slot, change)
-                    touched.renamed[move.service, catalog.instance_ids[slot]] = None
-        touched.left["instance"] += move.left
-        touched.joined["instance"] += move.joined
-        if topology.lists_instances(service):
-            topology.censuses[service] = in_order(self._census)
-        else:
-            topology.censuses.pop(service, None)
+                    self._counted.append((topology.instance_versions[slot], -1, topology.is_ready(slot)))
+                if slot in topology.aliases.of_services.held:
+                    self._set_aliases(slot, {})
+                topology.slots.retire("instance", slot)
+            touched.targets["service", name] = None
+            self._of_service[service] = moved = left + joined
+            for slot in moved:
+                self._of_host.setdefault(host := catalog.instance_hosts[slot], []).append(slot)
+                touched.targets["host", catalog.hosts[host]] = None
+                if id_ := catalog.instance_ids[slot]:
+                    touched.renamed[name, id_] = None
+            touched.left["instance"] += left
+            touched.joined["instance"] += joined
+        elif not self._counted:
+            return
+        touched.old_census.setdefault(service, topology.census(service))
+        if service in topology.listed:
+            census = dict(topology.censuses[service])
+            for version, change, is_ready in self._counted:
+                total, ready = census.pop(version, (0, 0))
+                if total + change:
+                    census[version] = Count(total + change, ready + change * is_ready)
+            topology.censuses[service] = in_order(census)
+        self._counted.clear()
 
     def _reindex(self) -> None:
-        topology = self._topology
-        tables = topology.instances["service"], topology.instances["host"], topology.tenants_services
-        pairs = list(zip(tables, (self._of_service, self._of_host, self._of_tenant), strict=True))
-        if not all(table.has_room_for(len(changes)) for table, changes in pairs):
+        topology, readiness = self._topology, self._touched.readiness
+        if len(self._of_service) > 100 + REINDEXED_SHARE * len(self._catalog.services):
             topology.reindex()
             return
-        for table, changes in pairs:
+        by_service, by_host = topology.instances["service"], topology.instances["host"]
+        for table, changes in (
+            (by_service, self._of_service),
+            (by_host, self._of_host),
+            (topology.tenants_services, self._of_tenant),
+        ):
             for key, items in changes.items():
                 table.toggle(key, items)
-        flipped = map(self._catalog.instance_services.__getitem__, self._touched.readiness)
-        for service in {*self._of_service, *flipped}:
-            instances = topology.instances["service"].of(service)
-            if topology.lists_instances(service):
-                topology.serving_hosts[service] = topology.survey_service(instances)
+        for service in {*self._of_service, *map(self._catalog.instance_services.__getitem__, readiness)}:
+            if service in topology.listed:
+                topology.serving_hosts[service] = topology.survey_service(by_service.of(service))
             else:
-                topology.serving_hosts[service] = len(instances) - len(set(topology.gone.get(service, ())))
+                topology.serving_hosts[service] = by_service.counts.item(service) - len(
+                    set(topology.gone.get(service, ()))
+                )
 
     # Groups
 
@@ -467,7 +507,7 @@ class Patcher:
         self._touched.regrouped += [(groups[0], group) for group in groups[1:]]
 
 
-def _set(table: dict[Key, Value], key: Key, value: Value | None) -> bool:
+def _set(table: dict[Key, Any], key: Key, value: object) -> bool:
     """For what few subjects have: an empty value takes no room. Returns whether it changed."""
     old = table.get(key)
     if value:

@@ -5,14 +5,15 @@
 A retired slot keeps its name, so that late events are still named and a subject that returns gets it back.
 """
 
+from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from itertools import islice
 
 import msgspec
 import numpy as np
 
-from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Name, Naming
+from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Name, Naming, Numbers
 from galewatch.policy.inventory import Inventory, Patch, Service
 from galewatch.policy.schema import Subject
 
@@ -31,6 +32,9 @@ class Numbering(msgspec.Struct, frozen=True, omit_defaults=True):
     named: tuple[Naming, ...] = ()
 
 
+NO_CHOICES = Numbering()
+
+
 def by_subject(slots: Iterable[tuple[Subject, int]]) -> dict[Subject, list[int]]:
     found = defaultdict[Subject, list[int]](list)
     for of, slot in slots:
@@ -38,18 +42,49 @@ def by_subject(slots: Iterable[tuple[Subject, int]]) -> dict[Subject, list[int]]
     return dict(found)
 
 
+_CODES = {of: code for code, of in enumerate(SUBJECTS)}
+_INSTANCE = _CODES["instance"]
+
+
+def _key(of: Subject, name: Name) -> Hashable:
+    return name if of == "instance" else (of, name)
+
+
+def _numbers(places: Iterable[int]) -> tuple[Numbers, Numbers]:
+    """The slots, and the codes of their sorts."""
+    return np.divmod(np.fromiter(places, np.int64), len(SUBJECTS))
+
+
+def _pairs(slots: Numbers, codes: Numbers) -> Iterator[tuple[Subject, int]]:
+    return zip(np.array(SUBJECTS, object).take(codes).tolist(), slots.tolist(), strict=True)
+
+
+def _stack(slots: Numbers) -> "array[int]":
+    """With the lowest on top, which is at the end."""
+    return array("q", np.sort(slots)[::-1].tobytes())
+
+
 class Slots:
     def __init__(self, catalog: Catalog, retired: Iterable[tuple[Subject, int]]) -> None:
         self.catalog = catalog
-        self.retired = {(of, self.name_of(of, slot)): slot for of, slot in retired}
-        """The oldest first. An instance comes before its service and its host."""
+        self._retired: dict[Hashable, int] = {}
+        """By name, a slot and its sort in one number. The oldest come first, and an instance comes before its
+        service and its host."""
         self._retired_by_service: dict[int, list[int]] | None = None
         """Instances. Only those who hand services over ask for it, so a gate never builds it."""
         self._dictated: dict[tuple[Subject, Name], int] = {}
-        self._find_blanks()
+        self._blank = {of: _stack(np.flatnonzero(~catalog.is_named(of))) for of in SUBJECTS}
+        for of, slot in retired:
+            self.retire(of, slot)
 
-    def _find_blanks(self) -> None:
-        self._blank = {of: np.flatnonzero(~self.catalog.is_named(of))[::-1].tolist() for of in SUBJECTS}
+    def retired(self) -> list[tuple[Subject, int]]:
+        """The oldest first."""
+        return list(_pairs(*_numbers(self._retired.values())))
+
+    def all_retired_instances(self) -> Numbers:
+        """The oldest first."""
+        slots, codes = _numbers(self._retired.values())
+        return slots.compress(codes == _INSTANCE)
 
     def name_of(self, of: Subject, slot: int) -> Name:
         catalog = self.catalog
@@ -62,18 +97,20 @@ class Slots:
         self._dictated = {(of, name): slot for of, slot, name in named}
 
     def take(self, of: Subject, name: Name, named: list[Naming]) -> int:
-        slot, blank = self.retired.pop((of, name), None), self._blank[of]
-        if slot is None:
-            slot = self._dictated.pop((of, name), blank[-1])
-            del blank[-1 if slot == blank[-1] else blank.index(slot)]
-            named.append(Naming(of, slot, name))
-            self.catalog.assign(named[-1])
-        elif of == "instance":
-            self._unindex([slot])
+        if (place := self._retired.pop(_key(of, name), None)) is not None:
+            slot = place // len(SUBJECTS)
+            if of == "instance":
+                self._unindex([slot])
+            return slot
+        blank = self._blank[of]
+        slot = self._dictated.pop((of, name), blank[-1]) if self._dictated else blank[-1]
+        del blank[-1 if slot == blank[-1] else blank.index(slot)]
+        named.append(naming := Naming(of, slot, name))
+        self.catalog.assign(naming)
         return slot
 
     def retire(self, of: Subject, slot: int) -> None:
-        self.retired[of, self.name_of(of, slot)] = slot
+        self._retired[_key(of, self.name_of(of, slot))] = slot * len(SUBJECTS) + _CODES[of]
         if of == "instance" and self._retired_by_service is not None:
             self._retired_by_service.setdefault(self.catalog.instance_services[slot], []).append(slot)
 
@@ -81,9 +118,8 @@ class Slots:
         """The oldest first."""
         if self._retired_by_service is None:
             self._retired_by_service, services = {}, self.catalog.instance_services
-            for (of, _), slot in self.retired.items():
-                if of == "instance":
-                    self._retired_by_service.setdefault(services[slot], []).append(slot)
+            for slot in self.all_retired_instances().tolist():
+                self._retired_by_service.setdefault(services[slot], []).append(slot)
         return list(self._retired_by_service.get(service, ()))
 
     def _unindex(self, instances: list[int]) -> None:
@@ -97,11 +133,29 @@ class Slots:
     def release(self, freed: Mapping[Subject, list[int]]) -> None:
         """Makes retired slots blank."""
         self._unindex(freed.get("instance", []))
+        count = sum(map(len, freed.values()))
+        oldest, codes = _numbers(islice(self._retired.values(), count))
+        if 2 * count > len(self._retired) and all(
+            np.array_equal(oldest[codes == _CODES[of]], slots) for of, slots in freed.items()
+        ):  # This is how an epoch frees them, and it takes no look-up of any name.
+            self._retired = dict(islice(self._retired.items(), count, None))
+        else:
+            for of, slots in freed.items():
+                for slot in slots:
+                    del self._retired[_key(of, self.name_of(of, slot))]
         for of, slots in freed.items():
-            for slot in slots:
-                del self.retired[of, self.name_of(of, slot)]
-            self.catalog.blank(of, slots)
-            self._blank[of] = sorted(self._blank[of] + slots, reverse=True)
+            self.catalog.blank(of, ordered := np.sort(np.array(slots, np.int64)))
+            self._blank[of] = _stack(np.concatenate([np.array(self._blank[of], np.int64), ordered]))
+
+    def has_room_for(self, patch: Patch) -> bool:
+        """Whether there would be enough blank slots even if all that it names were new."""
+        blank = self._blank
+        return (
+            patch.instance_count() <= len(blank["instance"])
+            and len(patch.services) <= len(blank["service"])
+            and len(patch.hosts) <= len(blank["host"])
+            and len(patch.tenants) <= len(blank["tenant"])
+        )
 
     def growth_for(self, wanted: dict[Subject, int]) -> dict[Subject, int]:
         """How many slots to add in order to have so many blank ones, if none may be freed."""
@@ -111,37 +165,43 @@ class Slots:
             if (lack := count - len(self._blank[of])) > 0
         }
 
-    def plan(self, wanted: dict[Subject, int]) -> tuple[list[tuple[Subject, int]], dict[Subject, int]]:
+    def plan(self, wanted: dict[Subject, int]) -> Numbering:
         """How to have so many blank slots: which to free, and how many to add."""
         short = {of: lack for of, count in wanted.items() if (lack := count - len(self._blank[of])) > 0}
         if not short:
-            return [], {}
-        oldest = islice(self.retired.items(), int(FREED_SHARE * len(self.retired)))
-        freed = [(of, slot) for (of, _), slot in oldest]
-        gains = {of: sum(of == its for its, _ in freed) for of in short}
+            return NO_CHOICES
+        slots, codes = _numbers(islice(self._retired.values(), int(FREED_SHARE * len(self._retired))))
+        gains = {of: int((codes == _CODES[of]).sum()) for of in short}
         # An epoch costs a stored catalog, so it must free a good part of some table.
-        if not any(gains[of] >= self._step(of) / 3 for of in short):
-            freed, gains = [], dict.fromkeys(short, 0)
+        if not (is_worth_it := any(gains[of] >= self._step(of) / 3 for of in short)):
+            gains = dict.fromkeys(short, 0)
         more = {of: lack - gains[of] for of, lack in short.items() if lack > gains[of]}
-        return freed, {
-            of: max(count, self._step(of)) if self.catalog.subjects(of) else count
-            for of, count in more.items()
-        }
+        return Numbering(
+            tuple(_pairs(slots, codes)) if is_worth_it else (),
+            {
+                of: max(count, self._step(of)) if self.catalog.subjects(of) else count
+                for of, count in more.items()
+            },
+        )
 
     def lacking_for(self, inventory: Inventory) -> dict[Subject, int]:
         """How many slots to add, with none freed, for a first inventory. Those it revives need none."""
-        slot, services = self.retired.get, inventory.services
+        services = inventory.services
+
+        def slot(of: Subject, name: str) -> int:
+            return self._retired.get(_key(of, name), BLANK) // len(SUBJECTS)
+
         names: dict[Subject, Iterable[Name]] = {
             "host": (host.id for host in inventory.hosts),
             "tenant": (tenant.id for tenant in inventory.tenants),
             "service": (service.id for service in services),
             "instance": (
-                (slot(("service", one.id), BLANK), slot(("host", host), BLANK), id_)
+                (slot("service", one.id), slot("host", host), id_)
                 for one in services
                 for host, id_ in _places(one)
             ),
         }
-        wanted = {of: sum((of, name) not in self.retired for name in names[of]) for of in SUBJECTS}
+        wanted = {of: sum(_key(of, name) not in self._retired for name in names[of]) for of in SUBJECTS}
         return {of: lack for of, count in wanted.items() if (lack := count - len(self._blank[of])) > 0}
 
     def growth_max(self, patch: Patch) -> dict[Subject, int]:
@@ -153,16 +213,18 @@ class Slots:
     def _step(self, of: Subject) -> int:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))
 
-    def close_epoch(self, freed: list[tuple[Subject, int]]) -> bytes:
+    def close_epoch(self, freed: Mapping[Subject, list[int]]) -> bytes:
         """Frees some retired slots. Returns the epoch's last catalog, as JSON."""
         closed = msgspec.json.encode(msgspec.structs.asdict(self.catalog) | {"freed": {}})
         self.catalog.version += 1
-        self.release(blanked := by_subject(freed))
-        self.catalog.begin_epoch(blanked)
+        self.release(freed)
+        self.catalog.begin_epoch(freed)
         return closed
 
-    def follow_growth(self) -> None:
-        self._find_blanks()
+    def follow_growth(self, added: Mapping[Subject, int]) -> None:
+        for of, count in added.items():
+            size = self.catalog.subjects(of)
+            self._blank[of] = _stack(np.arange(size - count, size)) + self._blank[of]
 
 
 def _places(service: Service) -> Iterable[tuple[str, str]]:

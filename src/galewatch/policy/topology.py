@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from galewatch.policy.adjacency import Adjacency
 from galewatch.policy.aliases import Aliases
-from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Naming, Numbers
+from galewatch.policy.catalog import BLANK, Catalog, Naming, Numbers, lengthened
 from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.inventory import Host, Instance, Inventory, Rollout, Service, Tenant, hosts_of
 from galewatch.policy.schema import Subject, Target
@@ -60,11 +60,15 @@ class ClosedEpoch(NamedTuple):
     """As JSON."""
 
 
+def _none_of_each() -> dict[Subject, list[int]]:
+    return {"host": [], "tenant": [], "service": [], "instance": []}
+
+
 class Touched(msgspec.Struct):
     """What one patch did. Subjects are given by slot. Those that left still have their names and versions."""
 
-    joined: dict[Subject, list[int]] = msgspec.field(default_factory=lambda: {of: [] for of in SUBJECTS})
-    left: dict[Subject, list[int]] = msgspec.field(default_factory=lambda: {of: [] for of in SUBJECTS})
+    joined: dict[Subject, list[int]] = msgspec.field(default_factory=_none_of_each)
+    left: dict[Subject, list[int]] = msgspec.field(default_factory=_none_of_each)
     moves: list[Move] = []
     """Of the services that were there before and still are."""
     old_versions: dict[str, str] = {}
@@ -176,7 +180,8 @@ class Topology(Mapping[str, Service]):
         }
         # All that follows is derived.
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
-        self.fit_catalog()
+        self._lengthen_columns()
+        self.reindex()
         self.targets: dict[Target, dict[str, int]] = {
             of: {self.catalog.names(of)[slot]: slot for slot in self.live(of).tolist()} for of in TARGETS
         }
@@ -199,7 +204,7 @@ class Topology(Mapping[str, Service]):
     def store(self) -> StoredTopology:
         return StoredTopology(
             catalog=self.catalog,
-            retired=[(of, slot) for (of, _), slot in self.slots.retired.items()],
+            retired=self.slots.retired(),
             racks=self.racks,
             versions=self.versions,
             depends_on=self.depends_on,
@@ -224,14 +229,22 @@ class Topology(Mapping[str, Service]):
             labels=self.labels,
         )
 
-    def fit_catalog(self) -> None:
+    def follow_growth(self) -> None:
+        self._lengthen_columns()
+        size = self.catalog.subjects
+        for of, instances in self.instances.items():
+            instances.lengthen(size(of))
+        self.tenants_services.lengthen(size("tenant"))
+        self.shares_host: NDArray[np.bool_] = lengthened(self.shares_host, size("instance"))
+        self.serving_hosts: Numbers = lengthened(self.serving_hosts, size("service"))
+
+    def _lengthen_columns(self) -> None:
         size = self.catalog.subjects
         self.racks += [""] * (size("host") - len(self.racks))
         self.versions += [""] * (size("service") - len(self.versions))
         self.instance_versions += [None] * (size("instance") - len(self.instance_versions))
         for name, column in self.columns.items():
-            self.columns[name] = np.pad(column, (0, size(COLUMNS[name]) - len(column)), constant_values=BLANK)
-        self.reindex()
+            self.columns[name] = lengthened(column, size(COLUMNS[name]), BLANK)
 
     def reindex(self) -> None:
         instances, services, size = self.live("instance"), self.live("service"), self.catalog.subjects
@@ -519,6 +532,8 @@ def shared(labels: Mapping[str, str]) -> dict[str, str]:
 
 def in_order(census: Census) -> Census:
     """So that it reads the same whether it was kept up or counted after a restore."""
+    if len(census) < 2:
+        return census
     return dict(sorted(census.items(), key=lambda item: (item[0] is not None, item[0])))
 
 

@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
-from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Names, Numbers
+from galewatch.policy.catalog import STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
 from galewatch.policy.inventory import Inventory, Patch
-from galewatch.policy.patching import Patcher, begin_epoch, free_slots, slots_wanted
+from galewatch.policy.patching import Patcher, begin_epoch, check_references, free_slots, slots_wanted
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
-from galewatch.policy.slots import Numbering
+from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
@@ -153,12 +153,15 @@ class World(Needs):
         """
         self.topology.aliases.vet(patch)
         policy = policy or self.policy
+        if policy is self.policy and self.topology.slots.has_room_for(patch):
+            return
         growth_max = self.topology.slots.growth_max(patch)
         size_max = self.catalog.size + len(policy.signals) * sum(growth_max.values())
         if policy is self.policy and size_max <= SERIES_MAX:
             return
         if self.catalog.size_with(policy, growth_max) > SERIES_MAX:
-            _, more = self.topology.slots.plan(slots_wanted(self.topology, patch))
+            check_references(self.topology, patch)
+            more = self.topology.slots.plan(slots_wanted(self.topology, patch)).added
             if (size := self.catalog.size_with(policy, more)) > max(SERIES_MAX, self.catalog.size):
                 raise InvalidInput(
                     f"the signals and subjects would make {size:,} series, and the limit is {SERIES_MAX:,}"
@@ -166,7 +169,7 @@ class World(Needs):
 
     def check(self, policy: Policy, patch: Patch) -> None:
         """Every refusal, for a policy that must not take effect unless its patch can."""
-        slots_wanted(self.topology, patch)
+        check_references(self.topology, patch)
         self.vet(patch, policy)
 
     def free_dropped_signals(self, policy: Policy, time: float) -> ClosedEpoch | None:
@@ -182,7 +185,7 @@ class World(Needs):
         }
         if 2 * sum(block.size for block in dropped) <= sum(one.size for one in catalog.blocks if one.signal):
             return None
-        closed = begin_epoch(self.topology, [], time)
+        closed = begin_epoch(self.topology, {}, time)
         catalog.free_blocks(dropped)
         return closed
 
@@ -195,17 +198,18 @@ class World(Needs):
 
     def apply(self, patch: Patch, time: float = 0, numbering: Numbering | None = None) -> Touched:
         """`time` is log time. `numbering` is from `Touched`, wherever the same patch was applied before."""
-        wanted = slots_wanted(self.topology, patch)
+        topology = self.topology
+        check_references(topology, patch)
         if numbering is None:
-            freed, more = self.topology.slots.plan(wanted)
-            numbering = Numbering(tuple(freed), more)
+            has_room = topology.slots.has_room_for(patch)
+            numbering = NO_CHOICES if has_room else topology.slots.plan(slots_wanted(topology, patch))
         return self._apply(patch, time, numbering)
 
     def _apply(self, patch: Patch, time: float, numbering: Numbering) -> Touched:
         topology, touched = self.topology, Touched(grew=bool(numbering.added))
         topology.former.expire(time)
         if numbering.freed:
-            free_slots(topology, list(numbering.freed), time, touched)
+            free_slots(topology, numbering.freed, time, touched)
         if numbering.added:
             self.grow(numbering.added)
         topology.slots.dictate(numbering.named)
@@ -215,10 +219,11 @@ class World(Needs):
 
     def grow(self, more: dict[Subject, int]) -> None:
         """Adds so many blank slots, with their series."""
+        indexed = set(self.catalog.blocks)
         self.catalog.extend(self.policy, more)
-        self.topology.slots.follow_growth()
-        self.topology.fit_catalog()
-        self._index_series()
+        self.topology.slots.follow_growth(more)
+        self.topology.follow_growth()
+        self._index_blocks(indexed)
 
     def apply_in_room(self, patch: Patch, touched: Touched, new_groups: Iterable[str] = ()) -> None:
         """Applies a patch that is known to be right, and for which there are enough blank slots."""
@@ -226,11 +231,15 @@ class World(Needs):
         Patcher(topology, touched).apply(patch, new_groups)
         # Which instance an event is about depends on which are present, so frames must say what they knew.
         is_relisted = touched.joined["instance"] or any(map(topology.is_listed, touched.left["instance"]))
-        self.catalog.version += bool(touched.named or touched.grew or is_relisted)
-        for of in SUBJECTS:
-            for slots, is_present in (touched.left[of], False), (touched.joined[of], True):
+        if touched.named or touched.grew or is_relisted:
+            self.catalog.version += 1
+        for changed, is_present in (touched.left, False), (touched.joined, True):
+            for of, slots in changed.items():
                 for signal in self._signals_about[of] if slots else ():
-                    self.present[self.series[signal].take(slots)] = is_present
+                    series = self.series[signal]
+                    self.present[series.item(slots[0]) if len(slots) == 1 else series.take(slots)] = (
+                        is_present
+                    )
 
     def changed_kinds(self, old: "World") -> set[str]:
         """Those that are new, gone, or mean something else under this policy. Rules do not count."""
@@ -421,24 +430,37 @@ class World(Needs):
     # Construction
 
     def _index_series(self) -> None:
-        catalog, signals = self.catalog, self.policy.signals
+        signals = self.policy.signals
         self._signal_names: list[str | None] = [None, *signals]
-        self.series_signal = np.zeros(catalog.size, np.int16)
-        self._series_subject = np.zeros(catalog.size, np.int32)
-        self.series = {name: np.zeros(catalog.subjects(s.of), np.int64) for name, s in signals.items()}
+        self.series_signal: NDArray[np.int16] = np.zeros(0, np.int16)
+        self._series_subject: NDArray[np.int32] = np.zeros(0, np.int32)
+        self.series: dict[str, Numbers] = {name: np.zeros(0, np.int64) for name in signals}
         """For each signal, its series by subject number."""
-        for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
-            if block.is_declared_in(self.policy):
-                numbers = np.arange(first, first + block.size)
-                self.series[block.signal][block.start : block.stop] = numbers
-                self.series_signal[numbers] = self._signal_names.index(block.signal)
-                self._series_subject[numbers] = np.arange(block.start, block.stop)
-        self.present = np.zeros(catalog.size, np.bool_)
+        self.present: NDArray[np.bool_] = np.zeros(0, np.bool_)
         """For each series: whether the policy declares its signal, and the inventory has its subject."""
+        self.is_deploy: NDArray[np.bool_] = np.zeros(0, np.bool_)
+        self._index_blocks(())
         for name, signal in signals.items():
-            self.present[self.series[name][self.topology.live(signal.of)]] = True
-        self.is_deploy = np.zeros(catalog.size, np.bool_)
-        if self.deploy_signal:
-            self.is_deploy[self.series[self.deploy_signal]] = True
-        deploys = np.flatnonzero(self.is_deploy)
-        self._deploy_bounds = deploys.min(initial=catalog.size), deploys.max(initial=0)
+            self.present[self.series[name]] = self.topology.are_live(signal.of)
+
+    def _index_blocks(self, indexed: Collection[Block]) -> None:
+        """Adds all the catalog's other blocks to the tables. Their series are not present."""
+        catalog, signals, size = self.catalog, self.policy.signals, self.catalog.size
+        self.series_signal, self._series_subject = (
+            lengthened(self.series_signal, size),
+            lengthened(self._series_subject, size),
+        )
+        self.present, self.is_deploy = lengthened(self.present, size), lengthened(self.is_deploy, size)
+        self.series = {
+            name: lengthened(its, catalog.subjects(signals[name].of)) for name, its in self.series.items()
+        }
+        for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
+            if block not in indexed and block.is_declared_in(self.policy):
+                stop = first + block.size
+                self.series[block.signal][block.start : block.stop] = np.arange(first, stop)
+                self.series_signal[first:stop] = self._signal_names.index(block.signal)
+                self._series_subject[first:stop] = np.arange(block.start, block.stop)
+                if block.signal == self.deploy_signal:
+                    self.is_deploy[first:stop] = True
+        deploys = self.series[self.deploy_signal] if self.deploy_signal else np.zeros(0, np.int64)
+        self._deploy_bounds = deploys.min(initial=size), deploys.max(initial=0)
