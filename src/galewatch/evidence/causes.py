@@ -7,8 +7,6 @@ import msgspec
 
 from galewatch.policy.world import World
 
-DEPENDENCY_DEPTH_MAX = 3
-
 
 class Culprit(msgspec.Struct, frozen=True, order=True, gc=False):
     kind: Literal["dependency", "host", "rack", "fleet"]
@@ -28,20 +26,6 @@ class Culprit(msgspec.Struct, frozen=True, order=True, gc=False):
             case "rack":
                 return world.topology.ready_in_rack.get(self.name, 0) > 0
         return not self.name
-
-    def touches(self, service: str, world: World) -> bool:
-        """Whether the service is it, depends on it, or runs there."""
-        topology = world.topology
-        if self.kind == "fleet":
-            return True
-        if self.kind != "dependency":
-            hosts = topology[service].hosts
-            return self.name in (hosts if self.kind == "host" else map(topology.rack_of, hosts))
-        reached = {service}
-        for _ in range(DEPENDENCY_DEPTH_MAX):
-            slots = (topology.targets["service"].get(name, -1) for name in reached)
-            reached = reached.union(*[topology.depends_on.get(slot, ()) for slot in slots])
-        return self.name in reached
 
 
 class Excuse(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -19,6 +19,7 @@ from galewatch.gate.checkpoint import Checkpoint
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.editor import Dealt
 from galewatch.gate.dealer.hands import Hands
+from galewatch.gate.dealer.outlining import outline_of
 from galewatch.gate.news import News
 from galewatch.gate.output import Output
 from galewatch.gate.shard.end import ShardEnd
@@ -57,7 +58,7 @@ class Gate:
         ]
         self._shards, self.shard = [end.shard for end in ends], ends[0].shard
         self._arbiter = ArbiterEnd(
-            world,
+            outline_of(world),
             self.memory,
             state,
             checkpoints.watch(self.memory, state),

@@ -10,7 +10,7 @@ so far, so only rare entries use it.
 Invariant: nobody changes a cue, or anything in it, once it has been told.
 """
 
-from typing import Any, Protocol, TypeVar, cast
+from typing import Any, Literal, Protocol, TypeVar, cast
 
 import msgspec
 
@@ -18,12 +18,12 @@ from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.lasting import Rows
-from galewatch.gate.state.clock import Lapse
+from galewatch.gate.state.clock import Lapse, Moment
 from galewatch.gate.state.controls import EndedVeto
 from galewatch.gate.state.memory import Answer
 from galewatch.gate.state.roster import Roster, Worker
 from galewatch.log.entries import Entry
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Policy, Target
 from galewatch.policy.world import Need
 
 C = TypeVar("C", contravariant=True)
@@ -82,7 +82,6 @@ class Attendance(Cue, frozen=True):
 
 class NewPolicy(Cue, frozen=True):
     world: Any
-    is_founding: bool = False
 
 
 class Patched(Cue, frozen=True):
@@ -238,6 +237,44 @@ class Answered(Cue, frozen=True):
     answer: Answer
 
 
+Trait = Literal["protected", "unlisted", "unready", "unconfirmed", "redundant", "by_label"]
+"""What few targets have. `inventory.py` says what each means."""
+
+
+class Outlined(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One target, as a patch has left it."""
+
+    of: Target
+    name: str
+    slot: int | None
+    """In the fleet's catalog. None if it has left the inventory."""
+    owner: str = ""
+    """The group that reasons about it."""
+    traits: tuple[Trait, ...] = ()
+    serving_hosts: int = 0
+    """Of a service: how many hosts have a ready instance of it."""
+    services: bytes = b""
+    """Of a host or a tenant: a 32-bit number for each instance or service. It is twice the service's slot,
+    and one more for an instance that is ready."""
+    rack: str = ""
+
+
+class OutlineChange(Cue, frozen=True):
+    """What one patch changed in the arbiter's outline, or a piece of a whole fleet."""
+
+    targets: list[Outlined]
+    """Those that joined, left, or changed in a way that can bear on an action."""
+    details: list[tuple[Target, int, bytes]] = []
+    """Encoded `Details` by slot, or nothing for a target that has none."""
+    racks: list[str] = []
+    """Those that have more or fewer ready hosts, or unlisted ones."""
+    resized: list[Target] = []
+    """The sorts of which a target joined, became unlisted, or was listed again."""
+    position: int = 0
+    now: Moment = Moment(0.0, 0.0)
+    """The patch's own, since the arbiter may hear of it only at the round's end."""
+
+
 class Judge(Cue, frozen=True):
     """An order that the dealer carries out, unless it is a repeat or the arbiter refuses it."""
 
@@ -245,6 +282,11 @@ class Judge(Cue, frozen=True):
     verdict: Answer | None
     """Given if the dealer has found a reason not to carry it out."""
     retraction: Retraction | None = None
+
+
+class Adopt(Cue, frozen=True):
+    policy: Policy
+    is_founding: bool
 
 
 class Chores(Cue, frozen=True):
@@ -330,8 +372,8 @@ class Inquire(Cue, frozen=True):
     """Limits `awaited` to these targets."""
 
 
-_EachRound = Advance | Answered | Patched | Chores | Attendance | Hear | Settle | Close
-_Rare = Seating | Absence | NewEra | Judge | NewPolicy | BeginGeneration | Hindsight | Inquire
+_EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close
+_Rare = Seating | Absence | NewEra | Judge | Adopt | BeginGeneration | Hindsight | Inquire
 ArbiterCue = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
 
 

@@ -1,7 +1,6 @@
 """The arbiter keeps a host's services and a need's plan. Neither may go stale, or grow without bound."""
 
-from galewatch.gate.arbiter import plans
-from galewatch.gate.arbiter.commons import holdings
+from galewatch.gate.arbiter import outline, plans
 from galewatch.gate.arbiter.commons.asks import Ask
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
@@ -28,10 +27,10 @@ def test_keeping_next_to_nothing_changes_no_byte(monkeypatch):
         for host in hosts:
             rig.vote("drain_host", host)
         arbiter = rig.gate.arbiter
-        return rig, len(arbiter.commons.holdings._reaches), len(arbiter.slots._plans._plans)
+        return rig, len(arbiter.outline.fleet._sorts["host"].reaches), len(arbiter.slots._plans._plans)
 
     keeping, *kept = storm()
-    monkeypatch.setattr(holdings, "REACHES_MAX", 2)
+    monkeypatch.setattr(outline, "REACHES_MAX", 2)
     monkeypatch.setattr(plans, "NEEDS_MAX", 2)
     forgetting, *few = storm()
     assert max(few) <= 2 < min(kept)

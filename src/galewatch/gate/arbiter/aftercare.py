@@ -4,13 +4,14 @@ from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Budget, Rate
-from galewatch.policy.world import Need, World, split_key
+from galewatch.policy.world import Need, split_key
 
 SHOULD_HELP_IN_S = 60.0
 SHOULD_SETTLE_IN_S = 60.0
@@ -20,12 +21,12 @@ REMEMBERED_S_MIN = 3600.0
 
 
 class Aftercare:
-    def __init__(self, world: World, clock: Clock, targets: Targets, cases: Cases, plans: Plans) -> None:
-        self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
-        self._plans, rules = plans, world.rules.values()
+    def __init__(self, outline: Outline, clock: Clock, targets: Targets, cases: Cases, plans: Plans) -> None:
+        self._outline, self._clock, self._targets, self._cases = outline, clock, targets, cases
+        self._plans, rules = plans, outline.rules.values()
         self._remembered_s = max(
             REMEMBERED_S_MIN,
-            world.hold_down_s,
+            outline.hold_down_s,
             *(rule.per_s for rule in rules if isinstance(rule, Rate)),
             *(rule.within_s or 0 for rule in rules if isinstance(rule, Budget)),
         )
@@ -100,12 +101,12 @@ class Aftercare:
         found = {
             kind: (force.first_finished or force.finished, NEVER)
             for kind, force in in_force.items()
-            if not (force.shadow or force.half_done or kind in self._world.undos)
+            if not (force.shadow or force.half_done or kind in self._outline.undos)
         }
         rollbacks = tuple(one for one, pretended in state.rollbacks if not pretended)
         taken = (past.kind for past in state.past if not past.shadow)
         for kind in dict.fromkeys([*found, *taken]) if rollbacks else ():
-            action, rollback = self._world.policy.actions.get(kind), rollbacks[-1]
+            action, rollback = self._outline.policy.actions.get(kind), rollbacks[-1]
             notices = self._cases[need := Need(kind, target)].level.notices
             if action and action.reverts_deploy_within_s and notices:
                 if self._plans.release(need, notices, rollbacks).position != rollback.position:
@@ -122,7 +123,7 @@ class Aftercare:
             if force.by != AGENT or force.shadow:
                 continue
             levels = [
-                self._cases[Need(one, target)].level for one in (kind, self._world.undos.get(kind, kind))
+                self._cases[Need(one, target)].level for one in (kind, self._outline.undos.get(kind, kind))
             ]
             page_at = min(level.unsettled_since for level in levels) + SHOULD_SETTLE_IN_S
             details = {"action": force.action, "target": target}
@@ -143,4 +144,6 @@ class Aftercare:
 
     def _is_spent(self, need: Need, force: Force) -> bool:
         """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""
-        return need.kind not in self._world.undos and not force.half_done and self._cases[need].level.has_gone
+        return (
+            need.kind not in self._outline.undos and not force.half_done and self._cases[need].level.has_gone
+        )

@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import Requests
 from galewatch.gate.arbiter.rules import Rules
@@ -17,15 +18,15 @@ from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.arbiter.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.vetoes import Vetoes
-from galewatch.gate.levels import Batch, Level, Silence, needs_touched
+from galewatch.gate.levels import Batch, Level, Silence
+from galewatch.gate.messages import OutlineChange
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.pages import Cause, Pages
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER, soonest
 from galewatch.policy.schema import Policy
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import Need, World, split_key, target_key
+from galewatch.policy.world import Need, split_key, target_key
 
 BLIND_SHARE = 0.1
 """A person is paged when more than this share of a signal's series that ever reported have gone silent."""
@@ -41,25 +42,25 @@ class ArbiterState(msgspec.Struct):
 
 
 class Arbiter:
-    def __init__(self, world: World, memory: Memory, state: ArbiterState) -> None:
+    def __init__(self, outline: Outline, memory: Memory, state: ArbiterState) -> None:
         clock, controls = memory.clock, memory.controls
-        self._world, self._clock, self._controls, self.state = world, clock, controls, state
-        self.targets = targets = Targets(state.targets, world, controls)
-        self.commons = commons = Commons(world, clock, controls, targets, state.silent_hosts)
+        self.outline, self._clock, self._controls, self.state = outline, clock, controls, state
+        self.targets = targets = Targets(state.targets, outline, controls)
+        self.commons = commons = Commons(outline, clock, controls, targets, state.silent_hosts)
         self.cases = cases = Cases(state.cases, commons)
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
         self.pages = pages = Pages(memory.pages, clock)
-        self.vetoes = vetoes = Vetoes(world, clock, controls, targets, cases)
-        self._rules = rules = Rules(world, targets, cases, commons, controls, clock)
-        plans = Plans(world, clock)
-        lifecycle = Lifecycle(world, memory, targets, cases, plans, rules, vetoes, sequence, pages)
+        self.vetoes = vetoes = Vetoes(outline, clock, controls, targets, cases)
+        self._rules = rules = Rules(outline, targets, cases, commons, controls, clock)
+        plans = Plans(outline, clock)
+        lifecycle = Lifecycle(outline, memory, targets, cases, plans, rules, vetoes, sequence, pages)
         self._lifecycle = lifecycle
-        self.expiry = Expiry(world, clock, targets)
-        self._aftercare = Aftercare(world, clock, targets, cases, plans)
-        self.outages = outages = Outages(world, clock, targets, cases, pages, state.outages)
-        unremedied = Unremedied(world, clock, targets, plans, rules, outages, state.bad_deploys)
+        self.expiry = Expiry(outline, clock, targets)
+        self._aftercare = Aftercare(outline, clock, targets, cases, plans)
+        self.outages = outages = Outages(outline, clock, targets, cases, pages, state.outages)
+        unremedied = Unremedied(outline, clock, targets, plans, rules, outages, state.bad_deploys)
         self.slots = Slots(
-            world,
+            outline,
             clock,
             memory.roster,
             cases,
@@ -73,15 +74,15 @@ class Arbiter:
             unremedied,
             outages,
         )
-        self.orders = Orders(world, memory, targets, cases, lifecycle, pages)
-        self.requests = Requests(world, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence)
+        self.orders = Orders(outline, memory, targets, cases, lifecycle, pages)
+        self.requests = Requests(outline, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence)
         self._due: set[str] = set()
         self.retitled: set[str] = set()
         """Targets whose standing the replicas have yet to hear of."""
 
-    def successor(self, world: World, memory: Memory) -> "Arbiter":
+    def successor(self, policy: Policy, memory: Memory) -> "Arbiter":
         """For a new policy. It takes over the round's output so far, which the gate has yet to collect."""
-        new = Arbiter(world, memory, self.state)
+        new = Arbiter(Outline(policy, self.outline.fleet), memory, self.state)
         new.sequence.decided, new.targets.acts = self.sequence.decided, self.targets.acts
         new.retitled, new.cases.asked = self.retitled, self.cases.asked
         new.pages.changed, new.vetoes.changed = self.pages.changed, self.vetoes.changed
@@ -121,8 +122,8 @@ class Arbiter:
             return  # Votes bear on its slot alone.
         self.vetoes.hear(need, level)
         if (
-            need.kind in self._world.policy.actions
-            and (key := self._world.key_of(need)) in self.state.targets
+            need.kind in self.outline.policy.actions
+            and (key := self.outline.key_of(need)) in self.state.targets
         ):
             self._due.add(key)
 
@@ -182,23 +183,24 @@ class Arbiter:
         self._lifecycle.reverted(news)
         self.review_targets()
 
-    def follow(self, touched: Touched) -> None:
+    def follow(self, change: OutlineChange) -> None:
         """A target that leaves takes its past with it, so one that returns is a new target."""
-        targets, cases = self.targets, self.cases
-        for of, name in touched.targets if targets.states else ():
-            if (key := target_key(of, name)) in targets.states:
+        targets, cases, outline = self.targets, self.cases, self.outline
+        outline.fleet.follow(change)
+        for one in change.targets if targets.states else ():
+            if (key := target_key(one.of, one.name)) in targets.states:
                 self._due.add(key)
-                if name not in self._world.targets[of]:
-                    rack = self.commons.holdings.rack_of(key)
-                    spent = self.expiry.spent(key, rack, self._world.policy.actions)
-                    targets.leave(key, self._clock.now, spent)
+                if one.slot is None:
+                    spent = self.expiry.spent(key, self.commons.holdings.rack_of(key), outline.policy.actions)
+                    targets.leave(key, change.now, spent)
                 else:
                     self.retitled.add(key)  # It may be back, or have other replicas.
-        self.commons.follow(touched)
-        self.vetoes.follow(touched)
-        cases.due.update(needs_touched(self._world, touched, cases.by_need))
-        for need in needs_touched(self._world, touched, self.state.bad_deploys):
-            if not self._world.knows(need):
+        self.commons.follow(change)
+        self.vetoes.follow(change)
+        for need in outline.needs_on_all([(one.of, one.name) for one in change.targets]):
+            if need in cases.by_need:
+                cases.due.add(need)
+            if need in self.state.bad_deploys and not outline.knows(need):
                 del self.state.bad_deploys[need]
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
@@ -215,7 +217,7 @@ class Arbiter:
         """After a new policy, or a time in which nothing was decided."""
         self.targets.changed.update(self.state.targets)
         self.cases.due.update(self.state.cases)
-        for need in [need for need in self.state.bad_deploys if not self._world.knows(need)]:
+        for need in [need for need in self.state.bad_deploys if not self.outline.knows(need)]:
             del self.state.bad_deploys[need]
 
     def drop_leftovers(self) -> None:
@@ -270,7 +272,7 @@ class Arbiter:
             targets.changed, self._due = set(), set()
             self.retitled |= changed
             for key in changed:
-                self.cases.due.update(self._world.needs_on(*split_key(key)))
+                self.cases.due.update(self.outline.needs_on(*split_key(key)))
             for key in sorted(changed | due):
                 self._review(key, key in changed)
 

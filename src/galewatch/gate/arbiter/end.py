@@ -12,6 +12,7 @@ from galewatch.gate import messages as cues
 from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.arbiter.fences import Fences
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.decisions import Decision
 from galewatch.gate.levels import Batch
 from galewatch.gate.messages import ArbiterCue, Findings, Ruling, Terms
@@ -21,7 +22,8 @@ from galewatch.gate.state.actions import Act
 from galewatch.gate.state.answers import ANSWERS_MAX, Answers
 from galewatch.gate.state.memory import Answer, Memory, remember
 from galewatch.gate.state.pages import Cause
-from galewatch.policy.world import Need, World
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import Need
 
 PAGES_EVERY_S = 1.0
 VETOES_EVERY_S = 3600.0
@@ -33,7 +35,7 @@ _DISMISSALS = "partition.dismissals"
 class ArbiterEnd:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         memory: Memory,
         state: ArbiterState,
         watch: lasting.Watch,
@@ -42,9 +44,9 @@ class ArbiterEnd:
     ) -> None:
         """`watch` is over the memory and the state. `news` gives the next from each shard, and `origin` the
         checkpoint of a blank gate."""
-        self._world, self.memory, self._clock = world, memory, memory.clock
+        self.memory, self._clock = memory, memory.clock
         self._lasting, self._news, self._origin = watch, news, origin
-        self.arbiter = Arbiter(world, memory, state)
+        self.arbiter = Arbiter(outline, memory, state)
         self._answers = Answers(memory.clock, memory.receipts)
         self._dismissals: dict[Need, Any] = {}
         self._in_play: list[Need] = []
@@ -69,11 +71,11 @@ class ArbiterEnd:
     def _inquire(self, wanted: cues.Inquire, ruling: Ruling) -> None:
         ruling.retractions = list(self.memory.retractions.values())
         if wanted.in_play:
-            ruling.in_play = self.arbiter.needs_in_play(self._world.policy)
+            ruling.in_play = self.arbiter.needs_in_play(self.arbiter.outline.policy)
         if wanted.awaited:
             ruling.awaited = self.arbiter.vetoes.awaited(wanted.on)
         if wanted.ended:
-            ended, actions = self.memory.controls.ended_vetoes.values(), self._world.policy.actions
+            ended, actions = self.memory.controls.ended_vetoes.values(), self.arbiter.outline.policy.actions
             ruling.ended = {
                 Need(kind, one.veto.target): one
                 for one in ended
@@ -86,8 +88,8 @@ class ArbiterEnd:
                 self._clock.follow(lapse)
             case cues.Answered(position, answer):
                 remember(self.memory.answers, position, answer, ANSWERS_MAX)
-            case cues.Patched(touched):
-                self.arbiter.follow(touched)
+            case cues.OutlineChange():
+                self.arbiter.follow(cue)
             case cues.Chores():
                 self._do_chores(cue)
             case cues.Attendance() | cues.Seating():
@@ -110,9 +112,14 @@ class ArbiterEnd:
                 memory.totals.era = era
             case cues.Judge(order):
                 self._once(order, lambda: self._judge(cue))
-            case cues.NewPolicy(world, is_founding):
-                self._follow_policy(world, is_founding)
-            case cues.BeginGeneration(generation):
+            case cues.Adopt(policy, is_founding):
+                self._follow_policy(policy, is_founding)
+            case cues.BeginGeneration(generation, ever_named):
+                if (
+                    memory.controls.inherited_series is None
+                    and generation.generation > memory.controls.generation
+                ):
+                    memory.controls.inherited_series = ever_named
                 self._hear_record(generation)
             case cues.Hindsight(findings):
                 self._put_vetoes_right(findings)
@@ -238,7 +245,9 @@ class ArbiterEnd:
         if not isinstance(order, records.Configure):
             return
         if order.policy:
-            edits.check(self._world.policy, order.policy, self.arbiter.state.targets, memory.controls)
+            edits.check(
+                self.arbiter.outline.policy, order.policy, self.arbiter.state.targets, memory.controls
+            )
             self._in_play = self.arbiter.needs_in_play(order.policy)
             memory.controls.policies_at = (*memory.controls.policies_at, position)[-POLICIES_MAX:]
         memory.cluster, memory.policy_text = order.cluster, order.policy_text or memory.policy_text
@@ -248,14 +257,12 @@ class ArbiterEnd:
         if order.founders:
             Fences(memory).begin()
 
-    def _follow_policy(self, world: World, is_founding: bool) -> None:
-        old, self._world, memory = self._world, world, self.memory
+    def _follow_policy(self, policy: Policy, is_founding: bool) -> None:
+        old, memory = self.arbiter.outline.policy, self.memory
         if not is_founding:
             states, expiry = self.arbiter.state.targets, self.arbiter.expiry
-            edits.follow_policy(
-                old.policy, world.policy, states, memory.controls, expiry, self._clock.position
-            )
-        self.arbiter = self.arbiter.successor(world, memory)
+            edits.follow_policy(old, policy, states, memory.controls, expiry, self._clock.position)
+        self.arbiter = self.arbiter.successor(policy, memory)
         self.arbiter.review_all()
         self.arbiter.orders.follow_actuators()
 

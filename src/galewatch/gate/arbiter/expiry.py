@@ -9,12 +9,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Departure, Spent, Targets, TargetState, Window
 from galewatch.gate.state.clock import Clock, Moment
 from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Budget, Target, bears_on, counted_kinds
-from galewatch.policy.world import World, split_key
+from galewatch.policy.world import split_key
 
 BUDGET_KEPT_S = 3600.0
 """After a host has left. Otherwise an autoscaler that deletes drained hosts would refund each drain."""
@@ -31,9 +32,9 @@ class _Timed(NamedTuple):
 
 
 class Expiry:
-    def __init__(self, world: World, clock: Clock, targets: Targets) -> None:
-        self._world, self._clock, self._targets = world, clock, targets
-        actions, rules = world.policy.actions, world.rules
+    def __init__(self, outline: Outline, clock: Clock, targets: Targets) -> None:
+        self._outline, self._clock, self._targets = outline, clock, targets
+        actions, rules = outline.policy.actions, outline.rules
         self._timed = [
             _Timed(name, actions[rule.action].target, counted_kinds(rule, rules.values()), rule.within_s)
             for name, rule in rules.items()
@@ -48,7 +49,7 @@ class Expiry:
             return [], NEVER
         lefts_s: list[float] = []
         windows, spent = self._open_windows(of, state, lefts_s)
-        is_back = target in self._world.targets[of]
+        is_back = target in self._outline.targets[of]
         departures = tuple([aged for one in state.departures if (aged := self._age(one, is_back, lefts_s))])
         if (windows, spent, departures) != (state.windows, state.spent, state.departures):
             self._targets.states[key] = replace(state, windows=windows, spent=spent, departures=departures)
@@ -69,7 +70,7 @@ class Expiry:
 
     def departures(self, key: str, dropped: Container[str]) -> tuple[Departure, ...]:
         """Each names its budgets if its kind is dropped, so that a new name for that frees none."""
-        rules = self._world.rules
+        rules = self._outline.rules
 
         def named(one: Departure) -> Departure:
             budgets = (name for name, rule in rules.items() if isinstance(rule, Budget) and not rule.within_s)

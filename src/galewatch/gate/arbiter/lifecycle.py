@@ -22,6 +22,7 @@ from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.fences import Fences
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
@@ -34,7 +35,7 @@ from galewatch.gate.state.pages import Cause, Pages
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import COUNT_MAX
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 UNCLAIMED_PAGE_S = 60.0
 BLOCKED_PAGE_S = 60.0
@@ -48,7 +49,7 @@ Effect = Literal["none", "some", "all"]
 class Lifecycle:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         memory: Memory,
         targets: Targets,
         cases: Cases,
@@ -58,14 +59,19 @@ class Lifecycle:
         sequence: DecisionSequence,
         pages: Pages,
     ) -> None:
-        self._world, self._memory, self._clock, self._controls = world, memory, memory.clock, memory.controls
+        self._outline, self._memory, self._clock, self._controls = (
+            outline,
+            memory,
+            memory.clock,
+            memory.controls,
+        )
         self._targets, self._cases, self._rules, self._vetoes = targets, cases, rules, vetoes
         self._plans, self._sequence, self._pages, self._fences = plans, sequence, pages, Fences(memory)
 
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
         clock, is_shadow = self._clock, self._targets.is_shadow(need)
-        declared = self._world.policy.actions[need.kind]
+        declared = self._outline.policy.actions[need.kind]
         act = Act(
             id=self._sequence.next_action_id(self._memory.cluster),
             number=self._sequence.next_number,
@@ -95,7 +101,7 @@ class Lifecycle:
         return Ordered(act.id, act.kind, act.target, act.params)
 
     def _templates(self, need: Need) -> dict[str, str]:
-        return dict(self._world.topology.templates.get(self._world.targets["service"][need.target], {}))
+        return dict(self._outline.fleet.details("service", need.target).templates)
 
     def end(self, act: Act, ending: State, effect: Effect, note: str = "", *, refused: bool = False) -> None:
         clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"
@@ -107,7 +113,7 @@ class Lifecycle:
         if ending != "cancelled" and not state.has_left:
             past.append(replace(own, finished=clock.now, refused=refused))
         in_force, rollback = dict(state.in_force), self._rollback_of(act)
-        declared = self._world.policy.actions.get(act.kind)
+        declared = self._outline.policy.actions.get(act.kind)
         if declared and declared.undoes:
             if (
                 effect == "all"
@@ -122,7 +128,7 @@ class Lifecycle:
             force = replace(force, actuator=address_of(act.actuator))
             if act.reverts is None and (last := in_force.get(act.kind)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
-                if force.half_done and not last.shadow and act.kind in self._world.undos:
+                if force.half_done and not last.shadow and act.kind in self._outline.undos:
                     force = replace(force, over=last.over or last)
             in_force[act.kind] = replace(force, rollback=rollback) if force.half_done else force
         if declared and effect == "all" and not is_shadow:
@@ -151,7 +157,7 @@ class Lifecycle:
 
     def _other_drains(self, in_force: dict[str, Force], kind: str, is_undone: bool) -> dict[str, Force]:
         """A host's other drains, once one kind has taken the host out or its undo has returned it."""
-        drains = self._world.drains
+        drains = self._outline.drains
         others = [other for other in in_force if other != kind and other in drains and kind in drains]
         return {other: replace(in_force[other], is_bypassed=is_undone) for other in others}
 
@@ -221,7 +227,7 @@ class Lifecycle:
         return since + self._timeout_s(act)
 
     def _timeout_s(self, act: Act) -> float:
-        declared = self._world.policy.actions.get(act.kind)
+        declared = self._outline.policy.actions.get(act.kind)
         return declared.timeout_s if declared else 0
 
     def _with_approval(self, act: Act) -> Act:
@@ -244,7 +250,7 @@ class Lifecycle:
             return f"none of its {ATTEMPTS_MAX} attempts ran"
         level, within_s = (
             self._cases[act.need].level,
-            self._world.policy.actions[act.kind].reverts_deploy_within_s,
+            self._outline.policy.actions[act.kind].reverts_deploy_within_s,
         )
         if self._controls.mode(act.kind) == "shadow":
             return f"{act.kind} is now in shadow mode"
@@ -265,7 +271,7 @@ class Lifecycle:
             return "its premises no longer hold"
         if (planned := self._plan(act)) is None:
             return "the time for a rollback has passed" if within_s else "its premises no longer hold"
-        if not self._world.policy.actions[act.kind].is_alike(planned.params, act.params):
+        if not self._outline.policy.actions[act.kind].is_alike(planned.params, act.params):
             return "the policy now gives it other parameters"
         return level.look_alike or planned.look_alike
 
@@ -281,13 +287,13 @@ class Lifecycle:
             return reason
         if self._clock.time >= self._deadline(act):
             return OVERDUE
-        if act.by == AGENT and act.kind in self._world.undos:
+        if act.by == AGENT and act.kind in self._outline.undos:
             level = self._cases[act.need].level
             return "its symptom has gone" if level.has_gone else level.look_alike
         return None
 
     def _objection(self, act: Act) -> str | None:
-        if self._targets[act.key].has_left or not self._world.knows(need := act.need):
+        if self._targets[act.key].has_left or not self._outline.knows(need := act.need):
             return "its target has left the inventory"
         block = self._rules.objection(need, by_person=act.by != AGENT)
         return block.reason if block else None
@@ -389,9 +395,9 @@ class Lifecycle:
     def reverted(self, news: Reverted) -> None:
         """As if it had been overruled while it ran: its budget is free, and the agent does not try again."""
         need = Need(news.kind, news.target)
-        if not self._world.knows(need):
+        if not self._outline.knows(need):
             return
-        key = self._world.key_of(need)
+        key = self._outline.key_of(need)
         state = self._targets[key]
         if (
             state.unfinished
@@ -423,7 +429,7 @@ class Lifecycle:
                 self._vetoes.cast(act.need, AGENT, "someone else changed the target", act.reverts)
                 self._fail(act, "none", note := act.note or "someone else changed the target")
                 earlier = self._targets[act.key].in_force.get(act.kind)
-                if earlier and not earlier.shadow and act.kind in self._world.undos:
+                if earlier and not earlier.shadow and act.kind in self._outline.undos:
                     self._end_force(act.key, act.kind, note)
             case "started":
                 self._targets.put_act(replace(act, started=True))

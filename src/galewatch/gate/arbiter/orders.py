@@ -10,6 +10,7 @@ from galewatch.gate import records
 from galewatch.gate.arbiter.cases import Blocked, Cases
 from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
 from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.rules import OTHER_CAUSE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.lasting import refill
@@ -18,7 +19,7 @@ from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
 from galewatch.gate.state.pages import Cause, Pages
 from galewatch.policy.schema import Target
-from galewatch.policy.world import World, target_key
+from galewatch.policy.world import target_key
 
 STOP_SOURCE = "stop"
 
@@ -28,9 +29,20 @@ ACTUATORS_MAX = 64
 
 class Orders:
     def __init__(
-        self, world: World, memory: Memory, targets: Targets, cases: Cases, lifecycle: Lifecycle, pages: Pages
+        self,
+        outline: Outline,
+        memory: Memory,
+        targets: Targets,
+        cases: Cases,
+        lifecycle: Lifecycle,
+        pages: Pages,
     ) -> None:
-        self._world, self._memory, self._clock, self._controls = world, memory, memory.clock, memory.controls
+        self._outline, self._memory, self._clock, self._controls = (
+            outline,
+            memory,
+            memory.clock,
+            memory.controls,
+        )
         self._targets, self._cases, self._lifecycle, self._pages = targets, cases, lifecycle, pages
 
     def obey(self, order: records.Control) -> Answer | None:
@@ -56,7 +68,7 @@ class Orders:
                 if records.role_of(order.name) == "actuator":
                     if order.value is None and order.name not in records.SETTINGS:
                         del controls.settings[order.name]
-                    kinds = self._world.policy.actions
+                    kinds = self._outline.policy.actions
                     self._follow_modes({one for one in kinds if controls.actuator_setting(one) == order.name})
                 elif order.name == "inventory":
                     controls.follower, controls.source_notes = None, b""
@@ -88,7 +100,7 @@ class Orders:
         if records.role_of(order.name) == "actuator":
             if order.value and not setting(order.name) and len(actuators) >= ACTUATORS_MAX:
                 raise InvalidInput(f"{ACTUATORS_MAX} actuators are set, which is the limit: unset one first")
-            check_tenants([order.value], setting("inventory"), bool(self._world.topology.tenants_by_label))
+            check_tenants([order.value], setting("inventory"), bool(self._outline.fleet.tenants_by_label))
         elif order.name == "inventory":
             check_tenants(actuators, order.value)
 
@@ -109,11 +121,11 @@ class Orders:
     def _hold(self, order: records.Hold) -> Answer:
         if order.is_guess:
             order = replace(order, of=self._type_of(order.target), is_guess=False)
-        if order.held and order.target not in self._world.targets[order.of]:
+        if order.held and order.target not in self._outline.targets[order.of]:
             raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
         if order.held and order.kind is not None:
             self._check_kind(order.kind)
-            if (of := self._world.policy.actions[order.kind].target) != order.of:
+            if (of := self._outline.policy.actions[order.kind].target) != order.of:
                 raise InvalidInput(f"{order.kind} is taken on a {of}, and {order.target} is a {order.of}")
         if not order.held and order.name not in self._controls.holds:
             what = f"{order.kind} for " if order.kind else ""
@@ -125,8 +137,8 @@ class Orders:
 
     def _type_of(self, target: str) -> Target:
         """A hold outlasts its target's place in the inventory, so it counts here too."""
-        on_hold = self._controls.types_on_hold(target, self._world.policy.actions)
-        types = [of for of in get_args(Target) if of in on_hold or target in self._world.targets[of]]
+        on_hold = self._controls.types_on_hold(target, self._outline.policy.actions)
+        types = [of for of in get_args(Target) if of in on_hold or target in self._outline.targets[of]]
         if not types:
             raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
         if len(types) > 1:
@@ -135,14 +147,14 @@ class Orders:
         return found
 
     def _check_kind(self, kind: str) -> None:
-        if kind not in self._world.policy.actions:
-            raise InvalidInput(f"{kind!r} is not one of {', '.join(self._world.policy.actions)}")
+        if kind not in self._outline.policy.actions:
+            raise InvalidInput(f"{kind!r} is not one of {', '.join(self._outline.policy.actions)}")
 
     def follow_actuators(self) -> None:
         """After a new policy. A kind that it gives another actuator may enter or leave shadow mode."""
-        old, new = dict(self._controls.named_actuators), self._world.policy.named_actuators()
+        old, new = dict(self._controls.named_actuators), self._outline.policy.named_actuators()
         refill(self._controls.named_actuators, new)
-        if moved := {kind for kind in self._world.policy.actions if old.get(kind) != new.get(kind)}:
+        if moved := {kind for kind in self._outline.policy.actions if old.get(kind) != new.get(kind)}:
             self._follow_modes(moved)
 
     def _follow_modes(self, kinds: set[str]) -> None:
@@ -158,7 +170,7 @@ class Orders:
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():
             in_force = {
-                kind: replace(force, undo_pretended=False) if self._world.undos.get(kind) in real else force
+                kind: replace(force, undo_pretended=False) if self._outline.undos.get(kind) in real else force
                 for kind, force in state.in_force.items()
                 if not (force.shadow and kind in real)
             }
@@ -188,7 +200,7 @@ class Orders:
             return None
         for key, state in () if act else self._targets.states.items():
             for kind, force in state.in_force.items():
-                lasts = kind in self._world.undos
+                lasts = kind in self._outline.undos
                 is_of_undo = bool(force.half_undone) and force.half_undone == order.action
                 is_open = force.half_done or force.half_undone or not lasts
                 if is_of_undo or (force.action == order.action and is_open):
@@ -217,8 +229,6 @@ class Orders:
             return
         controls.generation, controls.generation_after = order.generation, self._memory.totals.decisions
         controls.generation_at = self._clock.position
-        if controls.inherited_series is None:
-            controls.inherited_series = self._world.catalog.ever_named()
         for act in sorted(self._targets.live.values(), key=lambda act: act.number):
             self._lifecycle.doubt(act, order.cause)
         self.stop_unasked(f"generation {order.generation}", order.cause)

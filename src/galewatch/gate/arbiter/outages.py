@@ -21,12 +21,13 @@ from galewatch.cluster.workers import machine_of
 from galewatch.evidence.causes import Culprit, Excuse
 from galewatch.evidence.deploys.releases import current_release
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.records import Recovery
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause, Pages
 from galewatch.gate.timers import NEVER
-from galewatch.policy.world import Need, World, split_key, target_key
+from galewatch.policy.world import Need, split_key, target_key
 
 WITNESSES_MIN = 2
 WITNESS_LASTS_S = 10.0
@@ -66,14 +67,14 @@ class Outage(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 class Outages:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         clock: Clock,
         targets: Targets,
         cases: Cases,
         pages: Pages,
         rows: dict[str, Outage],
     ) -> None:
-        self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
+        self._outline, self._clock, self._targets, self._cases = outline, clock, targets, cases
         self._pages, self._rows = pages, rows
         self._excused = defaultdict[Culprit, set[str]](set)
         """The targets under each culprit, and some that no longer are."""
@@ -84,7 +85,7 @@ class Outages:
     # Excuses
 
     def excuse(self, need: Need, culprit: Culprit, deploy: int, since: float) -> None:
-        key = self._world.key_of(need)
+        key = self._outline.key_of(need)
         earlier = old if (old := self._targets.standing_for(need).excuse) and old.deploy == deploy else None
         # A shadow that took a real kind's excuse over would hide it from that kind.
         kind = earlier.kind if earlier and self._targets.is_shadow(need) else need.kind
@@ -118,7 +119,7 @@ class Outages:
         state, time = self._targets[key], self._clock.time
         if (excuse := state.excuse) is None:
             return NEVER
-        action = self._world.policy.actions.get(excuse.kind)
+        action = self._outline.policy.actions.get(excuse.kind)
         within_s = (action and action.reverts_deploy_within_s) or 0
         if not excuse.stands:
             if time > (kept_until := excuse.until + max(within_s, EXCUSE_S_MAX)):
@@ -153,7 +154,7 @@ class Outages:
 
     def touch(self, service: str) -> bool:
         """Whether some outage's page covers the service."""
-        return any(outage.culprit.touches(service, self._world) for outage in self._rows.values())
+        return any(self._outline.fleet.touches(outage.culprit, service) for outage in self._rows.values())
 
     def review(self) -> None:
         """Call it about once a second."""
@@ -208,7 +209,7 @@ class Outages:
 
     def _could_explain(self, culprit: Culprit, other: Culprit) -> bool:
         """Whether it touches a service that the other excuses."""
-        return any(culprit.touches(service, self._world) for service in self._some_services(other))
+        return any(self._outline.fleet.touches(culprit, service) for service in self._some_services(other))
 
     def _some_services(self, culprit: Culprit) -> list[str]:
         keys = (key for key in self._excused.get(culprit, ()) if self._standing(key, culprit))
@@ -217,8 +218,8 @@ class Outages:
     def _is_named_already(self, culprit: Culprit) -> bool:
         """By the page of a wider outage."""
         wider = [_FLEET]
-        if culprit.kind == "host" and culprit.name in self._world.targets["host"]:
-            wider.append(Culprit("rack", self._world.topology.rack_of(culprit.name)))
+        if culprit.kind == "host" and culprit.name in self._outline.targets["host"]:
+            wider.append(Culprit("rack", self._outline.fleet.rack_of[culprit.name]))
         return any(one != culprit and (row := self._rows.get(_name(one))) and row.page_key for one in wider)
 
     def _is_being_remedied(self, culprit: Culprit) -> bool:
@@ -230,7 +231,7 @@ class Outages:
             self._clock.time,
         )
         real = (past for past in self._targets[key].past if not past.shadow)
-        return any(need in self._cases.open for need in self._world.needs_on(*split_key(key))) or any(
+        return any(need in self._cases.open for need in self._outline.needs_on(*split_key(key))) or any(
             time - past.dated.time < REMEDY_HELPS_IN_S for past in real
         )
 

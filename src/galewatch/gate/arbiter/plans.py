@@ -8,8 +8,9 @@ from typing import TypeVar
 
 from galewatch.evidence.deploys.releases import History, Release, Rollback, Standard, current_release
 from galewatch.evidence.premises import Plan, Standing, plan
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.state.clock import Clock
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 NEEDS_MAX = 16_384
 """More than a storm has in play at once."""
@@ -18,8 +19,8 @@ T = TypeVar("T")
 
 
 class Plans:
-    def __init__(self, world: World, clock: Clock) -> None:
-        self._actions, self._clock = world.policy.actions, clock
+    def __init__(self, outline: Outline, clock: Clock) -> None:
+        self._actions, self._clock = outline.policy.actions, clock
         self._plans: dict[Need, tuple[object, Plan | None]] = {}
         self._releases: dict[Need, tuple[object, Release]] = {}
 

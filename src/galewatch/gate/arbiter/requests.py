@@ -8,6 +8,7 @@ from galewatch.evidence.premises import Plan, declared_params
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.vetoes import Vetoes
@@ -16,13 +17,13 @@ from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.policy.schema import Params
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 
 class Requests:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         clock: Clock,
         controls: Controls,
         targets: Targets,
@@ -32,7 +33,7 @@ class Requests:
         lifecycle: Lifecycle,
         sequence: DecisionSequence,
     ) -> None:
-        self._world, self._clock, self._targets, self._cases = world, clock, targets, cases
+        self._outline, self._clock, self._targets, self._cases = outline, clock, targets, cases
         self._controls = controls
         self._rules, self._vetoes, self._lifecycle, self._sequence = rules, vetoes, lifecycle, sequence
 
@@ -63,7 +64,7 @@ class Requests:
         planned = (
             Plan(params, deploy=release.position, known_bad=release.skipped) if release else Plan(params)
         )
-        action, passed = self._lifecycle.commit(need, planned, by), list(self._world.rules)
+        action, passed = self._lifecycle.commit(need, planned, by), list(self._outline.rules)
         reason = (
             request.reason or "an operator asked"
         ) + " (hold-down overridden)" * request.override_hold_down
@@ -72,10 +73,10 @@ class Requests:
         ).number
 
     def _release(self, need: Need) -> Release | None:
-        declared = self._world.policy.actions.get(need.kind)
+        declared = self._outline.policy.actions.get(need.kind)
         if declared is None:
-            raise InvalidInput(f"kind: {need.kind!r} is not one of {', '.join(self._world.policy.actions)}")
-        if not self._world.knows(need):
+            raise InvalidInput(f"kind: {need.kind!r} is not one of {', '.join(self._outline.policy.actions)}")
+        if not self._outline.knows(need):
             raise InvalidInput(f"target: the inventory has no {declared.target} {need.target!r}")
         if declared.reverts_deploy_within_s is None:
             return None
@@ -85,7 +86,7 @@ class Requests:
         )
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
-        params = declared_params(self._world.policy.actions[need.kind])
+        params = declared_params(self._outline.policy.actions[need.kind])
         if release:
             params |= {"from": release.version, "to": release.last_good or ""}
         if unknown := sorted(given.keys() - params.keys()):
@@ -105,11 +106,11 @@ class Requests:
 
         Only if it is the same action, and is known to be running its course or to have its whole effect.
         """
-        key, by = self._world.key_of(need), request.author
-        state, is_alike = self._targets[key], self._world.policy.actions[need.kind].is_alike
+        key, by = self._outline.key_of(need), request.author
+        state, is_alike = self._targets[key], self._outline.policy.actions[need.kind].is_alike
         act, force = (
             state.unfinished,
-            state.in_force.get(need.kind) if need.kind in self._world.undos else None,
+            state.in_force.get(need.kind) if need.kind in self._outline.undos else None,
         )
         if act and act.kind == need.kind:
             if act.abort or act.state == "unknown" or not is_alike(act.params, params):
@@ -123,7 +124,7 @@ class Requests:
             and not (force.half_done or force.half_undone or force.is_bypassed)
             and is_alike(force.params, params)
         )
-        if force and is_whole and not (act and act.kind == self._world.undos[need.kind]):
+        if force and is_whole and not (act and act.kind == self._outline.undos[need.kind]):
             self._targets.put(
                 key, replace(state, in_force=state.in_force | {need.kind: replace(force, by=by)})
             )
@@ -137,12 +138,12 @@ class Requests:
         return release is not None and any(rollback.position == release.position for rollback in rollbacks)
 
     def _makes_no_sense(self, need: Need, params: Params, release: Release | None) -> Block | None:
-        undoes = self._world.policy.actions[need.kind].undoes
+        undoes = self._outline.policy.actions[need.kind].undoes
         if release and release.version not in (params["from"], UNKNOWN):
             return Block("version", f"{need.target} runs {release.version}, not {params['from']}")
         if self._was_rolled_back(need, release):
             return Block("version", f"{need.target} was rolled back, and that is never rolled back")
-        state = self._targets[self._world.key_of(need)]
+        state = self._targets[self._outline.key_of(need)]
         if (
             undoes
             and undoes not in state.in_force
@@ -152,5 +153,5 @@ class Requests:
         return None
 
     def _veto_what_it_undoes(self, need: Need, by: str) -> None:
-        if undoes := self._world.policy.actions[need.kind].undoes:
+        if undoes := self._outline.policy.actions[need.kind].undoes:
             self._vetoes.cast(Need(undoes, need.target), by, f"{by} undid it")

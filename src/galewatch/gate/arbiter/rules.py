@@ -9,6 +9,7 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.arbiter.vetoes import is_unapproved
 from galewatch.gate.levels import Persistence
@@ -16,7 +17,7 @@ from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.schema import HoldDown, Params, Rate, Target
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 STOP_QUEUE = "stop"
 OTHER_CAUSE = "other_cause"
@@ -31,16 +32,16 @@ _PERSISTS = {
 class Rules:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         targets: Targets,
         cases: Cases,
         commons: Commons,
         controls: Controls,
         clock: Clock,
     ) -> None:
-        self._world, self._targets, self._cases, self._commons = world, targets, cases, commons
+        self._outline, self._targets, self._cases, self._commons = outline, targets, cases, commons
         self._controls, self._clock = controls, clock
-        rules = world.rules.items()
+        rules = outline.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
 
     def at_commit(
@@ -55,7 +56,7 @@ class Rules:
         """`ticket` is as in `Ask`."""
         if block := self.objection(need, by_person):
             return block
-        state, is_shadow = self._targets[self._world.key_of(need)], self._targets.is_shadow(need)
+        state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need)
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
@@ -79,10 +80,10 @@ class Rules:
 
         A real undo waits for no shadow, and so for no kind that is only pretended on this host.
         """
-        drains, own, host = self._world.drains, self._world.policy.actions[need.kind].undoes, need.target
+        drains, own, host = self._outline.drains, self._outline.policy.actions[need.kind].undoes, need.target
         if own not in drains:
             return None
-        in_force = self._targets[self._world.key_of(need)].in_force
+        in_force = self._targets[self._outline.key_of(need)].in_force
         others = {
             kind: force
             for kind, force in in_force.items()
@@ -115,12 +116,12 @@ class Rules:
 
     def objection(self, need: Need, by_person: bool) -> Block | None:
         """A person's own action overrules a hold on its kind alone, and protection."""
-        controls, of = self._controls, self._world.policy.actions[need.kind].target
+        controls, of = self._controls, self._outline.policy.actions[need.kind].target
         if controls.stop:
             return Block("stop", controls.stop.as_reason, STOP_QUEUE)
         if controls.holds and (block := self._hold(need, of, by_person)):
             return block
-        if not by_person and self._world.topology.is_protected(of, need.target):
+        if not by_person and need.target in self._outline.fleet.protected[of]:
             reason = f"{need.target} is protected, so only a person may act on it"
             return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
@@ -142,7 +143,7 @@ class Rules:
         return Block(name, reason, wait_s=left_s, is_brief=True)
 
     def _rate(self, name: str, rule: Rate, need: Need, params: Params, taken: list[Past]) -> Block | None:
-        action, alike = self._world.policy.actions[need.kind], [p for p in taken if p.kind == need.kind]
+        action, alike = self._outline.policy.actions[need.kind], [p for p in taken if p.kind == need.kind]
         if action.reverts_deploy_within_s:  # A refusal says nothing against another deploy's rollback.
             alike = [past for past in alike if not past.refused or action.is_alike(past.params, params)]
         if rule.same_params:

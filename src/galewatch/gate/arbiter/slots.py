@@ -19,6 +19,7 @@ from galewatch.gate.arbiter.commons.asks import LAST, Block
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
@@ -31,7 +32,7 @@ from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, soonest
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 CAUSE = "cause"
 """The rule of a decision that puts a deploy's errors down to something else."""
@@ -61,7 +62,7 @@ class Grounds(msgspec.Struct, frozen=True, gc=False):
 class Slots:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         clock: Clock,
         roster: Roster,
         cases: Cases,
@@ -75,7 +76,7 @@ class Slots:
         unremedied: Unremedied,
         outages: Outages,
     ) -> None:
-        self._world, self._clock, self._roster, self._cases = world, clock, roster, cases
+        self._outline, self._clock, self._roster, self._cases = outline, clock, roster, cases
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
         self._plans, self._commons, self._outages = plans, commons, outages
@@ -130,11 +131,11 @@ class Slots:
     def _is_worth_keeping(self, need: Need, level: Level) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
         something to undo."""
-        if level.is_quiet or not self._world.knows(need):
+        if level.is_quiet or not self._outline.knows(need):
             return False
-        if (undoes := self._world.policy.actions[need.kind].undoes) is None:
+        if (undoes := self._outline.policy.actions[need.kind].undoes) is None:
             return True
-        state = self._targets[self._world.key_of(need)]
+        state = self._targets[self._outline.key_of(need)]
         may_be_done = state.unfinished or self._cases[Need(undoes, need.target)].level.symptoms
         return undoes in state.in_force or may_be_done is not None
 
@@ -153,10 +154,10 @@ class Slots:
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
 
     def _grounds(self, need: Need, level: Level) -> Grounds | None:
-        if level.symptoms is None or not self._world.knows(need):
+        if level.symptoms is None or not self._outline.knows(need):
             return None
         # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
-        act = self._targets[self._world.key_of(need)].unfinished
+        act = self._targets[self._outline.key_of(need)].unfinished
         reverting = act.reverts if act else None
         if act and act.kind == need.kind and reverting is None:
             return None
@@ -229,7 +230,7 @@ class Slots:
             slot = None
         if isinstance(state, Escalated) and time < state.review_at and not (is_enough or blaming):
             return Case(case.level, state, soonest(time, state.review_at))
-        slot = slot or self._sequence.open_slot(self._world.owner(need))
+        slot = slot or self._sequence.open_slot(self._outline.owner(need))
         awaited = [vote.worker for vote in (ayes if is_enough else blaming)]
         awaits = dict.fromkeys(awaited, _changed_at(case, grounds)) if awaited else {}
         wants = {}
@@ -254,7 +255,7 @@ class Slots:
 
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""
-        action, planned = self._world.policy.actions[grounds.need.kind], grounds.plan
+        action, planned = self._outline.policy.actions[grounds.need.kind], grounds.plan
         least = max(grounds.settled_at, planned.deploy)
         return [
             vote
@@ -295,14 +296,14 @@ class Slots:
         tally = case.level.tally
         others = [vote for vote in tally.ayes + tally.noes if vote not in supporters] if tally else []
         self._sequence.close(
-            case.slot or self._sequence.open_slot(self._world.owner(need)),
+            case.slot or self._sequence.open_slot(self._outline.owner(need)),
             need,
             outcome,
             reason,
             action=action,
             rule=rule,
             premises=self._cited(grounds) if grounds else (),
-            rules_passed=list(self._world.rules) if action else (),
+            rules_passed=list(self._outline.rules) if action else (),
             supporters=self._voters(supporters),
             others=self._voters(others),
             cause=tally.culprit if tally and rule == CAUSE else None,
@@ -325,7 +326,7 @@ class Slots:
         premises: list[dict[str, str | int]] = [
             {"condition": premise.condition, "subject": target, "state": premise.state, "since": since}
             for premise, since in zip(
-                self._world.policy.actions[kind].when, grounds.symptoms.since, strict=True
+                self._outline.policy.actions[kind].when, grounds.symptoms.since, strict=True
             )
         ]
         if planned.deploy:

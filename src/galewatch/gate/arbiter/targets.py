@@ -11,12 +11,13 @@ from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.histories import rollback_standards
 from galewatch.evidence.deploys.releases import Rollback, Standard
 from galewatch.evidence.premises import AGENT, Standing
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.schema import Params
-from galewatch.policy.world import Need, World, split_key
+from galewatch.policy.world import Need, split_key
 
 ROLLBACKS_KEPT = 8
 
@@ -164,12 +165,12 @@ _NO_STANDING = Standing()
 
 
 class Targets:
-    def __init__(self, states: dict[str, TargetState], world: World, controls: Controls) -> None:
-        self.states, self._world, self._controls = states, world, controls
+    def __init__(self, states: dict[str, TargetState], outline: Outline, controls: Controls) -> None:
+        self.states, self._outline, self._controls = states, outline, controls
         """By `target_key`."""
         self.live = {act.id: act for state in states.values() if (act := state.unfinished)}
         """The unfinished actions, by id."""
-        self._rollback_kinds = {k for k, one in world.policy.actions.items() if one.reverts_deploy_within_s}
+        self._rollback_kinds = {k for k, one in outline.policy.actions.items() if one.reverts_deploy_within_s}
         self.timers = Timers(states)
         self.changed: set[str] = set()
         """Targets whose needs must be looked at again, and whose replicas must be told."""
@@ -191,16 +192,16 @@ class Targets:
 
     def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
-        state, world, is_host = self[key], self._world, split_key(key)[0] == "host"
+        state, outline, is_host = self[key], self._outline, split_key(key)[0] == "host"
         held = {kind: (f.action, f.half_done) for kind, f in state.in_force.items() if not f.shadow}
         earlier = {*held, *(one.kind for one in state.departures)}
-        if (act := state.unfinished) and act.state != "pending" and act.kind not in world.undos.values():
+        if (act := state.unfinished) and act.state != "pending" and act.kind not in outline.undos.values():
             held[act.kind] = act.id, False
         departures = {one.kind: one for one in state.departures}
         for kind, (action, half_done) in held.items():
-            declared = world.policy.actions.get(kind)
+            declared = outline.policy.actions.get(kind)
             is_out = is_host and not (declared and declared.stays_in_service)
-            if (needs_undoing := half_done or kind in world.undos) or is_out:
+            if (needs_undoing := half_done or kind in outline.undos) or is_out:
                 departures[kind] = Departure(
                     kind, action, now, needs_undoing, is_out, is_tentative=kind not in earlier
                 )
@@ -228,15 +229,15 @@ class Targets:
 
     def is_shadow(self, need: Need) -> bool:
         """Whether it would only be pretended. So is the undo of an action that was."""
-        undoes = self._world.policy.actions[need.kind].undoes
-        undone = self[self._world.key_of(need)].in_force.get(undoes) if undoes else None
+        undoes = self._outline.policy.actions[need.kind].undoes
+        undone = self[self._outline.key_of(need)].in_force.get(undoes) if undoes else None
         return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
 
     def is_pretended(self, excuse: Excuse) -> bool:
         return self._controls.mode(excuse.kind) == "shadow"
 
     def standing_for(self, need: Need) -> Standing:
-        key = self._world.key_of(need)
+        key = self._outline.key_of(need)
         standing = self.standing(key, self.is_shadow(need)) if key in self.states else _NO_STANDING
         unheeded = self.unheeded(need.kind)
         return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
@@ -245,7 +246,7 @@ class Targets:
         """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
         if len(self._rollback_kinds) < 2 or kind not in self._rollback_kinds:
             return ()
-        standards, mode = rollback_standards(self._world.policy), self._controls.mode
+        standards, mode = rollback_standards(self._outline.policy), self._controls.mode
         own = {name for its, name, _ in standards if its == kind}
         heeded = {
             (name, one)
@@ -258,7 +259,7 @@ class Targets:
 
     def standing(self, key: str, with_shadows: bool = False) -> Standing:
         """Without shadows, it is as if none had ever been decided."""
-        state, undos = self.states.get(key), self._world.undos
+        state, undos = self.states.get(key), self._outline.undos
         if state is None:
             return _NO_STANDING
         unfinished = state.unfinished.kind if state.unfinished else None
@@ -275,7 +276,7 @@ class Targets:
             {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
             unfinished,
             settled_at,
-            max(finished.values()) + self._world.hold_down_s if finished else 0,
+            max(finished.values()) + self._outline.hold_down_s if finished else 0,
             finished,
             tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
             excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
@@ -290,4 +291,6 @@ class Targets:
         if not self[key].may_have_shadows:
             return {}
         standing = self.standing(key, with_shadows=True)
-        return {need.kind: standing for need in self._world.needs_on(*split_key(key)) if self.is_shadow(need)}
+        return {
+            need.kind: standing for need in self._outline.needs_on(*split_key(key)) if self.is_shadow(need)
+        }

@@ -15,13 +15,14 @@ from galewatch.evidence.deploys.releases import UNKNOWN, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Open
 from galewatch.gate.arbiter.outages import Outages
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 FAILING_S = 60.0
 
@@ -36,7 +37,7 @@ class BadDeploy(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 class Unremedied:
     def __init__(
         self,
-        world: World,
+        outline: Outline,
         clock: Clock,
         targets: Targets,
         plans: Plans,
@@ -44,7 +45,13 @@ class Unremedied:
         outages: Outages,
         rows: dict[Need, BadDeploy],
     ) -> None:
-        self._world, self._clock, self._targets, self._rules, self._rows = world, clock, targets, rules, rows
+        self._outline, self._clock, self._targets, self._rules, self._rows = (
+            outline,
+            clock,
+            targets,
+            rules,
+            rows,
+        )
         self._plans, self._outages = plans, outages
 
     def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
@@ -53,11 +60,11 @@ class Unremedied:
         since = min(level.failing_since, level.ailing_since)
         if not (row or level.is_stalled or is_paged or time >= since + FAILING_S):
             return [], since + FAILING_S
-        action = self._world.policy.actions.get(need.kind)
-        if not (action and action.reverts_deploy_within_s and self._world.knows(need)):
+        action = self._outline.policy.actions.get(need.kind)
+        if not (action and action.reverts_deploy_within_s and self._outline.knows(need)):
             self._rows.pop(need, None)
             return [], NEVER
-        key, within_s = self._world.key_of(need), action.reverts_deploy_within_s
+        key, within_s = self._outline.key_of(need), action.reverts_deploy_within_s
         standing = self._targets.standing_for(need)
         release = self._plans.release(need, level.notices, standing.rollbacks, standing.unheeded)
         if release.noticed > release.ts:  # That is no date to act on, but enough for a page.
@@ -104,7 +111,7 @@ class Unremedied:
 
     def _why_not(self, need: Need, case: Case, release: Release, expires: float) -> tuple[str, str]:
         """The cause, by which pages are grouped, and its words."""
-        action, level = self._world.policy.actions[need.kind], case.level
+        action, level = self._outline.policy.actions[need.kind], case.level
         no_better = (
             one.because for one in action.unless if one.failing_before_deploy in release.failing_before
         )

@@ -15,15 +15,16 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.releases import current_release
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.levels import Level
+from galewatch.gate.messages import OutlineChange
 from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, EndedVeto
 from galewatch.gate.state.memory import remember
 from galewatch.policy.schema import Target
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import Need, World, target_key
+from galewatch.policy.world import Need, target_key
 
 UNAPPROVED = "nobody approved it in time"
 AWAY_S_MAX = 30 * 86_400.0
@@ -37,20 +38,20 @@ def is_unapproved(hold: Hold) -> bool:
 
 class Vetoes:
     def __init__(
-        self, world: World, clock: Clock, controls: Controls, targets: Targets, cases: Cases
+        self, outline: Outline, clock: Clock, controls: Controls, targets: Targets, cases: Cases
     ) -> None:
-        self._world, self._clock, self._controls = world, clock, controls
+        self._outline, self._clock, self._controls = outline, clock, controls
         self._targets, self._cases = targets, cases
         self.changed = False
 
     def cast(self, need: Need, by: str, reason: str, deploy: int | None = None) -> None:
-        if not self._world.knows(need) or self._name(need) in self._controls.holds:
+        if not self._outline.knows(need) or self._name(need) in self._controls.holds:
             return
-        of = self._world.policy.actions[need.kind].target
+        of = self._outline.policy.actions[need.kind].target
         veto = Hold(of, need.target, True, need.kind, "recovery", author=by, reason=reason)
         if deploy is None and self._cases[need].level.has_gone:
             # The recovery came first, at some time after the action.
-            state = self._targets[self._world.key_of(need)]
+            state = self._targets[self._outline.key_of(need)]
             taken = max((past.committed.time for past in state.past if past.kind == need.kind), default=0.0)
             self._remember(veto, taken, 0)
         else:
@@ -59,7 +60,7 @@ class Vetoes:
 
     def hear(self, need: Need, level: Level) -> None:
         """Ends the need's veto, if this level shows what it was waiting for."""
-        action = self._world.policy.actions.get(need.kind)
+        action = self._outline.policy.actions.get(need.kind)
         hold = action and self._controls.hold_on(action.target, need.target, need.kind)
         if not (action and hold):
             return
@@ -94,33 +95,35 @@ class Vetoes:
         self._targets.changed.add(target_key(veto.of, veto.target))
 
     def _name(self, need: Need) -> str:
-        return hold_name(self._world.policy.actions[need.kind].target, need.target, need.kind)
+        return hold_name(self._outline.policy.actions[need.kind].target, need.target, need.kind)
 
-    def follow(self, touched: Touched) -> None:
+    def follow(self, change: OutlineChange) -> None:
         """After a patch. A target that returns is a new one, so its approval may be asked for again."""
-        self._hold_parts(touched)
-        for hold in self._on(touched.targets):
-            if hold.target not in self._world.targets[hold.of]:
-                self._controls.vetoed_at[hold.name] = self._clock.time
-                if is_unapproved(hold):
-                    self._end(hold)
+        if not self._controls.holds:
+            return
+        for one in change.targets if self._controls.merged else ():
+            if one.of == "service" and one.slot is not None:
+                self._hold_part(one.name, change)
+        for hold in self._on((one.of, one.name) for one in change.targets if one.slot is None):
+            self._controls.vetoed_at[hold.name] = change.now.time
+            if is_unapproved(hold):
+                self._end(hold)
 
-    def _hold_parts(self, touched: Touched) -> None:
+    def _hold_part(self, part: str, change: OutlineChange) -> None:
         """A service that is split by namespace leaves its holds to each part, once."""
-        controls, services = self._controls, self._world.targets["service"]
-        for of, part in touched.targets if controls.merged else ():
-            is_listed, whole = of == "service" and part in services, part.partition("/")[2]
-            for kind in (None, *self._world.policy.actions) if is_listed else ():
-                hold = controls.hold_on(of, whole, kind)
-                if hold and part not in (seen := controls.merged.get(hold.name, (part,))):
-                    controls.merged[hold.name] = (*seen, part)
-                    self._set(own := replace(hold, target=part, prefix=None))
-                    if own.until != "release":
-                        controls.vetoed_at[own.name] = self._clock.time
+        controls, whole = self._controls, part.partition("/")[2]
+        for kind in None, *self._outline.policy.actions:
+            hold = controls.hold_on("service", whole, kind)
+            if hold and part not in (seen := controls.merged.get(hold.name, (part,))):
+                controls.merged[hold.name] = (*seen, part)
+                controls.hold(own := replace(hold, target=part, prefix=None), change.position)
+                self.changed = True
+                if own.until != "release":
+                    controls.vetoed_at[own.name] = change.now.time
 
     def forget_departed(self) -> None:
         for hold in self._all():
-            is_away = hold.target not in self._world.targets[hold.of]
+            is_away = hold.target not in self._outline.targets[hold.of]
             if is_away and self._clock.time - self._since(hold) > AWAY_S_MAX:
                 self._end(hold)
 
@@ -141,7 +144,7 @@ class Vetoes:
         return [hold for hold in self._controls.holds.values() if hold.until != "release"]
 
     def _on(self, targets: Iterable[tuple[Target, str]]) -> list[Hold]:
-        kinds, controls = self._world.policy.actions, self._controls
+        kinds, controls = self._outline.policy.actions, self._controls
         holds = (
             controls.hold_on(*one, kind) for one in (targets if controls.holds else ()) for kind in kinds
         )
@@ -149,7 +152,9 @@ class Vetoes:
 
     def needs(self) -> list[Need]:
         """Those that are under a veto."""
-        return [need for hold in self._all() if self._world.knows(need := Need(hold.kind or "", hold.target))]
+        return [
+            need for hold in self._all() if self._outline.knows(need := Need(hold.kind or "", hold.target))
+        ]
 
     def lift(self, need: Need) -> None:
         self._controls.ended_vetoes.pop(name := self._name(need), None)

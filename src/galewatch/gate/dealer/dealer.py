@@ -22,6 +22,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import lasting, records, retractions
 from galewatch.gate import messages as cues
 from galewatch.gate.checkpoint import Effect
+from galewatch.gate.dealer import outlining
 from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.hands import Hands
 from galewatch.gate.levels import joined_targets
@@ -363,11 +364,11 @@ class Dealer:
             read_before, has_freed = set(self.world.reading_rules()), self._editor.follow_policy(policy)
             if not set(self.world.reading_rules()) <= read_before:
                 self.roster.end_partial_sessions(len(self.world.groups))
-            self._tell(cues.NewPolicy(self.world, is_founding))
+            self._tell(cues.Adopt(policy, is_founding))
         if patch:
             touched = self._editor.follow_patch(patch)
             numbering = touched.numbering
-            self._tell(cues.Patched(touched))
+            self._arbiter.tell(outlining.change(self.world, patch, touched, clock))
             if joined := list(joined_targets(self.world, touched)):
                 vetoed = self._ask(cues.Inquire(awaited=True, on=joined)).awaited
                 self._shards.tell(cues.AwaitRecoveries(vetoed))

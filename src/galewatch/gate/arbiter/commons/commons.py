@@ -14,12 +14,13 @@ from msgspec.structs import replace
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.holdings import Holdings, is_budget_queue, keep_queue, service_queue
 from galewatch.gate.arbiter.commons.queues import Queues
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.messages import OutlineChange
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.schema import Budget, Exclusive, Keep, bears_on
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import Need, World
+from galewatch.policy.world import Need
 
 SOURCE_QUEUE = "source"
 SOURCE_UNREAD_S_MAX = 60.0
@@ -27,11 +28,16 @@ SOURCE_UNREAD_S_MAX = 60.0
 
 class Commons:
     def __init__(
-        self, world: World, clock: Clock, controls: Controls, targets: Targets, silent_hosts: dict[str, None]
+        self,
+        outline: Outline,
+        clock: Clock,
+        controls: Controls,
+        targets: Targets,
+        silent_hosts: dict[str, None],
     ) -> None:
-        self._world, self._clock, self._controls, self._targets = world, clock, controls, targets
-        self.holdings, self.queues = Holdings(world, targets, silent_hosts), Queues()
-        rules = world.rules.items()
+        self._outline, self._clock, self._controls, self._targets = outline, clock, controls, targets
+        self.holdings, self.queues = Holdings(outline, targets, silent_hosts), Queues()
+        rules = outline.rules.items()
         # The fleet's budget goes first, so that an alarm which fills every rack's too is one cause.
         in_order = sorted(
             rules, key=lambda named: not (isinstance(named[1], Budget) and named[1].per == "fleet")
@@ -40,9 +46,10 @@ class Commons:
             kind: [
                 (name, rule)
                 for name, rule in in_order
-                if isinstance(rule, Exclusive | Budget | Keep) and bears_on(rule, kind, world.rules.values())
+                if isinstance(rule, Exclusive | Budget | Keep)
+                and bears_on(rule, kind, outline.rules.values())
             ]
-            for kind in world.policy.actions
+            for kind in outline.policy.actions
         }
 
     def ask(self, ask: Ask) -> Block | None:
@@ -77,8 +84,8 @@ class Commons:
         """Call it when a target's state has changed, before anything more is asked."""
         self.queues.wake(self.holdings.update(key))
 
-    def follow(self, touched: Touched) -> None:
-        self.queues.wake(self.holdings.follow(touched))
+    def follow(self, change: OutlineChange) -> None:
+        self.queues.wake(self.holdings.follow(change))
 
     def take_called(self, asking: Container[Need]) -> list[Need]:
         """Those whose turn may have come. The ones that are `asking` already take room, and need no call."""
@@ -110,11 +117,11 @@ class Commons:
 
     def _room(self, rule: str, need: Need, queue: str) -> float:
         """How many of the needs that wait behind this rule, beginning with this one, it could let through."""
-        declared = self._world.rules.get(rule)  # An edit may have given its name to another.
-        if isinstance(declared, Exclusive) and need.kind in declared.actions and self._world.knows(need):
+        declared = self._outline.rules.get(rule)  # An edit may have given its name to another.
+        if isinstance(declared, Exclusive) and need.kind in declared.actions and self._outline.knows(need):
             block = self._exclusive(rule, declared, need)
             return 0 if block and block.queue == queue else math.inf
-        if not (isinstance(declared, Budget) and self._world.knows(need)):
+        if not (isinstance(declared, Budget) and self._outline.knows(need)):
             return math.inf
         if (rule, declared) not in self._rules[need.kind]:
             return math.inf
@@ -134,7 +141,7 @@ class Commons:
         return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)
 
     def _exclusive(self, name: str, rule: Exclusive, need: Need) -> Block | None:
-        rival, of = rule.actions[rule.actions[0] == need.kind], self._world.policy.actions[need.kind].target
+        rival, of = rule.actions[rule.actions[0] == need.kind], self._outline.policy.actions[need.kind].target
         service = self.holdings.service_with_unfinished(rival, of, need.target)
         if service is None:
             return None

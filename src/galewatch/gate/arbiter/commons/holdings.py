@@ -13,14 +13,13 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets, TargetState
+from galewatch.gate.messages import OutlineChange
 from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, share_of
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import World, split_key, target_key
+from galewatch.policy.world import split_key, target_key
 
 FLEET = "the fleet"
-REACHES_MAX = 8192
-"""Finding a host's services costs more than all the rules that ask for them, so this many are kept."""
 
 K = TypeVar("K")
 
@@ -39,14 +38,6 @@ class Pool(msgspec.Struct, frozen=True, order=True, gc=False):
 
 
 _OUT = Pool("out", "", False), Pool("out", "", True)
-
-
-class Reach(msgspec.Struct, frozen=True, gc=False):
-    """The services that an action on one target bears on, by slot and in order."""
-
-    touched: tuple[int, ...]
-    served: tuple[int, ...]
-    """Those that have a ready instance on it, if it is a host."""
 
 
 class Share(msgspec.Struct, frozen=True, gc=False):
@@ -112,9 +103,9 @@ def keep_queue(service: str) -> str:
 
 
 class Holdings:
-    def __init__(self, world: World, targets: Targets, silent_hosts: dict[str, None]) -> None:
-        self._world, self._targets, self._silent_hosts = world, targets, silent_hosts
-        actions, rules = world.policy.actions, world.rules
+    def __init__(self, outline: Outline, targets: Targets, silent_hosts: dict[str, None]) -> None:
+        self._fleet, self._targets, self._silent_hosts = outline.fleet, targets, silent_hosts
+        actions, rules = outline.policy.actions, outline.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
         self._sorts = {name: actions[rule.action].target for name, rule in self._budgets.items()}
         """Of target that each budget counts."""
@@ -133,9 +124,8 @@ class Holdings:
         """By service: how many of the hosts where it has a ready instance are out of service."""
         self._used = dict[Pool, int]()
         """How many targets are in each of the other pools."""
-        self._reaches: dict[tuple[Target, str], Reach] = {}
         self._shares: dict[str, Share] = {}
-        hosts = *silent_hosts, *world.topology.unready_hosts, *world.topology.unlisted["host"]
+        hosts = *silent_hosts, *outline.fleet.unready_hosts, *outline.fleet.unlisted["host"]
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
 
@@ -155,11 +145,11 @@ class Holdings:
         return self._queues_behind(before, lost) if lost else []
 
     def _share(self, key: str) -> Share:
-        (of, target), topology, state = split_key(key), self._world.topology, self._targets[key]
+        (of, target), fleet, state = split_key(key), self._fleet, self._targets[key]
         pools = self._departed_pools(of, state) if state.windows or state.departures else []
-        if target not in topology.targets[of]:
+        if target not in fleet.targets[of]:
             return Share(frozenset(pools))
-        rack = topology.rack_of(target) if of == "host" else ""
+        rack = fleet.rack_of[target] if of == "host" else ""
         pools += self._pools(of, target, rack, state)
         if not pools:
             return _NO_SHARE
@@ -167,23 +157,9 @@ class Holdings:
         return Share(
             frozenset(pools),
             rack,
-            self._reach(of, target).touched if "unfinished" in sorts else (),
-            self._reach(of, target).served if "out" in sorts else (),
+            self._fleet.reach(of, target).touched if "unfinished" in sorts else (),
+            self._fleet.reach(of, target).served if "out" in sorts else (),
         )
-
-    def _reach(self, of: Target, target: str) -> Reach:
-        topology = self._world.topology
-        if (slot := topology.targets[of].get(target)) is None:
-            return Reach((), ())
-        if of == "service":
-            return Reach((slot,), ())
-        if (reach := self._reaches.get((of, target))) is None:
-            if len(self._reaches) >= REACHES_MAX:
-                self._reaches.clear()
-            served = topology.services_served_by(target).tolist() if of == "host" else ()
-            reach = Reach(tuple(topology.services_of(of, target).tolist()), tuple(served))
-            self._reaches[of, target] = reach
-        return reach
 
     def _count(self, share: Share, pools: frozenset[Pool], change: int) -> None:
         for pool in pools:
@@ -197,7 +173,7 @@ class Holdings:
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
         queues: list[str] = []
-        names, sorts = self._world.catalog.services, {pool.sort for pool in pools}
+        names, sorts = self._fleet.service_names, {pool.sort for pool in pools}
         for pool in pools:
             if pool.sort == "budget":
                 queues += _budget_queues(pool.name, _scope(self._budgets[pool.name], pool.rack))
@@ -207,12 +183,12 @@ class Holdings:
             queues += [service_queue(names[one]) for one in share.services]
         return queues
 
-    def follow(self, touched: Touched) -> list[str]:
+    def follow(self, change: OutlineChange) -> list[str]:
         """After a patch. Returns the queues that may now move."""
         queues = []
-        for of, name in touched.targets:
-            self._reaches.pop((of, name), None)
-            if of == "host" and name not in self._world.targets[of]:
+        for target in change.targets:
+            of, name = target.of, target.name
+            if of == "host" and target.slot is None:
                 self._silent_hosts.pop(name, None)
             key = target_key(of, name)
             if key in self._shares or key in self._targets.states or self._is_absent(of, name):
@@ -222,19 +198,19 @@ class Holdings:
         for name, rule in self._budgets.items():
             of = self._sorts[name]
             if rule.per == "rack":
-                queues += (one for rack in touched.racks for one in _budget_queues(name, _rack_scope(rack)))
-            elif touched.racks or touched.joined[of] or of in touched.relisted:
+                queues += (one for rack in change.racks for one in _budget_queues(name, _rack_scope(rack)))
+            elif change.racks or of in change.resized:
                 queues += _budget_queues(name, FLEET)
         return queues
 
     def _is_absent(self, of: Target, target: str) -> bool:
         """Whether it widens a budget only for itself, or as a host that an action has taken out."""
-        topology = self._world.topology
-        return target in topology.unlisted[of] or (of == "host" and target in topology.unready_hosts)
+        fleet = self._fleet
+        return target in fleet.unlisted[of] or (of == "host" and target in fleet.unready_hosts)
 
     def _pools(self, of: Target, target: str, rack: str, state: TargetState) -> list[Pool]:
         pools: list[Pool] = []
-        is_unready = of == "host" and target in self._world.topology.unready_hosts
+        is_unready = of == "host" and target in self._fleet.unready_hosts
         if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
             pools += Pool("unlisted", "", False), Pool("unlisted", "", False, rack)
         held = [(kind, force.shadow) for kind, force in state.in_force.items()]
@@ -285,7 +261,7 @@ class Holdings:
         return _scope(rule, self._rack(rule, target))
 
     def _rack(self, rule: Budget, target: str) -> str:
-        return self._world.topology.rack_of(target) if rule.per == "rack" else ""
+        return self._fleet.rack_of[target] if rule.per == "rack" else ""
 
     def budget(self, name: str, target: str, with_shadows: bool) -> tuple[int, int]:
         """How much the other targets in this one's scope take of a budget, and its limit.
@@ -296,17 +272,17 @@ class Holdings:
         return self._use(Pool("budget", name, with_shadows, self._rack(self._budgets[name], target)), target)
 
     def _use(self, budget: Pool, target: str) -> tuple[int, int]:
-        rule, of, topology = self._budgets[budget.name], self._sorts[budget.name], self._world.topology
+        rule, of, fleet = self._budgets[budget.name], self._sorts[budget.name], self._fleet
         used, own = self._used, self._own_pools(of, target)
-        size = len(topology.targets[of])
+        size = len(fleet.targets[of])
         if of == "host":
-            in_fleet = size - len(topology.unready_hosts)
-            size = topology.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
+            in_fleet = size - len(fleet.unready_hosts)
+            size = fleet.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
             unready = Pool("unready", "", budget.with_shadows, budget.rack)
             size += used.get(unready, 0) - (unready in own)
             size -= used.get(Pool("unlisted", "", False, budget.rack), 0)
         else:
-            size -= len(topology.unlisted[of])
+            size -= len(fleet.unlisted[of])
         size += self._is_absent(of, target)
         return used.get(budget, 0) - (budget in own), max(rule.at_least, share_of(rule.share, size))
 
@@ -320,34 +296,34 @@ class Holdings:
         return _budget_queues(name, _scope(rule, rack))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
-        counts, services = self._unfinished[kind], self._reach(of, target).touched
+        counts, services = self._unfinished[kind], self._fleet.reach(of, target).touched
         if counts.keys().isdisjoint(services):
             return None
         own = Pool("unfinished", kind, False) in self._own_pools(of, target)
-        return next((self._world.catalog.services[one] for one in services if counts.get(one, 0) > own), None)
+        return next((self._fleet.service_names[one] for one in services if counts.get(one, 0) > own), None)
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
         """One that has a ready instance there, and would have too few other hosts with one in service."""
-        topology = self._world.topology
-        if host in topology.unready_hosts:
+        fleet = self._fleet
+        if host in fleet.unready_hosts:
             return None
         least = hosts_min + (_OUT[with_shadows] not in self._own_pools("host", host))
-        serving, out = topology.serving_hosts.data, self._out[with_shadows].get
-        short = [one for one in self._reach("host", host).served if serving[one] - out(one, 0) < least]
+        serving, out = fleet.serving_hosts, self._out[with_shadows].get
+        short = [one for one in self._fleet.reach("host", host).served if serving[one] - out(one, 0) < least]
         return self._first_kept(short) if short else None
 
     def unconfirmed_service(self, host: str) -> str | None:
         """One that may have its last live instance there."""
-        topology = self._world.topology
-        if not topology.unconfirmed or host in topology.unready_hosts:
+        fleet = self._fleet
+        if not fleet.unconfirmed or host in fleet.unready_hosts:
             return None
-        services = self._reach("host", host).touched
-        return self._first_kept([one for one in services if one in topology.unconfirmed])
+        services = fleet.reach("host", host).touched
+        return self._first_kept([one for one in services if fleet.service_names[one] in fleet.unconfirmed])
 
     def _first_kept(self, services: list[int]) -> str | None:
         """The first that a `keep` rule guards."""
-        names, redundant = self._world.catalog.services, self._world.topology.redundant
-        return next((names[one] for one in services if one not in redundant), None)
+        names, redundant = self._fleet.service_names, self._fleet.redundant
+        return next((names[one] for one in services if names[one] not in redundant), None)
 
     def budgets_in_use(self) -> Iterator[tuple[str, str, int, int]]:
         """Each rule and scope, with what is taken and its limit."""

@@ -1,0 +1,193 @@
+"""All that the arbiter knows of the fleet: the targets, and the few facts about them that rules ask for.
+
+It knows no series, instance or alias. The dealer makes its changes from the whole `World`. A change gives
+the present facts of each target that a patch touched, so the outline never works out what a patch means.
+
+Nothing here is stored. A gate that starts outlines its world again.
+"""
+
+import sys
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple, get_args
+
+import msgspec
+
+from galewatch.evidence.causes import Culprit
+from galewatch.gate.messages import OutlineChange, Trait
+from galewatch.policy.schema import Policy, Target
+from galewatch.policy.topology import TARGETS
+from galewatch.policy.world import Need, Needs
+
+DEPENDENCY_DEPTH_MAX = 3
+REACHES_MAX = 8192
+"""Finding a host's services costs more than all the rules that ask for them, so this many are kept."""
+
+
+class Details(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    """What is seldom asked about a target. It is kept encoded, which takes a fraction of the memory."""
+
+    labels: dict[str, str] = {}
+    tenant: str = ""
+    depends_on: tuple[str, ...] = ()
+    templates: dict[str, str] = {}
+
+
+class Reach(NamedTuple):
+    """The services that an action on one target bears on, by slot and in order."""
+
+    touched: tuple[int, ...]
+    served: tuple[int, ...]
+    """Those that have a ready instance on it, if it is a host."""
+
+
+class _Sort:
+    """The hosts, the tenants or the services. Lists go by slot, and keep what has left until it is reused."""
+
+    def __init__(self) -> None:
+        self.slots: dict[str, int] = {}
+        self.names: list[str] = []
+        self.owners: list[str] = []
+        self.details: list[bytes] = []
+        self.serving_hosts: list[int] = []
+        self.services: dict[int, bytes] = {}
+        self.reaches: dict[int, Reach] = {}
+        self.traits: dict[str, tuple[Trait, ...]] = {}
+        self.having: dict[Trait, set[str]] = {trait: set() for trait in get_args(Trait)}
+
+    def make_room(self, slot: int) -> None:
+        more = slot + 1024 - len(self.names)
+        self.names += [""] * more
+        self.owners += [""] * more
+        self.details += [b""] * more
+        self.serving_hosts += [0] * more
+
+    def set_traits(self, name: str, traits: tuple[Trait, ...]) -> None:
+        for trait in self.traits.pop(name, ()):
+            self.having[trait].remove(name)
+        for trait in traits:
+            self.having[trait].add(name)
+            self.traits[name] = traits
+
+
+class Fleet:
+    """The part of an outline that no policy changes."""
+
+    def __init__(self, pieces: Iterable[OutlineChange]) -> None:
+        self._sorts = sorts = {of: _Sort() for of in TARGETS}
+        self.targets = {of: sort.slots for of, sort in sorts.items()}
+        self.protected = {of: sort.having["protected"] for of, sort in sorts.items()}
+        self.unlisted = {of: sort.having["unlisted"] for of, sort in sorts.items()}
+        self.unready_hosts = sorts["host"].having["unready"]
+        self.tenants_by_label = sorts["tenant"].having["by_label"]
+        services = sorts["service"]
+        self.unconfirmed, self.redundant = services.having["unconfirmed"], services.having["redundant"]
+        self.service_names, self.serving_hosts = services.names, services.serving_hosts
+        """By slot."""
+        self.rack_of: dict[str, str] = {}
+        self.ready_in_rack = Counter[str]()
+        self._hosts_in: dict[str, set[str]] = {}
+        for piece in pieces:
+            self.follow(piece)
+
+    def follow(self, change: OutlineChange) -> None:
+        for one in change.targets:
+            sort, name, slot = self._sorts[one.of], one.name, one.slot
+            if one.of == "host":
+                self._place(name, one.rack, slot is not None and "unready" not in one.traits)
+            if one.traits or name in sort.traits:
+                sort.set_traits(name, one.traits)
+            if slot is None:
+                sort.services.pop(sort.slots.pop(name, -1), None)
+                continue
+            if name not in sort.slots:
+                if slot >= len(sort.names):
+                    sort.make_room(slot)
+                sort.slots[name], sort.names[slot] = slot, name
+            sort.owners[slot], sort.serving_hosts[slot] = sys.intern(one.owner), one.serving_hosts
+            if one.of != "service":
+                sort.services[slot] = one.services
+                sort.reaches.pop(slot, None)
+        for of, slot, details in change.details:
+            self._sorts[of].details[slot] = details
+
+    def _place(self, host: str, rack: str, is_ready: bool) -> None:
+        """A host that is not in the inventory has no rack."""
+        old, was_ready = self.rack_of.get(host), host not in self.unready_hosts
+        if old == rack and was_ready == is_ready:
+            return
+        if old:
+            del self.rack_of[host]
+            self.ready_in_rack[old] -= was_ready
+            self._hosts_in[old].remove(host)
+            if not self._hosts_in[old]:
+                del self._hosts_in[old], self.ready_in_rack[old]
+        if rack:
+            self.rack_of[host] = rack = sys.intern(rack)
+            self.ready_in_rack[rack] += is_ready
+            self._hosts_in.setdefault(rack, set()).add(host)
+
+    def owner(self, of: Target, target: str) -> str:
+        sort = self._sorts[of]
+        return sort.owners[sort.slots[target]]
+
+    def details(self, of: Target, target: str) -> Details:
+        sort = self._sorts[of]
+        slot = sort.slots.get(target)
+        return (
+            _decode_details(encoded) if slot is not None and (encoded := sort.details[slot]) else NO_DETAILS
+        )
+
+    def labels_of(self, of: Target, target: str) -> dict[str, str]:
+        """As `Topology.labels_of`."""
+        details = self.details(of, target)
+        labels = details.labels | {"id": target}
+        if of == "host" and target in self.rack_of:
+            labels["rack"] = self.rack_of[target]
+        elif details.tenant:
+            labels |= {"tenant": details.tenant, "group": self.owner(of, target)}
+        return labels
+
+    def reach(self, of: Target, target: str) -> Reach:
+        sort = self._sorts[of]
+        if (slot := sort.slots.get(target)) is None:
+            return Reach((), ())
+        if of == "service":
+            return Reach((slot,), ())
+        if (reach := sort.reaches.get(slot)) is None:
+            if len(sort.reaches) >= REACHES_MAX:
+                sort.reaches.clear()
+            numbers = sorted(set(memoryview(sort.services[slot]).cast("i").tolist()))
+            served = tuple([number >> 1 for number in numbers if number & 1])
+            touched = served if len(served) == len(numbers) else tuple({n >> 1: None for n in numbers})
+            reach = sort.reaches[slot] = Reach(touched, served)
+        return reach
+
+    def touches(self, culprit: Culprit, service: str) -> bool:
+        """Whether the service is the culprit, depends on it, or runs there."""
+        if culprit.kind == "fleet":
+            return True
+        if culprit.kind != "dependency":
+            hosts = [culprit.name] if culprit.kind == "host" else self._hosts_in.get(culprit.name, ())
+            slot = self.targets["service"].get(service)
+            return any(slot in self.reach("host", host).touched for host in hosts)
+        reached = {service}
+        for _ in range(DEPENDENCY_DEPTH_MAX):
+            reached = reached.union(*[self.details("service", name).depends_on for name in reached])
+        return culprit.name in reached
+
+
+class Outline(Needs):
+    """A policy and a fleet. A new policy makes a new outline, which takes over the old one's fleet."""
+
+    def __init__(self, policy: Policy, fleet: Fleet) -> None:
+        super().__init__(policy, fleet.targets)
+        self.fleet = fleet
+
+    def owner(self, need: Need) -> str:
+        """The group whose replicas reason about a need."""
+        return self.fleet.owner(self.policy.actions[need.kind].target, need.target)
+
+
+NO_DETAILS = Details()
+_decode_details = msgspec.msgpack.Decoder(Details).decode
