@@ -14,9 +14,10 @@ from pathlib import Path
 
 import msgspec
 import psutil
-import zstandard
 
 from galewatch.client import Client
+from galewatch.gate.history.files import Files
+from galewatch.gate.history.snapshot import Sealed
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.usage import ROLES
 from galewatch.lab.fleet.inventory import Fleet
@@ -64,7 +65,7 @@ async def report(cluster, when):
             for role in sizes.keys() & process.cmdline():
                 sizes[role] += process.memory_info().rss / len(cluster.names) / 1e6
     newest = max((cluster.folder / "data/n1/seals").glob("snapshot-*.zst"))
-    snapshot_mb = len(zstandard.ZstdDecompressor().stream_reader(newest.read_bytes()).read()) / 1e6
+    snapshot_mb = sum(map(len, Sealed(newest.name, Files(newest.parents[1]).content).values())) / 1e6
     roles = ", ".join(f"{role} {size:.0f}" for role, size in sizes.items())
     print(
         f"{when}: {sum(sizes.values()):.0f} MB a machine ({roles}), snapshot {snapshot_mb:.1f} MB", flush=True

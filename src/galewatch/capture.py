@@ -7,12 +7,16 @@ Invariant: whenever the parts are read, they are the MessagePack of the state at
 because nobody writes to bulk bytes, and a bulk item is replaced and never changed.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain, islice
+from typing import Any
 
 import msgspec
 
 Parts = Iterable[bytes | memoryview]
+Section = tuple[str, Parts]
+"""The name of a field, and the MessagePack of its value."""
+Sections = Mapping[str, memoryview]
 
 _AT_ONCE = 100
 """Encoding holds the interpreter, for up to a millisecond at this many items."""
@@ -21,24 +25,51 @@ _ARRAY_32, _BIN_32, _MAP_32 = b"\xdd", b"\xc6", b"\xdf"  # MessagePack's headers
 _encode = msgspec.msgpack.encode
 
 
-def capture(state: msgspec.Struct, bulk: Collection[str]) -> Parts:
-    """`bulk` has the dotted paths of fields. The result may be read once, on any thread, or dropped."""
-    fields = msgspec.structs.asdict(state)
-    parts: list[Parts] = [[_header(_MAP_32, len(fields))]]
-    for name, value in fields.items():
-        parts.append([_encode(name)])
-        if within := [path.partition(".")[2] for path in bulk if path.startswith(f"{name}.")]:
-            parts.append(capture(value, within))
-        elif name not in bulk:
-            parts.append([_encode(value)])
-        elif isinstance(value, dict):
-            in_turn = chain.from_iterable(value.copy().items())
-            parts += [_header(_MAP_32, len(value))], _bodies(in_turn)
-        elif isinstance(value, list):
-            parts += [_header(_ARRAY_32, len(value))], _bodies(iter(value.copy()))
-        else:
-            parts.append([_header(_BIN_32, memoryview(value).nbytes), value])
-    return chain.from_iterable(parts)
+class Captured:
+    """The MessagePack of a map. It may be read once, whole or by `sections`, on any thread."""
+
+    def __init__(self, sections: Iterable[Section]) -> None:
+        self.sections = sections
+
+    def __iter__(self) -> Iterator[bytes | memoryview]:
+        sections = list(self.sections)
+        yield _header(_MAP_32, len(sections))
+        for name, content in sections:
+            yield _encode(name)
+            yield from content
+
+
+def capture(state: msgspec.Struct, bulk: Collection[str]) -> Captured:
+    """`bulk` has the dotted paths of fields."""
+    fields = msgspec.structs.asdict(state).items()
+    return Captured(iter([(name, _capture_field(name, value, bulk)) for name, value in fields]))
+
+
+def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
+    if within := [path.partition(".")[2] for path in bulk if path.startswith(f"{name}.")]:
+        return capture(value, within)
+    if name not in bulk:
+        return [_encode(value)]
+    if isinstance(value, dict):
+        return chain([_header(_MAP_32, len(value))], _bodies(chain.from_iterable(value.copy().items())))
+    if isinstance(value, list):
+        return chain([_header(_ARRAY_32, len(value))], _bodies(iter(value.copy())))
+    return [_header(_BIN_32, memoryview(value).nbytes), value]
+
+
+def as_array(items: Collection[Parts]) -> Parts:
+    return chain([_header(_ARRAY_32, len(items))], *items)
+
+
+def sections_in(saved: bytes | Sections) -> Sections:
+    if not isinstance(saved, bytes):
+        return saved
+    fields = msgspec.msgpack.decode(saved, type=dict[str, msgspec.Raw])
+    return {name: memoryview(content) for name, content in fields.items()}
+
+
+def whole(sections: Sections) -> bytes:
+    return b"".join(Captured((name, [content]) for name, content in sections.items()))
 
 
 def _bodies(items: Iterator[object]) -> Iterator[memoryview]:

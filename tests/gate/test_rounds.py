@@ -8,8 +8,9 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.gate import Gate
+from galewatch.gate.history.cadence import SEAL_EVERY_S
 from galewatch.gate.history.rows import History
-from galewatch.gate.server.fold import SEAL_EVERY_S, Failed, Fold
+from galewatch.gate.server.fold import Failed, Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure
 from galewatch.policy.parse import parse_policy
@@ -176,7 +177,7 @@ def fold(entries, attested=None, suspects=range(0)):
     passes = list(one.read(entries))
     for its in passes:
         one.apply(its)
-    return one, [its.entries[-1].index for its in passes if its.period]
+    return one, [its.entries[-1].index for its in passes if its.period and one.is_seal_due(its.period)]
 
 
 def test_no_mark_and_no_seal_falls_in_an_open_round(rig):

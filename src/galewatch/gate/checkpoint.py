@@ -1,22 +1,43 @@
-"""A gate's whole state as a seal stores it, and which parts of that outlast a change of rules."""
+"""A gate's whole state as a seal stores it, and which parts of that outlast a change of rules.
 
-from typing import Final, Literal
+It is a map of *sections*. Each process captures its own, and reads only those that it needs:
+
+    the dealer    format, world, dealer
+    the arbiter   memory, arbiter
+    a shard       partitions.N for each of its own, and partition, which all shards hold alike
+
+Marks' rows and upgrades see it in one piece, as a `Checkpoint`. A gate can open that too.
+"""
+
+from collections.abc import Callable, Collection, Iterator, Mapping
+from typing import Any, Final, Literal, TypeVar
 
 import msgspec
+import numpy as np
 
-from galewatch.capture import Parts, capture
+from galewatch.capture import Captured, Parts, Section, Sections, capture, sections_in
 from galewatch.cluster.config import Machine
-from galewatch.evidence.observations import OBSERVED_BULK
+from galewatch.errors import Malformed
+from galewatch.evidence.observations import Observations
 from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
+from galewatch.evidence.stored.split import partitioner
 from galewatch.gate.arbiter.arbiter import ArbiterState
 from galewatch.gate.arbiter.cases import Case, Escalated
 from galewatch.gate.lasting import Watch
 from galewatch.gate.shard.shard import ShardState
-from galewatch.gate.state.memory import Memory
+from galewatch.gate.state.memory import DealerState, Memory
+from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.slots import Numbering
+from galewatch.policy.world import World
+
+T = TypeVar("T")
+
+_encode = msgspec.msgpack.encode
+_NO_SERIES = np.zeros(0, np.int64)
 
 FORMAT: Final = 5
-"""A release that changes this layout raises it, and adds a step to `upgrades.py`."""
+"""A release that changes this layout raises it, and adds a step to `upgrade/steps.py`."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -26,32 +47,103 @@ class Checkpoint(msgspec.Struct, frozen=True):
     partition: ShardState
     arbiter: ArbiterState
 
-    def capture(self) -> Parts:
-        """Its bytes, to be read on another thread while the gate goes on."""
-        return capture(self, _BULK)
+    def capture(self) -> Captured:
+        fields = (section(*one) for one in capture(self, _BULK).sections if one[0] != "format")
+        return Captured(iter([_format_section(), *fields]))
 
 
+_DEALERS_BULK = "patch_receipts", "last_numbers", "dormant_producers"
+"""A capture encodes bulk fields later. The fold replaces their items, and never changes one."""
 _BULK = (
-    *(
-        "world",
-        "memory.receipts",
-        "memory.patch_receipts",
-        "memory.last_numbers",
-        "memory.dormant_producers",
-        "arbiter.targets",
-        "arbiter.cases",
-    ),
+    *("world", "memory.receipts", "arbiter.targets", "arbiter.cases"),
+    *(f"memory.{name}" for name in _DEALERS_BULK),
     *(f"partition.observed.{name}" for name in OBSERVED_BULK),
 )
-"""What a capture encodes later. The fold replaces their items, and never changes one."""
+OF_PARTITION = "partitions."
+EVERY_PARTITION = range(PARTITIONS)
+
+
+def section(name: str, content: Parts) -> Section:
+    return name, content
+
+
+def read(saved: Sections, name: str, type_: type[T]) -> T:
+    return msgspec.msgpack.decode(saved[name], type=type_)
+
+
+def _later(make: Callable[[], object]) -> Parts:
+    yield _encode(make())
+
+
+def _format_section() -> Section:
+    return "format", [_encode(FORMAT)]
+
+
+def dealers_sections(world: World, state: DealerState) -> list[Section]:
+    """Like the next two, it is instant, and the result may be read on another thread as the gate goes on."""
+    its_own = section("dealer", capture(state, _DEALERS_BULK))
+    return [_format_section(), section("world", _later(world.pack_later())), its_own]
+
+
+def arbiters_sections(memory: Memory, state: ArbiterState) -> list[Section]:
+    return [
+        section("memory", capture(DealerState().joined_with(memory), ["receipts"])),
+        section("arbiter", capture(state, ["targets", "cases"])),
+    ]
+
+
+def shards_sections(
+    seen: Observations, states: Mapping[int, ShardState], own: Collection[int] = EVERY_PARTITION
+) -> Iterator[Section]:
+    """`states` are by partition, and have all but the evidence. A blank partition has no section."""
+    evidence, split = seen.capture(), partitioner(seen.world)
+    encoded = {number: _encode(state) for number, state in states.items()}
+    blank, nothing_seen = _encode(ShardState(Observed())), Observed(time=seen.time)
+
+    def sections() -> Iterator[Section]:
+        series = split()
+        for number in sorted([COMMON, *own] if 0 in own else own):
+            observed = evidence.part(series.get(number, _NO_SERIES), [number])
+            rest = encoded.get(number, blank)
+            if number == COMMON or rest != blank or observed != nothing_seen:
+                fields: dict[str, Parts] = {name: [its] for name, its in sections_in(rest).items()}
+                fields["observed"] = capture(observed, OBSERVED_BULK)
+                name = "partition" if number == COMMON else f"{OF_PARTITION}{number}"
+                yield section(name, Captured(fields.items()))
+        evidence.close()
+
+    return sections()
+
+
+def partitions_in(saved: bytes | Sections, own: Collection[int] = EVERY_PARTITION) -> Iterator[ShardState]:
+    """One at a time. They come on top of the section `partition`."""
+    names = set(sections := sections_in(saved))
+    wanted = (f"{OF_PARTITION}{number}" for number in sorted(own))
+    return (read(sections, name, ShardState) for name in wanted if name in names)
 
 
 def encode(saved: Checkpoint) -> bytes:
     return b"".join(saved.capture())
 
 
-def decode(content: bytes) -> Checkpoint:
-    return msgspec.msgpack.decode(content, type=Checkpoint)
+def decode(saved: bytes | Sections) -> Checkpoint:
+    """All but the `partitions_in` it."""
+    sections = sections_in(saved)
+    if (found := msgspec.msgpack.decode(sections["format"])) != FORMAT:
+        raise Malformed(f"a checkpoint has format {found}, and this release opens only {FORMAT}")
+    memory = read(sections, "memory", Memory)
+    if "dealer" in set(sections):
+        memory = read(sections, "dealer", DealerState).joined_with(memory)
+    shard, arbiter = read(sections, "partition", ShardState), read(sections, "arbiter", ArbiterState)
+    return Checkpoint(FORMAT, read(sections, "world", bytes), memory, shard, arbiter)
+
+
+def gather_lasting_state(state: dict[str, Any]) -> None:
+    """Moves it to where marks' rows address it, in a checkpoint that was decoded without types."""
+    state["memory"].update(state.pop("dealer", {}))
+    for name, its in state.items():
+        if name.startswith(OF_PARTITION):
+            state["partition"].setdefault("dismissals", {}).update(its.pop("dismissals", {}))
 
 
 # Lasting state

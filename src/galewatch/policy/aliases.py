@@ -49,6 +49,7 @@ class Owners(Generic[Owner]):
     def take(self, alias: str) -> Owner | None:
         """Takes it from its owner, if it has one, and returns that."""
         if (loser := self.owner_of.pop(alias, None)) is not None:
+            self.held[loser] = self.held[loser].copy()  # A capture may still be encoding the old one.
             del self.held[loser][alias]
             if not self.held[loser]:
                 del self.held[loser]

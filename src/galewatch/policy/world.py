@@ -3,7 +3,7 @@
 A patch changes a world in place. A new policy makes a new world, which takes over the old one's topology.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple, cast
 
@@ -12,6 +12,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from galewatch.capture import as_array, capture
 from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
@@ -22,6 +23,15 @@ from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
+_BULK = (
+    *(
+        f"catalog.{name}"
+        for name in ("hosts", "services", "instance_services", "instance_hosts", "instance_ids")
+    ),
+    *("retired", "racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
+    *("gone", "listing", "rollouts", "templates", "namespaces"),
+)
+"""The large fields of a stored topology. A patch replaces their items, and never changes one."""
 _SERIES_TABLES = (
     "_signal_names",
     "series_signal",
@@ -133,9 +143,13 @@ class World(Needs):
         return world
 
     def pack(self) -> bytes:
-        return zstandard.compress(
-            msgspec.msgpack.encode((self.policy, self.topology.store(), self.version)), 1
-        )
+        return self.pack_later()()
+
+    def pack_later(self) -> Callable[[], bytes]:
+        """As of now. Call the result once, on any thread, while patches go on."""
+        policy, version = ([msgspec.msgpack.encode(one)] for one in (self.policy, self.version))
+        content = as_array([policy, capture(self.topology.store(), _BULK), version])
+        return lambda: zstandard.compress(b"".join(content), 1)
 
     @classmethod
     def unpack(cls, packed: bytes) -> "World":

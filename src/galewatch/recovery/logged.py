@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
@@ -13,7 +14,7 @@ from galewatch.gate.history import snapshot
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.orders import type_of
 from galewatch.recovery.remains import entries_in
-from galewatch.recovery.salvage import Salvage, snapshot_of
+from galewatch.recovery.salvage import Salvage, content_of, has_survived
 
 
 # The parts of a checkpoint that every release has stored alike.
@@ -29,13 +30,14 @@ class _Controls(msgspec.Struct):
     settings: dict[str, records.Setting] = {}
 
 
-class _Memory(msgspec.Struct):
+class _DealerState(msgspec.Struct):
+    """Up to 0.7.0 it was part of the memory."""
+
     roster: _Roster
+
+
+class _Memory(msgspec.Struct):
     controls: _Controls
-
-
-class _Checkpoint(msgspec.Struct):
-    memory: _Memory
 
 
 @dataclass
@@ -66,9 +68,11 @@ class Logged:
 def logged_in(found: Salvage) -> Logged:
     logged, start = Logged(), 0
     for seal in reversed(found.seals):
-        if content := snapshot_of(seal, found.sources):
-            memory = msgspec.msgpack.decode(snapshot.parse(content)[1], type=_Checkpoint).memory
-            machines = {worker.machine.name: worker.machine for worker in memory.roster.workers.values()}
+        if has_survived(seal, found.sources):
+            sealed = snapshot.Sealed(seal.snapshot, partial(content_of, found.sources))
+            memory = msgspec.msgpack.decode(sealed["memory"], type=_Memory)
+            dealers = msgspec.msgpack.decode(sealed.get("dealer") or sealed["memory"], type=_DealerState)
+            machines = {worker.machine.name: worker.machine for worker in dealers.roster.workers.values()}
             logged = Logged(machines, {name: one.value for name, one in memory.controls.settings.items()})
             start = seal.index
             break

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
-from galewatch.gate.history import files
+from galewatch.gate.history import files, snapshot
 from galewatch.gate.upgrade import old_folder
 from galewatch.log import segment
 from galewatch.log.entries import Entry
@@ -89,7 +89,7 @@ def salvage(folders: list[Remains]) -> Salvage:
         return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, old_gate)
 
     for seal in reversed(latest.attested.seals):
-        if snapshot_of(seal, sources) and seal in (found := starting_at(seal.index)).seals:
+        if has_survived(seal, sources) and seal in (found := starting_at(seal.index)).seals:
             return found
     for index, data in _old_checkpoints(sources):
         found = starting_at(index, data / "gate")
@@ -100,11 +100,19 @@ def salvage(folders: list[Remains]) -> Salvage:
     return found
 
 
-def snapshot_of(seal: Seal, sources: list[Remains]) -> bytes | None:
+def content_of(sources: list[Remains], name: str) -> bytes | None:
+    """Of a seal's file, from any folder that has a sound copy."""
     for remains in sources:
         with contextlib.suppress(OSError, Malformed):
-            return files.unpack(seal.snapshot, (remains.data / files.FOLDER / seal.snapshot).read_bytes())
+            return files.unpack(name, (remains.data / files.FOLDER / name).read_bytes())
     return None
+
+
+def has_survived(seal: Seal, sources: list[Remains]) -> bool:
+    """Its parts may be in different folders."""
+    if not (manifest := content_of(sources, seal.snapshot)):
+        return False
+    return all(content_of(sources, name) for name in snapshot.parts_named_by(manifest))
 
 
 def _old_checkpoints(sources: list[Remains]) -> list[tuple[int, Path]]:

@@ -19,13 +19,13 @@ def plant_in_gate(name):
     from galewatch.errors import Unavailable
     from galewatch.gate.arbiter.slots import Slots
     from galewatch.gate.gate import Gate
-    from galewatch.gate.history import rows
-    from galewatch.gate.server import fold, handover, suspects
+    from galewatch.gate.history import cadence, rows, snapshot
+    from galewatch.gate.server import handover, suspects
     from galewatch.log.client import LogClient
     from galewatch.log.storage.disk import Folder
 
-    fold.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
-    fold.PERIODS_APART_MAX = 1
+    cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
+    cadence.PERIODS_APART_MAX, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
     upgraded = (HERE / f"upgraded-{name}").exists()
     if upgraded:
         from galewatch.lab.simulation import later_release

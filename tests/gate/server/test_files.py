@@ -1,5 +1,6 @@
 """The history's files, with no cluster."""
 
+from galewatch.capture import sections_in
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import rows, snapshot
 from galewatch.gate.history.files import FOLDER, Files
@@ -42,16 +43,16 @@ def test_a_snapshot_holds_the_rows_that_it_was_given_and_is_the_same_on_every_me
     def write(member):
         history = rows.History()
         history.decisions.recent, history.actions.recent = decisions(*range(1, 9)), decisions(5, 2)
-        return snapshot.write(Files(tmp_path / member), 0, history, Gate().capture())
+        return snapshot.write(Files(tmp_path / member), 0, 0, history, Gate().capture().sections)
 
     monkeypatch.setattr(rows, "CHUNK_ROWS", 3)
     name = write("a")
     assert name == write("b")
     files = Files(tmp_path / "a")
-    history, checkpoint = snapshot.parse(files.content(name))
+    history = (sealed := snapshot.Sealed(name, files.content)).history()
     assert (history.total, history.actions.recent) == (8, decisions(5, 2))
     assert files.content(history.chunk_with_decision(4).name).split() == [r.json for r in decisions(4, 5, 6)]
-    assert checkpoint == b"".join(Gate().capture())
+    assert sealed == sections_in(Gate().checkpoint())
 
 
 def test_a_damaged_file_counts_again_once_it_is_put_back_and_not_before(tmp_path):

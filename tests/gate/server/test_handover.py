@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from galewatch.errors import Unavailable
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
@@ -21,17 +20,17 @@ from tests.gate.server.test_marks import Log
 
 @pytest.fixture
 def member(tmp_path):
-    async def content(name):
-        if found := files.content(name):
-            return found
-        raise Unavailable("n1 may have it")
+    async def sealed(name):
+        return snapshot.Sealed(name, files.content)
 
     async def fetch_all(_):
         return True
 
     def seal_of(cluster, parts=None):
         (gate := Gate()).memory.cluster = cluster
-        return Seal(0, 0, 0, "", snapshot.write(files, 0, History(), parts or gate.capture()), RULES, True)
+        return Seal(
+            0, 0, 0, "", snapshot.write(files, 0, 0, History(), parts or gate.capture().sections), RULES, True
+        )
 
     def choice(offered, confirmed=0):
         attested = Attested(confirmed=confirmed, waiting={"n1": Waiting("n1", 0, RULES, offer=offered)})
@@ -42,7 +41,7 @@ def member(tmp_path):
         return asyncio.run(hand_over._statement(Attested(confirmed=9, waiting=waiting)))
 
     files, site = Files(tmp_path), SimpleNamespace(machine=SimpleNamespace(name="n2"), data=tmp_path)
-    repair = SimpleNamespace(content=content, fetch_all=fetch_all)
+    repair = SimpleNamespace(sealed=sealed, holds=files.__contains__, fetch_all=fetch_all)
     hand_over = HandOver(site, None, files, repair, lambda _: None)
     hand_over._own = seal_of("own")
     return SimpleNamespace(own=hand_over._own, seal_of=seal_of, choice=choice, statement=statement)
@@ -59,7 +58,7 @@ def test_a_member_offers_its_own_if_the_first_to_offer_has_died(member):
 
 
 def test_a_member_never_offers_what_it_cannot_load_or_what_is_not_the_seals(member):
-    assert member.choice(member.seal_of("", [b"\xc1"])) == member.own
+    assert member.choice(member.seal_of("", [("format", [b"\xc1"])])) == member.own
     assert member.choice(replace(member.seal_of("first"), index=7)) == member.own
 
 

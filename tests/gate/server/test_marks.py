@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from galewatch.gate.history.cadence import Cadence
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output, Step
 from galewatch.gate.server import confirmer
@@ -277,13 +278,13 @@ def test_steps_that_nobody_awaits_hold_nothing_back_and_are_marked_once_they_are
     assert one.mark().through == confirmer.UNMARKED_STEPS_MAX
 
 
-def test_passes_are_cut_where_a_seal_is_due_and_round_entries_that_need_care():
+def test_passes_are_cut_where_a_seal_may_be_due_and_round_entries_that_need_care():
     fold = Fold("a", Attested(index=9, set_aside=[3]), ToyGate(), History(), 0, range(8, 9))
-    cut = fold.read([entry(index, steady=6.0 * index) for index in range(1, 10)])
-    assert [(list(one.indexes), one.period) for one in cut] == [
+    cut = fold.read([entry(index, steady=2.0 * index) for index in range(1, 10)])
+    assert [(list(one.indexes), one.period and one.period.number) for one in cut] == [
         ([1, 2], None),
         ([3], None),
-        ([4, 5], 3),
+        ([4, 5], 1),
         ([6, 7], None),
         ([8], None),
         ([9], None),
@@ -301,9 +302,11 @@ def test_a_backlog_is_folded_in_short_passes():
 
 
 def test_a_busy_log_is_sealed_more_often_and_at_the_same_entries_whichever_seal_a_gate_starts_from():
-    def due(entries, period):
+    def due(entries, period, fleet_series=0):
+        cadence = Cadence(period)
         fold = Fold("a", Attested(index=99), ToyGate(), History(), period, range(0))
-        return [(one.indexes[-1], one.period) for one in fold.read(entries) if one.period]
+        due = (one for one in fold.read(entries) if one.period and cadence.is_due(one.period, fleet_series))
+        return [(one.indexes[-1], one.period.number) for one in due]
 
     storm = range(17, 23)
     entries = [entry(n, Kind.RECORD, bytes(4_000_000 if n in storm else 10), 5.0 * n) for n in range(1, 37)]
@@ -311,6 +314,7 @@ def test_a_busy_log_is_sealed_more_often_and_at_the_same_entries_whichever_seal_
     assert [period for _, period in from_the_start] == [3, 6, 9, 10, 11, 14, 17]
     for at, (index, period) in enumerate(from_the_start, 1):
         assert due(entries[index:], period) == from_the_start[at:]
+    assert [period for _, period in due(entries, 0, fleet_series=3_000_000)] == [3, 6, 9, 12, 15, 18]
 
 
 # Seals

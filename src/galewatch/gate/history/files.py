@@ -1,4 +1,4 @@
-"""A member's folder of immutable files: snapshots of the gate, and chunks of the decision history.
+"""A member's folder of immutable files: the manifests and parts of seals, and chunks of the decision history.
 
 A file is named `KIND-NUMBER-HASH.zst`, where HASH is the SHA-256 of its content before compression. Every
 read checks that hash, so damage can make a file absent but never wrong, and any copy is as good as ours.
@@ -13,7 +13,7 @@ import logging
 import os
 import re
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -30,6 +30,7 @@ _Version = tuple[int, int, int]
 
 FOLDER = "seals"
 _NAME = re.compile(r"[a-z]+-(?P<number>\d+)-(?P<hash>[0-9a-f]{64})\.zst", re.ASCII)
+_DRAFT = re.compile(rf"[a-z]+-\d+-\d+{re.escape(PARTIAL)}", re.ASCII)
 _PIECE_BYTES = 256 << 10
 """Files pass through memory in such pieces. Each is synced, so that the log's syncs never wait for many."""
 
@@ -68,7 +69,7 @@ def _version_of(file: BinaryIO) -> _Version:
     return status.st_ino, status.st_size, status.st_ctime_ns
 
 
-def _in_pieces(parts: Parts) -> Iterator[memoryview]:
+def in_pieces(parts: Parts) -> Iterator[memoryview]:
     for part in parts:
         view = memoryview(part).cast("B")
         yield from (view[at : at + _PIECE_BYTES] for at in range(0, len(view), _PIECE_BYTES))
@@ -87,9 +88,25 @@ class Files:
         return name in self._names and name not in self._damaged
 
     def make_folder(self) -> None:
-        """So that a backup finds it before the first seal. On a full disk, the first write makes it."""
+        """So that a backup finds it before the first seal. On a full disk, the first write makes it.
+
+        It removes the drafts of writers that were killed, so none may be running.
+        """
         with contextlib.suppress(OSError):
             Folder(self._path).close()
+            for draft in self._path.glob(f"*{PARTIAL}"):
+                draft.unlink()
+
+    def drafts(self) -> list[str]:
+        """Each has the kind and the number of the file that it is to be."""
+        return sorted(path.name for path in self._path.glob(f"*{PARTIAL}") if _DRAFT.fullmatch(path.name))
+
+    def adopt(self, name: str) -> bool:
+        """Whether a file is there that another process may have written."""
+        with self._writing:
+            if is_there := (self._path / name).exists():
+                self._names.add(name)
+        return is_there
 
     def names(self) -> list[str]:
         return sorted(self._names - self._damaged.keys())
@@ -108,8 +125,10 @@ class Files:
                     else:
                         self._damaged.pop(name, None)
 
-    def content(self, name: str) -> bytes | None:
-        """None if the file is absent or damaged."""
+    def content(self, name: str, unkept: Mapping[str, bytes] | None = None) -> bytes | None:
+        """None if the file is absent or damaged. `unkept` has files for which the disk had no room."""
+        if unkept and name in unkept:
+            return unpack(name, unkept[name])
         return self._read(name, lambda file: unpack(name, file.read()))
 
     def packed(self, name: str) -> bytes | None:
@@ -121,6 +140,12 @@ class Files:
 
         return self._read(name, checked)
 
+    def piece(self, name: str, offset: int, size: int) -> bytes | None:
+        """Of the file as it is stored. The whole is checked with the first."""
+        if offset == 0 and not self.scrub(name):
+            return None
+        return self._read(name, lambda file: os.pread(file.fileno(), size, offset))
+
     def scrub(self, name: str) -> int:
         """Returns how many bytes of content it found sound."""
         return self._read(name, lambda file: sum(map(len, _checked(name, file)))) or 0
@@ -130,16 +155,17 @@ class Files:
         digest, stream = hashlib.sha256(), zstandard.ZstdCompressor(level).compressobj()
 
         def packed() -> Iterator[bytes]:
-            for piece in _in_pieces(content):
+            for piece in in_pieces(content):
                 digest.update(piece)
                 yield stream.compress(piece)
             yield stream.flush()
 
-        return self._write(packed(), lambda: f"{kind}-{number:012}-{digest.hexdigest()}.zst")
+        return self._write(f"{kind}-{number:012}", packed(), digest.hexdigest)
 
     def copy_in(self, name: str, packed: bytes) -> None:
         """For bytes that `check` has accepted."""
-        self._write(_in_pieces([packed]), lambda: name)
+        stem, _, digest = name.removesuffix(".zst").rpartition("-")
+        self._write(stem, in_pieces([packed]), lambda: digest)
 
     def remove(self, name: str) -> None:
         with self._writing:
@@ -159,8 +185,8 @@ class Files:
             self._damaged[name] = None
         return None
 
-    def _write(self, packed: Parts, name_when_written: Callable[[], str]) -> str:
-        draft, written, synced = "next" + PARTIAL, 0, 0
+    def _write(self, stem: str, packed: Parts, hash_when_written: Callable[[], str]) -> str:
+        draft, written, synced = f"{stem}-{os.getpid()}{PARTIAL}", 0, 0
         with self._writing, contextlib.closing(Folder(self._path)) as folder:
             try:
                 folder.truncate(draft, 0)
@@ -171,7 +197,7 @@ class Files:
                         folder.sync(draft)
                         synced = written
                 folder.sync(draft)
-                folder.rename(draft, name := name_when_written())
+                folder.rename(draft, name := f"{stem}-{hash_when_written()}.zst")
             except OSError:
                 (self._path / draft).unlink(missing_ok=True)
                 raise

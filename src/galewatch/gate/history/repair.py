@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import NoReturn
 
 from galewatch.cluster.config import Machine, Site
@@ -23,6 +24,7 @@ REPAIR_EVERY_S = 1.0
 FETCHES_AT_ONCE = 4
 LOST_RETRY_S = 10.0
 SCRUB_BYTES_PER_S = 1 << 20
+_OF_SEALS = snapshot.KIND, snapshot.PART_KIND
 
 
 class Lost(Unavailable):
@@ -37,6 +39,8 @@ class Repair:
         self.history: History | None = None
         self._lost: set[str] = set()
         self._lender: Machine | None = None
+        self._parts: dict[str, list[str]] = {}
+        """The files that each manifest names, once it has been read."""
 
     @property
     def _chunk_names(self) -> list[str]:
@@ -48,14 +52,28 @@ class Repair:
         """The newest seal may still be being written. Until then, the one before and the log stand for it."""
         if self.history is None:
             return False
-        wanted = [*self._chunk_names, *(seal.snapshot for seal in self.seals[:-1])]
-        return all(name in self._files or name in self._lost for name in wanted)
+        wanted = [*self._chunk_names, *self._files_of(seal.snapshot for seal in self.seals[:-1])]
+        is_read = all(seal.snapshot in self._parts or seal.snapshot in self._lost for seal in self.seals[:-1])
+        return is_read and all(name in self._files or name in self._lost for name in wanted)
+
+    def _files_of(self, manifests: Iterable[str]) -> list[str]:
+        """Each comes after its parts, as far as those are known."""
+        return [name for one in manifests for name in (*self._parts.get(one, ()), one)]
+
+    def holds(self, manifest: str) -> bool:
+        return manifest in self._parts and all(name in self._files for name in self._files_of([manifest]))
+
+    def read_manifests(self, names: Iterable[str]) -> None:
+        """Blocks. It passes over those that are not on this disk."""
+        for name in names:
+            if name not in self._parts and (content := self._files.content(name)):
+                self._parts[name] = snapshot.parts_named_by(content)
 
     @property
     def troubles(self) -> list[Trouble]:
         """A lost snapshot is none: the running gates make a new one."""
         troubles = []
-        if lost := sorted(name for name in self._lost if not name.startswith(snapshot.KIND)):
+        if lost := sorted(name for name in self._lost if not name.startswith(_OF_SEALS)):
             summary = f"No member holds {len(lost)} files of the decision history. The first is {lost[0]}"
             troubles.append(Trouble("history_lost", summary))
         return troubles
@@ -64,18 +82,55 @@ class Repair:
         """From this disk, a peer or the archive. A full disk only means that the copy is not kept."""
         if content := await asyncio.to_thread(self._files.content, name):
             return content
-        packed = await self._fetch(name)
+        await self._keep(name, packed := await self._fetch(name))
+        return await asyncio.to_thread(unpack, name, packed)
+
+    async def _keep(self, name: str, packed: bytes) -> bool:
         try:
             await asyncio.to_thread(self._files.copy_in, name, packed)
         except OSError as error:
             log.warning("%s cannot be kept: %s", name, error)
-        return await asyncio.to_thread(unpack, name, packed)
+            return False
+        return True
+
+    async def gather(self, manifest: str) -> dict[str, bytes]:
+        """Makes sure that a seal's files are sound and on this disk, or raises `Unavailable`.
+
+        Returns those for which the disk has no room, as they are stored.
+        """
+        unkept: dict[str, bytes] = {}
+
+        async def gather_some(names: Iterable[str]) -> None:
+            for name in names:
+                if not await asyncio.to_thread(self._files.scrub, name):
+                    packed = await self._fetch(name)
+                    if not await self._keep(name, packed):
+                        unkept[name] = packed
+
+        await gather_some([manifest])
+        if not (content := await asyncio.to_thread(self._files.content, manifest, unkept)):
+            raise Unavailable(f"{manifest} has just been dropped")
+        parts = self._parts[manifest] = snapshot.parts_named_by(content)
+        waiting = iter(parts)
+        gatherers = (gather_some(waiting) for _ in range(FETCHES_AT_ONCE))
+        for error in filter(None, await asyncio.gather(*gatherers, return_exceptions=True)):
+            raise error
+        return unkept
+
+    async def sealed(self, manifest: str) -> snapshot.Sealed:
+        content_of = partial(self._files.content, unkept=await self.gather(manifest))
+        return await asyncio.to_thread(snapshot.Sealed, manifest, content_of)
 
     def drop_snapshots(self, before: int, kept: Sequence[Seal] = ()) -> None:
         """Blocks. Later ones stay, since the log may know of seals that the caller does not."""
-        names = {seal.snapshot for seal in (*kept, *self.seals)}
-        for name in self._files.names():
-            if name.startswith(snapshot.KIND) and number_in(name) < before and name not in names:
+        manifests = {seal.snapshot for seal in (*kept, *self.seals)}
+        # Any part with the number of a manifest that has not been read may belong to it.
+        unread = {number_in(name) for name in manifests if name not in self._parts}
+        wanted = set(self._files_of(manifests))
+        for name in (*reversed(self._files.names()), *self._files.drafts()):
+            is_old = name.startswith(_OF_SEALS) and number_in(name) < before and name not in wanted
+            if is_old and not (name.startswith(snapshot.PART_KIND) and number_in(name) in unread):
+                self._parts.pop(name, None)
                 self._files.remove(name)
 
     # Fetching
@@ -86,7 +141,7 @@ class Repair:
             seals = self.seals  # After the pause, our own gate has most likely written the newest.
             await asyncio.sleep(REPAIR_EVERY_S)
             await asyncio.to_thread(self._files.look_again)
-            wanted = [seal.snapshot for seal in reversed(seals) if seal in self.seals]
+            wanted = self._files_of(seal.snapshot for seal in reversed(seals) if seal in self.seals)
             wanted += self._chunk_names
             missing = [name for name in wanted if name not in self._files]
             self._lost.intersection_update(missing)
@@ -95,6 +150,9 @@ class Repair:
             else:
                 retry_at = loop.time() + LOST_RETRY_S
             await self.fetch_all(missing)
+            if unread := [seal.snapshot for seal in reversed(self.seals) if seal.snapshot not in self._parts]:
+                await asyncio.to_thread(self.read_manifests, unread)
+                await self.fetch_all([name for one in unread for name in self._parts.get(one, ())])
             if seals := self.seals:
                 await asyncio.to_thread(self.drop_snapshots, seals[-1].index)
 
@@ -108,7 +166,7 @@ class Repair:
                     await asyncio.to_thread(self._files.copy_in, name, await self._fetch(name))
                 except Unavailable as error:
                     # An old snapshot is not worth waiting for a member that is down.
-                    if isinstance(error, Lost) or name.startswith(snapshot.KIND):
+                    if isinstance(error, Lost) or name.startswith(_OF_SEALS):
                         self._lost.add(name)
                 except OSError:
                     return  # The log reports a disk that takes no writes.
@@ -137,7 +195,9 @@ class Repair:
     # Scrubbing and archiving
 
     async def keep_archiving(self) -> NoReturn:
-        await self._archiver.keep_archiving(lambda: self._chunk_names + snapshots_to_archive(self.seals))
+        await self._archiver.keep_archiving(
+            lambda: self._chunk_names + self._files_of(filter(self.holds, snapshots_to_archive(self.seals)))
+        )
 
     async def keep_scrubbing(self) -> NoReturn:
         while True:

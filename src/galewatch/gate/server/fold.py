@@ -1,16 +1,17 @@
 """One gate's way through the log from a seal: passes, entries set aside, and when to seal. It does no IO."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
-from galewatch.capture import Parts
+from galewatch.capture import Captured, Section
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.gate.history.cadence import Cadence, NewPeriod, Periods
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output
 from galewatch.gate.server.confirmer import Confirmer, Restart
@@ -19,12 +20,6 @@ from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.log.ledger.orders import type_of
 from galewatch.policy.world import World
 
-SEAL_EVERY_S = 10.0
-"""A period, in the log's steady time. This and the next two decide where members take snapshots, so all must
-agree on them."""
-PERIODS_APART_MAX = 3
-WORK_TO_SEAL = 7_000_000
-"""A period opens with a seal if replaying since the last would be this much work. See `_work`."""
 PASS_POSITIONS_MAX, PASS_RECORDS_MAX = 50_000, 16
 """Nothing else happens in the process during a pass, and some output waits out two or three for its marks."""
 HEAVY_STATEMENTS = 5000
@@ -44,8 +39,8 @@ class Pass(NamedTuple):
     """Entries that are folded together."""
 
     entries: list[Entry]
-    period: int | None
-    """Given if a seal is due at the last entry."""
+    period: NewPeriod | None
+    """Given if the last entry opens one, so that a seal may be due there."""
 
     @property
     def indexes(self) -> range:
@@ -69,11 +64,12 @@ def heavy_entries(samples: Samples, world: World) -> set[int]:
 
 
 class Candidate(NamedTuple):
-    """The state for a seal. Its `snapshot` is unnamed until the other two have been written."""
+    """The state for a seal. Its `snapshot` is unnamed until the rest has been written."""
 
     seal: Seal
+    fleet_series: int
     history: History
-    checkpoint: Parts
+    sections: Iterable[Section]
 
 
 class Fold:
@@ -84,8 +80,7 @@ class Fold:
         self.gate, self.history, self.suspects = gate, history, suspects
         gate.decides_after, gate.stepwise = attested.taken_over_at, tuple(attested.stepwise)
         self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
-        self.read_index, self._period = gate.clock.index, period
-        self._sealed_period, self._unsealed_work = period, 0
+        self.read_index, self._periods, self._cadence = gate.clock.index, Periods(period), Cadence(period)
         self._set_aside = frozenset(attested.set_aside)
         self._has_patch = False
         self._unreleased: deque[int] = deque()
@@ -111,25 +106,13 @@ class Fold:
     def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
         start = held_records = 0
         for end, entry in enumerate(entries, 1):
-            seals = self._is_seal_due(entry)
+            period = self._periods.opened_by(entry, self.gate.ends_round(entry))
             held_records += entry.holds_record
             full = held_records == PASS_RECORDS_MAX or entry.last - entries[start].first >= PASS_POSITIONS_MAX
             alone = self.is_alone(entry.index) or self.is_alone(entry.index + 1)
-            if seals or full or alone or end == len(entries):
-                yield Pass(entries[start:end], self._period if seals else None)
+            if period or full or alone or end == len(entries):
+                yield Pass(entries[start:end], period)
                 start, held_records = end, 0
-
-    def _is_seal_due(self, entry: Entry) -> bool:
-        """It depends on the log since the last such entry alone, so gates agree wherever they started."""
-        self._unsealed_work += _work(entry)
-        if not self.gate.ends_round(entry):
-            return False
-        period = int(entry.steady // SEAL_EVERY_S)
-        opens_period, self._period = period > self._period, max(self._period, period)
-        is_old = period - self._sealed_period >= PERIODS_APART_MAX
-        if due := opens_period and (is_old or self._unsealed_work >= WORK_TO_SEAL):
-            self._sealed_period, self._unsealed_work = period, 0
-        return due
 
     def is_alone(self, index: int) -> bool:
         return index in self._set_aside or index in self.suspects
@@ -161,12 +144,15 @@ class Fold:
             self.confirmer.hold()
         return output
 
+    def is_seal_due(self, period: NewPeriod) -> bool:
+        """Ask once after each pass that opens one."""
+        return self._cadence.is_due(period, self.gate.world.catalog.size)
+
     def capture(self, period: int) -> Candidate:
         gate = self.gate
         seal = Seal(period, gate.clock.index, gate.clock.position, gate.digest, "", records.RULES)
-        return Candidate(seal, self.history.copy(), gate.capture())
+        return Candidate(seal, gate.world.catalog.size, self.history.copy(), sections_of(gate))
 
 
-def _work(entry: Entry) -> int:
-    """Roughly what it costs to replay, in plain events."""
-    return 1000 + len(entry.payload) if entry.holds_record else entry.count + len(entry.payload) // 8
+def sections_of(gate: Gate) -> Iterable[Section]:
+    return cast(Captured, gate.capture()).sections

@@ -14,11 +14,12 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
 
+from galewatch.capture import whole
 from galewatch.cluster.config import Site
 from galewatch.errors import Malformed, Unavailable
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.history import snapshot
+from galewatch.gate.history import cadence, snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
@@ -110,9 +111,9 @@ class HandOver:
         """Whether this member holds the snapshot and its history, and can start from it."""
         if seal in self._unloadable:
             return False
-        content = await self._repair.content(seal.snapshot)
+        sealed = await self._repair.sealed(seal.snapshot)
         try:
-            history, gate = await asyncio.to_thread(load, content)
+            history, gate = await asyncio.to_thread(load, sealed)
         except Exception as error:
             self._unloadable.add(seal)
             self._complain(f"it cannot load {seal.snapshot}", error)
@@ -121,7 +122,7 @@ class HandOver:
         return (
             is_the_seals
             and await self._repair.fetch_all(history.chunk_names)
-            and seal.snapshot in self._files
+            and self._repair.holds(seal.snapshot)
         )
 
     async def _keep_converting(self, attested: Attested) -> None:
@@ -145,8 +146,9 @@ class HandOver:
 
     def _write(self, reopening: Reopening) -> Seal:
         gate = reopening.finish()
-        name = snapshot.write(self._files, gate.clock.index, reopening.history, gate.capture())
-        period = int(gate.clock.steady // fold.SEAL_EVERY_S)
+        index, size = gate.clock.index, gate.world.catalog.size
+        name = snapshot.write(self._files, index, size, reopening.history, fold.sections_of(gate))
+        period = cadence.period_at(gate.clock.steady)
         return Seal(period, gate.clock.index, gate.clock.position, gate.digest, name, records.RULES, True)
 
     async def _reopen(self, attested: Attested) -> Reopening:
@@ -171,7 +173,8 @@ class HandOver:
     async def _from_marks(self, attested: Attested, seal: Seal | None) -> Reopening:
         history, sealed, marked, start = History(), None, MarkedRows(), seal.index if seal else 0
         if seal:
-            history, sealed = snapshot.parse(await self._repair.content(seal.snapshot))
+            stored = await self._repair.sealed(seal.snapshot)
+            history, sealed = await asyncio.to_thread(lambda: (stored.history(), whole(stored)))
         async for entries in self._entries(start, attested.index):
             marked.read(entries)
         steps = marked.between(seal.digest if seal else "", attested.digest)
@@ -197,7 +200,6 @@ class HandOver:
             after += len(entries)
 
 
-def load(content: bytes) -> tuple[History, Gate]:
+def load(sealed: snapshot.Sealed) -> tuple[History, Gate]:
     """Of a snapshot in today's layout. It blocks."""
-    history, saved = snapshot.parse(content)
-    return history, Gate(saved)
+    return sealed.history(), Gate(whole(sealed))

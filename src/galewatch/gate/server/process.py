@@ -17,11 +17,11 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.gate import Gate
+from galewatch.gate.history import cadence
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
-from galewatch.gate.server import fold
 from galewatch.gate.server.confirmer import Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.gate.server.follower import Follower, attest
@@ -149,7 +149,7 @@ class GateProcess:
 
     async def _snapshot_of(self, seal: Seal) -> tuple[History, Gate] | None:
         try:
-            return await asyncio.to_thread(load, await self._repair.content(seal.snapshot))
+            return await asyncio.to_thread(load, await self._repair.sealed(seal.snapshot))
         except Exception as error:
             if not isinstance(error, Unavailable):
                 self._distrusted.add(seal.snapshot)
@@ -189,7 +189,7 @@ class GateProcess:
                 raise Restart(f"epoch {latest.epoch} has begun")
             if latest.sealed > started.gate.clock.index and latest.seals[-1].snapshot not in self._distrusted:
                 await asyncio.sleep(BEHIND_A_SEAL_S)
-                if latest.sealed > started.gate.clock.index and latest.seals[-1].snapshot in self._files:
+                if latest.sealed > started.gate.clock.index and self._repair.holds(latest.seals[-1].snapshot):
                     raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")
 
     async def _after_failure(self, failed: Failed, epoch: int) -> None:
@@ -255,7 +255,7 @@ class GateProcess:
             troubles.append(Trouble("gate_diverges", summary))
         if self._setback and now - self._setback[0] > TROUBLE_AFTER_S:
             troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
-        sealed_at = seals[-1].number * fold.SEAL_EVERY_S if seals else 0
+        sealed_at = seals[-1].number * cadence.SEAL_EVERY_S if seals else 0
         if self._fold and self._fold.gate.clock.steady - sealed_at > UNSEALED_S_MAX:
             summary = "No three gates have agreed on a snapshot for ten minutes, so a restart will be slow"
             troubles.append(Trouble("no_seal", summary))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot
+from galewatch.gate.history.cadence import NewPeriod
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.server.confirmer import Diverged
@@ -36,10 +37,10 @@ class Sealer:
         self._candidate: Candidate | None = None
         self._written: Seal | None = None
 
-    def offer(self, period: int) -> None:
-        """Captures the gate, unless the log has a later seal. It takes the place of any that still waits."""
-        if self._fold.gate.clock.index >= self._fold.attested.sealed:
-            self._candidate = self._fold.capture(period)
+    def offer(self, period: NewPeriod) -> None:
+        """Captures the gate if a seal is due and the log has no later one. It replaces any that waits."""
+        if self._fold.is_seal_due(period) and self._fold.gate.clock.index >= self._fold.attested.sealed:
+            self._candidate = self._fold.capture(period.number)
 
     def check(self) -> None:
         """Equal decisions do not prove equal state. Equal snapshots do."""
@@ -62,11 +63,16 @@ class Sealer:
                     await self._seal(candidate)
             except OSError as error:
                 log.warning("decisions stay in memory and nothing is sealed for now: %s", error)
+                del candidate  # The fold copies rows for as long as it is kept.
                 await asyncio.sleep(RETRY_S)
 
     async def _seal(self, candidate: Candidate) -> None:
-        fold, (seal, history, checkpoint) = self._fold, candidate
-        name = await asyncio.to_thread(snapshot.write, self._files, seal.index, history, checkpoint)
+        fold, seal = self._fold, candidate.seal
+        try:
+            name = await asyncio.to_thread(self._write, candidate)
+        except OSError:
+            await self._drop_before(seal.index + 1)  # The log needs the room that its first parts took.
+            raise
         seal = self._written = replace(seal, snapshot=name)
         self.check()
         fold.confirmer.ask_for(seal.index)  # Then the marks hold every row, should this snapshot be lost.
@@ -77,5 +83,16 @@ class Sealer:
                     await self._attest(Vote(fold.confirmer.member, fold.confirmer.epoch, seal))
                     break
                 await asyncio.sleep(RETRY_S)
-        kept = [*fold.attested.seals, *fold.attested.votes.values()]
-        await asyncio.to_thread(self._repair.drop_snapshots, seal.index, kept)
+        await self._drop_before(seal.index)
+
+    def _write(self, candidate: Candidate) -> str:
+        seal, fleet_series, history, sections = candidate
+        name = snapshot.write(self._files, seal.index, fleet_series, history, sections)
+        self._repair.read_manifests([name])
+        return name
+
+    async def _drop_before(self, index: int) -> None:
+        attested = self._fold.attested
+        await asyncio.to_thread(
+            self._repair.drop_snapshots, index, [*attested.seals, *attested.votes.values()]
+        )

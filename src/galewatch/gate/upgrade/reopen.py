@@ -80,6 +80,7 @@ class Reopening:
         """`sealed` is None before a log's first seal. `digest` is the one after the last of the `steps`.
         `taken_over_at` is the index at which the earlier release had itself taken the log over."""
         state: dict[str, Any] = msgspec.msgpack.decode(sealed or steps[0].origin)
+        checkpoint.gather_lasting_state(state)
         self.history = history
         for rows in steps:
             rows.apply_to(state)
@@ -90,10 +91,12 @@ class Reopening:
         self._is_up_to_0_7_0 = state["format"] <= _FORMAT_OF_0_7_0
         upgrades.upgrade(state)
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
-        self._saved = saved = checkpoint.decode(msgspec.msgpack.encode(state))
+        self._saved = saved = checkpoint.decode(upgraded := msgspec.msgpack.encode(state))
         saved.memory.digest = digest
         self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
         self._shard = Shard(self._world, self.clock, Roster(), saved.partition, Layout())
+        for part in checkpoint.partitions_in(upgraded):
+            self.seen.restore(part.observed)
 
     @property
     def seen(self) -> Observations:

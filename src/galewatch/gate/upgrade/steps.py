@@ -37,7 +37,9 @@ def upgrade(state: Plain) -> None:
 
 def drop_working_state(state: Plain) -> None:
     """Of format 3 or later, or of one that has been brought that far."""
-    state["partition"] = {name: state["partition"][name] for name in ("observed", "dismissals")}
+    for section, its in state.items():
+        if section.startswith("partition"):
+            state[section] = {name: its[name] for name in ("observed", "dismissals") if name in its}
     state["arbiter"] = {
         name: state["arbiter"].get(name, {}) for name in ("targets", "cases", "bad_deploys", "outages")
     }

@@ -5,15 +5,14 @@ decided on, clients would see two histories.
 """
 
 import contextlib
-import zlib
 from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 
+from galewatch.capture import Parts, Section, Sections, as_array, sections_in, whole
 from galewatch.gate import checkpoint, records
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.checkpoint import Checkpoint
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.upgrade import steps as upgrades
 from galewatch.policy.world import Need
@@ -21,7 +20,6 @@ from galewatch.policy.world import Need
 WORDING = " (says the later release)"
 _FORMAT = checkpoint.FORMAT
 _close, _take_due = DecisionSequence.close, Cases.take_due
-_capture, _decode = Checkpoint.capture, checkpoint.decode
 
 
 def _close_in_other_words(sequence: DecisionSequence, *arguments: Any, **options: Any) -> Any:
@@ -35,30 +33,28 @@ def _take_due_backwards(cases: Cases) -> list[Need]:
     return queued + [need for need in due[::-1] if need not in queued]
 
 
-def _wrapped(content: bytes) -> dict[str, Any]:
-    return {"format": _FORMAT + 1, "body": zlib.compress(content, 1)}
+def _wrapped_section(name: str, content: Parts) -> Section:
+    """Each is an array, with today's section as its one item."""
+    return name, as_array([content])
 
 
-def _capture_wrapped(saved: Checkpoint) -> list[bytes]:
-    plain = b"".join(_capture(msgspec.structs.replace(saved, format=_FORMAT)))
-    return [msgspec.msgpack.encode(_wrapped(plain))]
+def _read_wrapped(saved: Sections, name: str, type_: type[Any]) -> Any:
+    (inner,) = msgspec.msgpack.decode(saved[name], type=tuple[msgspec.Raw])
+    return msgspec.msgpack.decode(inner, type=type_)
 
 
 def unwrapped(content: bytes) -> bytes:
     """A checkpoint of either release, in today's layout."""
-    body = msgspec.msgpack.decode(content, type=dict[str, msgspec.Raw]).get("body")
-    return zlib.decompress(msgspec.msgpack.decode(body)) if body else content
-
-
-def _decode_wrapped(content: bytes) -> Checkpoint:
-    return _decode(zlib.decompress(msgspec.msgpack.decode(content)["body"]))
+    sections = sections_in(content)
+    if msgspec.msgpack.decode(sections["format"]) == _FORMAT:
+        return content
+    inner = {name: its[len(next(iter(as_array([])))) :] for name, its in sections.items()}
+    return whole(inner | {"format": memoryview(msgspec.msgpack.encode(_FORMAT))})
 
 
 def _upgrade(state: upgrades.Plain) -> None:
     upgrades.drop_working_state(state)
-    noted, content = state.pop("noted", {}), msgspec.msgpack.encode(state)
-    state.clear()
-    state.update(_wrapped(content), noted=noted)
+    state.update({name: [its] for name, its in state.items() if name not in ("format", "noted")})
 
 
 _CHANGES: list[tuple[object, str, object]] = [
@@ -66,8 +62,8 @@ _CHANGES: list[tuple[object, str, object]] = [
     (DecisionSequence, "close", _close_in_other_words),
     (Cases, "take_due", _take_due_backwards),
     (checkpoint, "FORMAT", _FORMAT + 1),
-    (checkpoint, "decode", _decode_wrapped),
-    (Checkpoint, "capture", _capture_wrapped),
+    (checkpoint, "read", _read_wrapped),
+    (checkpoint, "section", _wrapped_section),
     (upgrades, "STEPS", upgrades.STEPS | {_FORMAT: _upgrade}),
 ]
 _TODAY = [(owner, name, getattr(owner, name)) for owner, name, _ in _CHANGES]

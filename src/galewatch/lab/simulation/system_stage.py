@@ -20,7 +20,7 @@ import msgspec
 from galewatch.actuators import credentials
 from galewatch.cluster.config import ZONES, Cluster, Machine, ReasonerSettings, Site
 from galewatch.gate import records
-from galewatch.gate.server import fold
+from galewatch.gate.history import cadence, snapshot
 from galewatch.gateway.backend import backend
 from galewatch.gateway.backend.settings import founding
 from galewatch.lab.check import record
@@ -85,9 +85,12 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
         ):
             stack.enter_context(context)
         # A short run would otherwise seldom make a seal, or compare beliefs.
-        stack.enter_context(mock.patch.object(fold, "SEAL_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
-        stack.enter_context(mock.patch.object(fold, "PERIODS_APART_MAX", rng.choice([1, 1, 3])))
+        stack.enter_context(mock.patch.object(cadence, "SEAL_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
+        stack.enter_context(mock.patch.object(cadence, "PERIODS_APART_MAX", rng.choice([1, 1, 3])))
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
+        # Its seals would be one file each.
+        stack.enter_context(mock.patch.object(snapshot, "INLINE_BYTES_MAX", rng.choice([2000, 1 << 17])))
+        stack.enter_context(mock.patch.object(snapshot, "SERIES_PER_PART", 1000))
         # Nor would its few events ever be packed, read ahead, or dealt on another thread.
         stack.enter_context(mock.patch("galewatch.evidence.frames.samples.PACKED_ROWS_MIN", 10))
         stack.enter_context(
