@@ -30,7 +30,7 @@ class Dealing:
         self._cutter, self._resolver = cutter, Resolver(samples)
         self._run, self._variants = self._resolver.samples, self._resolver.variants
         self._readers = np.empty(len(samples.series), np.uint64)
-        self._routed = 0
+        self._taken = self._routed = 0
 
     def route_before(self, end: int) -> None:
         """Settles who gets the rows before a position. Call it before any edit there."""
@@ -82,11 +82,21 @@ class Dealing:
         return [(row, at) for row, at in pairs if at in run.strays and run.strays[at][0] in signals]
 
     def finish(self, compact: bool = False) -> dict[int, PackedSamples]:
-        """By consumer, for those that have rows. `compact` takes longer, and makes fewer bytes."""
         self.route_before(_BEYOND_ALL)
-        run, (rows, counts) = self._run, rows_by_reader(self._readers)
+        return self.take(compact)
+
+    def take(self, compact: bool = False) -> dict[int, PackedSamples]:
+        """The rows that have been routed since the last call, for each consumer that has some.
+
+        `compact` takes longer, and makes fewer bytes.
+        """
+        run, start, self._taken = self._run, self._taken, self._routed
+        if start == self._routed:
+            return {}
+        rows, counts = rows_by_reader(self._readers[start : self._routed])
         if not counts:
             return {}
+        rows = rows + start if start else rows
         optional = (its if its is not None and its.any() else None for its in run.optional_columns)
         pieces = run.with_rows(run.columns, *optional).select(rows).pack(list(counts.values()), compact)
         dealt = {
@@ -95,7 +105,8 @@ class Dealing:
             )
             for consumer, piece in zip(counts, pieces, strict=True)
         }
-        worded = sorted({*run.versions, *run.strays})
+        first, last = run.positions.item(start), run.positions.item(self._routed - 1)
+        worded = sorted(one for one in {*run.versions, *run.strays} if first <= one <= last)
         for position, readers in zip(
             worded, self._readers[run.positions.searchsorted(worded)].tolist(), strict=True
         ):
