@@ -13,8 +13,8 @@ from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
 from galewatch.lab.simulation import later_release
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested
+from galewatch.policy import slots
 from galewatch.policy.parse import default_policy_text
-from galewatch.policy.slots import Slots
 from galewatch.policy.world import World
 from tests.gate.orders.test_named_actuators import naming
 
@@ -62,14 +62,9 @@ def test_rows_that_do_not_match_their_digest_are_never_used(rig):
 def test_a_release_that_numbers_series_otherwise_still_reads_the_frames(rig, monkeypatch):
     rig.patch(hosts=[{"id": "one", "rack": "x"}, {"id": "other", "rack": "y"}])
     rig.fail("one")
-    (mark, digest), marked, find = mark_of(rig.entries), MarkedRows(), Slots._find_blanks
+    (mark, digest), marked, stack = mark_of(rig.entries), MarkedRows(), slots._stack
     marked.read([mark])
-
-    def from_the_other_end(slots):
-        find(slots)
-        slots._blank = {of: blanks[::-1] for of, blanks in slots._blank.items()}
-
-    monkeypatch.setattr(Slots, "_find_blanks", from_the_other_end)
+    monkeypatch.setattr(slots, "_stack", lambda blanks: stack(blanks)[::-1])
     reopening = Reopening(History(), None, marked.between("", digest), digest)
     reopening.refold(rig.entries, Attested())
     cases = reopening.finish().arbiter.state.cases
