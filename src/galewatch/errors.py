@@ -4,6 +4,8 @@ MAY_BE_FORGOTTEN = "it may have been forgotten"
 """In the message of a `gap` that does not show the batch to be new."""
 NOT_FOUND = "not_found"
 """The code of a `Refusal` that HTTP gives as 404."""
+FORBIDDEN = "forbidden"
+"""Likewise for 403."""
 
 
 class InvalidInput(Exception):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import enum
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Any
 from urllib.parse import quote
@@ -12,6 +13,7 @@ import typer
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
 from galewatch.cli.output import fate, say, say_json, say_table
 from galewatch.cli.watch import say_decision
@@ -28,7 +30,7 @@ LISTING_S = 4.0
 Of = enum.StrEnum("Of", ["host", "tenant", "service"])
 Mode = enum.StrEnum("Mode", ["live", "approve", "shadow"])
 Ending = enum.StrEnum("Ending", ["done", "failed"])
-Role = enum.StrEnum("Role", ["send", "read", "operate"])
+Role = enum.StrEnum("Role", ["send", "read", "approve", "operate"])
 
 Reason = Annotated[str, Option("--reason", "-m", help="Goes into the log with your token's name.")]
 Kind = Annotated[str, Argument(help="A kind of action, such as drain_host.")]
@@ -141,7 +143,7 @@ def _other_holds(cluster: Path, token: str | None, target: str) -> str:
 def mode(
     kind: Kind,
     mode: Annotated[Mode, Argument(help="Execute at once, only after approval, or never.")],
-    expires: Annotated[float, Option(metavar="SECONDS", help="How long an action waits for approval.")] = 900,
+    expires: Annotated[float, duration_option("How long an action waits for approval.")] = 900,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
@@ -239,12 +241,13 @@ async def _as_declared(client: Client, kind: str, given: dict[str, str]) -> Para
 @tokens.command("create")
 def create_token(
     name: Annotated[str, Argument(help="The author of whatever is ordered with it.")],
-    role: Annotated[list[Role], Option(help="Once for each. One that may operate may also read.")],
+    role: Annotated[list[Role], Option(help="Once for each. One that may approve or operate may also read.")],
+    expires: Annotated[float | None, duration_option("How long it works. By default, for good.")] = None,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
     """Print a new token. It cannot be shown again."""
-    say(ask(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role})["token"])
+    say(ask(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role, "expires_s": expires})["token"])
 
 
 @tokens.command("list")
@@ -256,9 +259,13 @@ def list_tokens(cluster: ClusterOption = HERE, token: TokenOption = None, json: 
     else:
         say_table(
             "Tokens",
-            ["name", "roles", "made by"],
-            ([t["name"], ", ".join(t["roles"]), t["author"]] for t in found),
+            ["name", "roles", "made by", "expires"],
+            ([t["name"], ", ".join(t["roles"]), t["author"], _when(t["expires"])] for t in found),
         )
+
+
+def _when(expires: float | None) -> str:
+    return "never" if expires is None else f"{datetime.fromtimestamp(expires, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 @tokens.command("revoke")

@@ -22,14 +22,13 @@ from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.generation import successor
 from galewatch.log.ledger.ledger import Members
-from galewatch.log.ledger.tokens import FIRST_TOKEN
+from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN
 from galewatch.log.settings import Settings
 from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
 from galewatch.log.storage.tail import Tail
 from galewatch.recovery.salvage import Salvage
 
 AUTHOR = "recover"
-_ROLES: list[Role] = list(get_args(Role))
 
 
 def rebuild(folder: Path, cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -> Cluster:
@@ -66,20 +65,20 @@ def _orders(cluster: Cluster, found: Salvage, token: str, revoke_tokens: bool) -
     held = operators_grant(token, cluster, found)
     if revoke_tokens or held is None:
         name = held.name if held and held.name != FIRST_TOKEN else f"{FIRST_TOKEN}-{secrets.token_hex(4)}"
-        orders.append(Grant(name, token_digest(token), held.roles if held else _ROLES, author=AUTHOR))
+        orders.append(Grant(name, token_digest(token), held.roles if held else EVERY_RIGHT, author=AUTHOR))
     return orders
 
 
 def operators_grant(token: str, cluster: Cluster, found: Salvage) -> Grant | None:
-    """The grant under which the recovered log shows that this token may operate.
+    """The grant under which the recovered log shows that this token may operate, and has no expiry.
 
     One that the log does not hold may have been granted after its end, or revoked before. Neither is kept.
     """
     if (table := found.tokens) is None:
         return None
-    first = [Grant(FIRST_TOKEN, cluster.first_token_digest, _ROLES)] * (not table.is_first_revoked)
+    first = [Grant(FIRST_TOKEN, cluster.first_token_digest, EVERY_RIGHT)] * (not table.is_first_revoked)
     grants = (one for one in (*first, *table.granted.values()) if one.digest == token_digest(token))
-    return next((one for one in grants if "operate" in one.roles), None)
+    return next((one for one in grants if one.operates_for_good), None)
 
 
 def _write_log(

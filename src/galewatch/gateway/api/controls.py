@@ -53,6 +53,9 @@ _WHETHER_IT_RAN = {"done": ": it ran", "claimed": ": it has started", "cancelled
 
 routes = web.RouteTableDef()
 
+Lifetime = Annotated[float, Meta(gt=0, le=3653 * 86400)]
+"""Seconds, up to ten years."""
+
 
 class Reasoned(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
     reason: Annotated[str, Meta(max_length=1000)] = ""
@@ -100,13 +103,16 @@ class TokenName(Reasoned):
 
 
 class TokenOrder(TokenName):
-    roles: Annotated[list[records.Role], Meta(min_length=1, max_length=3)]
+    roles: Annotated[list[records.Role], Meta(min_length=1, max_length=4)]
+    expires_s: Lifetime | None = None
 
 
 class Token(msgspec.Struct, omit_defaults=True):
     name: str
     roles: list[records.Role]
     author: str
+    expires: float | None
+    """A Unix time."""
     token: str | None = None
     """Shown once, when it is made. The log holds only its SHA-256."""
 
@@ -152,17 +158,17 @@ async def settings_at_head(backend: Backend) -> api.Settings:
     return backend.settings
 
 
-def _signed(request: web.Request, given: Reasoned) -> dict[str, Any]:
+def _signed(request: web.Request, given: Reasoned, role: records.Role = "operate") -> dict[str, Any]:
     """What every order has."""
     return {
-        "author": authorize(request, "operate"),
+        "author": authorize(request, role),
         "reason": given.reason,
         "key": key_of(request, given.key),
     }
 
 
-async def _read(request: web.Request, shape: type[T], empty: T | None = None) -> T:
-    authorize(request, "operate")
+async def _read(request: web.Request, shape: type[T], empty: T | None = None, role: records.Role = "operate") -> T:
+    authorize(request, role)
     return empty if empty is not None and not request.body_exists else await read_json(request, shape)
 
 
@@ -242,9 +248,14 @@ async def post_mode(request: web.Request) -> web.Response:
 @routes.post("/v1/actions/{id}/approve")
 @routes.post("/v1/actions/{id}/cancel")
 async def post_approval(request: web.Request) -> web.Response:
-    given, action = await _read(request, Reasoned, Reasoned()), request.match_info["id"]
+    given, action = await _read(request, Reasoned, Reasoned(), "approve"), request.match_info["id"]
     is_approved = request.path.endswith("/approve")
-    return await _obey_on_action(request, records.Approve(action, is_approved, **_signed(request, given)))
+    order = records.Approve(action, is_approved, **_signed(request, given, "approve"))
+    try:
+        authorize(request, "operate")
+    except web.HTTPForbidden:
+        order = replace(order, only_if_awaited=True)
+    return await _obey_on_action(request, order)
 
 
 @routes.post("/v1/actions/{id}/resolve")
@@ -331,7 +342,7 @@ def _derived(request: web.Request, *parts: str) -> bytes:
 @routes.get("/v1/tokens")
 async def get_tokens(request: web.Request) -> web.Response:
     authorize(request, "operate")
-    return json_response([Token(t.name, t.roles, t.author) for t in request.app[BACKEND].tokens.listed()])
+    return json_response([Token(t.name, t.roles, t.author, t.expires) for t in request.app[BACKEND].tokens.listed()])
 
 
 async def _obey_in_log(request: web.Request, order: records.Grant | records.Revoke) -> None:
@@ -354,15 +365,17 @@ async def post_token(request: web.Request) -> web.Response:
     def made_from(*parts: str) -> tuple[str, records.Grant]:
         """A repeat must show the same token, so it follows from the key, which is then not logged."""
         token = base64.urlsafe_b64encode(_derived(request, key, given.name, *parts)).decode().rstrip("=")
-        return token, records.Grant(given.name, token_digest(token), roles, key=token_digest(key), **signed)
+        return token, records.Grant(given.name, token_digest(token), roles, given.expires_s, key=token_digest(key), **signed)
 
     token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
     if content_hash(grant) not in tokens.table.receipts:
         # Another request, or the same one after a recovery, must not bring a revoked token back.
-        token, grant = made_from(str(tokens.basis.generation), signed["author"], given.reason, *roles)
+        lifetime = [] if given.expires_s is None else [str(given.expires_s)]
+        token, grant = made_from(str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime)
     check_generation(request, grant)
     await _obey_in_log(request, grant)
-    return json_response(Token(given.name, roles, signed["author"], token))
+    expires = tokens.table.granted.get(given.name, grant).expires
+    return json_response(Token(given.name, roles, signed["author"], expires, token))
 
 
 @routes.post("/v1/tokens/revoke")

@@ -63,8 +63,8 @@ class Operation:
     """Each parameter's type and meaning."""
 
 
-def _order(summary: str, takes: Any, gives: Any = dict[str, Any]) -> Operation:
-    return Operation("operate", summary, (Body(takes),), Body(gives))
+def _order(summary: str, takes: Any, gives: Any = dict[str, Any], role: Role = "operate") -> Operation:
+    return Operation(role, summary, (Body(takes),), Body(gives))
 
 
 def _read(
@@ -146,10 +146,10 @@ OPERATIONS = {
     ),
     "POST /v1/actions": _order("Take an action yourself", decisions.OwnAction, Decision),
     "POST /v1/actions/{id}/approve": _order(
-        "Approve a pending action", controls.Reasoned, decisions.ActionState
+        "Approve a pending action", controls.Reasoned, decisions.ActionState, "approve"
     ),
     "POST /v1/actions/{id}/cancel": _order(
-        "Cancel a pending action, or abort a running one", controls.Reasoned, decisions.ActionState
+        "Cancel a pending action, or abort a running one", controls.Reasoned, decisions.ActionState, "approve"
     ),
     "POST /v1/actions/{id}/resolve": _order(
         "Resolve an unknown outcome", controls.Resolution, decisions.ActionState

@@ -10,13 +10,13 @@ from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
-from galewatch.log.ledger.tokens import FIRST_TOKEN, Grant, Role, Tokens
+from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN, Grant, Tokens
 
 
 class TokenCopy:
     def __init__(self, site: Site, log: LogClient) -> None:
         self._site, self._log = site, log
-        self._first = Grant(FIRST_TOKEN, site.cluster.first_token_digest, list(get_args(Role)), author="init")
+        self._first = Grant(FIRST_TOKEN, site.cluster.first_token_digest, EVERY_RIGHT, author="init")
         self._tokens: Tokens | None = None
         self._by_digest: dict[str, Grant] = {}
         self.basis = Basis(generation=-1, tokens_index=0)

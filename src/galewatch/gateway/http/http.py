@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -11,7 +12,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
+from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate.records import Role
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
@@ -85,7 +86,7 @@ def _bearer(request: web.Request) -> str | None:
 
 
 def authorize(request: web.Request, role: Role) -> str:
-    """The name of the request's token, which must have this role. One that may operate may also read."""
+    """The name of the request's token, which must have this role."""
     if (token := _bearer(request)) is None:
         raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
     if _HEAD in request:
@@ -93,7 +94,9 @@ def authorize(request: web.Request, role: Role) -> str:
     grant = request.app[BACKEND].tokens.find(token)
     if grant is None:
         raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
-    if role not in grant.roles and not (role == "read" and "operate" in grant.roles):
+    if grant.expires is not None and time.time() >= grant.expires:
+        raise web.HTTPUnauthorized(text=f"the token {grant.name!r} has expired")
+    if not grant.may(role):
         raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
     if request.path not in _NEED_ONLY_THE_LOG:
         request.app[BACKEND].check_configured()
@@ -121,7 +124,7 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except Refusal as error:
         more = {} if error.prefix is None else {"prefix": error.prefix}
-        return _error(404 if error.code == NOT_FOUND else 409, error.code, str(error), None, **more)
+        return _error({NOT_FOUND: 404, FORBIDDEN: 403}.get(error.code, 409), error.code, str(error), None, **more)
     except InvalidInput as error:
         return _error(400, "invalid", str(error))
     except RecursionError:

@@ -12,7 +12,9 @@ import msgspec
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.orders import FORMAT, Order, content_hash, type_of
 
-Role = Literal["send", "read", "operate"]
+Role = Literal["send", "read", "approve", "operate"]
+EVERY_RIGHT: list[Role] = ["send", "read", "operate"]
+_ALSO: dict[Role, tuple[Role, ...]] = {"operate": ("approve", "read"), "approve": ("read",)}
 
 FIRST_TOKEN = "admin"
 TOKENS_MAX = 10_000
@@ -23,6 +25,16 @@ class Grant(Order, frozen=True):
     name: str
     digest: str
     roles: list[Role]
+    expires_s: float | None = None
+    expires: float | None = None
+    """A log time, which the ledger works out. It is not in the order, so that a repeat is the same order."""
+
+    def may(self, role: Role) -> bool:
+        return role in self.roles or any(role in _ALSO.get(own, ()) for own in self.roles)
+
+    @property
+    def operates_for_good(self) -> bool:
+        return "operate" in self.roles and self.expires_s is None
 
 
 class Revoke(Order, frozen=True):
@@ -40,30 +52,31 @@ class Tokens(msgspec.Struct):
     receipts: dict[int, str] = {}
     """By an order's fingerprint, as in `gate/state/answers.py`: why it was refused, or "". Oldest first."""
 
-    def obey(self, order: Grant | Revoke) -> None:
+    def obey(self, order: Grant | Revoke, time: float) -> None:
         if (fingerprint := content_hash(order)) in self.receipts:
             return
-        refusal = self._grant(order) if isinstance(order, Grant) else self._revoke(order.name)
+        refusal = self._grant(order, time) if isinstance(order, Grant) else self._revoke(order.name)
         if order.key:
             self.receipts[fingerprint] = refusal
             if len(self.receipts) > RECEIPTS_MAX:
                 del self.receipts[next(iter(self.receipts))]
 
-    def _grant(self, grant: Grant) -> str:
+    def _grant(self, grant: Grant, time: float) -> str:
         if grant.name in self.granted or grant.name in (FIRST_TOKEN, "agent"):
             return f"the name {grant.name!r} is taken"
         if len(self.granted) >= TOKENS_MAX:
             return f"there are already {TOKENS_MAX} tokens, which is the limit"
-        self.granted[grant.name] = grant
+        expires = None if grant.expires_s is None else time + grant.expires_s
+        self.granted[grant.name] = msgspec.structs.replace(grant, expires=expires)
         return ""
 
     def _revoke(self, name: str) -> str:
         is_first = name == FIRST_TOKEN
         if not is_first and name not in self.granted:
             return f"no token is named {name!r}"
-        others_operate = any("operate" in one.roles and one.name != name for one in self.granted.values())
+        others_operate = any(one.operates_for_good and one.name != name for one in self.granted.values())
         if not others_operate and (is_first or self.is_first_revoked):
-            return "that is the last token that can operate: create another first"
+            return "that is the last token that can operate and has no expiry: create another first"
         self.is_first_revoked |= is_first
         self.granted.pop(name, None)
         return ""
@@ -113,5 +126,5 @@ def after(tokens: Tokens | None, entry: Entry) -> Tokens | None:
         tokens.granted.clear()
         tokens.is_first_revoked = True
     else:
-        tokens.obey(change)
+        tokens.obey(change, entry.time)
     return tokens
