@@ -115,6 +115,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Trying a policy](policy-replay.md) | Replay both policies through the real gate and replicas | 348 days of a fault trace in 4 to 8 CPU-seconds | Twice the time of one replay, and blind to facts from before the window |
 | [The console](console.md) | Build elements under Trusted Types, and poll | A sender's text can only become a text node | Half a second slower than a stream |
 | [What the console may claim](what-the-console-claims.md) | Lift only the order that was shown, and paint green only what is done | A dialog cannot lift a newer stop | 15 small calls a poll |
+| [Receivers](receivers.md) | The arbiter routes each message, and the log says who has taken it | Teams get only their own pages | Over 20,000 waiting notices, the oldest are dropped |
 | [A runner for commands](a-runner-for-commands.md) | A separate webhook server, which syncs an attempt before it starts the command | Nobody has to write a correct webhook | An attempt whose runner was killed is `unknown` |
 | [An actuator for each kind](an-actuator-for-each-kind.md) | Name actuators in the settings, and let a kind name one | Scripts beside Kubernetes | A kind is in shadow while its actuator is unset |
 

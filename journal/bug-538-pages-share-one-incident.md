@@ -2,9 +2,11 @@
 
 **Found by** a model-run comparison with prometheus/alertmanager 1587, against a real Alertmanager.
 
-**Cause.** Alertmanager's `dedup_key` is a hash of the group, and every page has `alertname="GalewatchPage"`.
+**Cause.** Alertmanager's `dedup_key` is a hash of the group, every page has `alertname="GalewatchPage"`, and Alertmanager was the only way to PagerDuty.
 
-**Not fixed.** Under `group_by: [alertname]`, only another `alertname` for each page would part them. That name is documented, and users' routes and silences match on it,
-so pages would go astray after an upgrade. It waits for a `pagerduty` receiver, whose `dedup_key` is the page's key.
+**Fix.** A `pagerduty` [receiver](receivers.md), whose `dedup_key` is the page's key. For those who keep Alertmanager between, the manual gives a route that groups by `key` and `number`.
+With that grouping, a real Alertmanager sent two pages under two keys.
 
-**Meanwhile** the manual gives a route that groups by `key` and `number`. With that grouping, a real Alertmanager sent two pages under two keys. Without it, under one.
+**What is left.** Under `group_by: [alertname]` pages still share an incident. Only another `alertname` for each would part them, and users' routes and silences match on that name.
+
+**Test.** `tests/executor/test_receivers.py`.

@@ -10,19 +10,22 @@ import pytest
 from aiohttp import web
 from yarl import URL
 
-from galewatch.actuators.pager import Page, Pager
+from galewatch.actuators.receivers.alertmanager import Alertmanager
+from galewatch.actuators.receivers.messages import Page
+from galewatch.actuators.receivers.open import open_sender
+from galewatch.actuators.receivers.webhook import Webhook
 from tests.actuators.test_webhook import respond, serving
-from tests.executor.receiver import running_receiver
+from tests.executor.receiver import running_receiver, why_not_taken
 from tests.monitoring import alertmanager, fetch
 from tests.programs import eventually, free_port
 
 PAGE = Page("failed drain_host h1", "look", time.time(), {"the host": "h1"}, 7)
 
 
-def send(url, page, **update):
+def send(url, page, step="page"):
     async def scenario():
-        pager = Pager(lambda: list(map(URL, url.split())))
-        why_not = await (pager.update(page, **update) if update else pager.page(page))
+        pager = open_sender(None, "pager", url)
+        why_not = await why_not_taken(getattr(pager, step)(page))
         await pager.close()
         return why_not
 
@@ -32,17 +35,17 @@ def send(url, page, **update):
 def to_webhook(answer, page):
     async def scenario():
         async with serving(answer) as (url, received):
-            pager = Pager(lambda: [URL(url)])
-            why_not = await pager.page(page)
-            for resolved in False, True:
-                await pager.update(page, resolved=resolved)
+            pager = Webhook(lambda: [URL(url)])
+            why_not = await why_not_taken(pager.page(page))
+            await pager.repeat(page)
+            await pager.resolve(page)
             await pager.close()
             return why_not, [body for _, body in received]
 
     return asyncio.run(scenario())
 
 
-@pytest.mark.parametrize(("status", "why_not"), [(204, None), (500, "the pager answered 500")])
+@pytest.mark.parametrize(("status", "why_not"), [(204, None), (500, "it answered 500")])
 def test_a_plain_webhook_gets_a_page_once_as_json(status, why_not):
     body = {"key": PAGE.key, "number": 7, "summary": "look", "details": {"the host": "h1"}}
     assert to_webhook(respond(status), PAGE) == (why_not, [body])
@@ -78,13 +81,13 @@ def test_alertmanager_notifies_of_each_failure_and_its_end_and_recovers_from_a_r
         with alertmanager(tmp_path, config) as address:
             url = f"http://{address}/api/v2/alerts"
             assert json.loads(fetch(url)) == []
-            assert send(url, PAGE, resolved=False) is None
+            assert send(url, PAGE, "repeat") is None
             (alert,) = json.loads(fetch(url))
             assert alert["annotations"] == {"summary": "look", "the_host": "h1"}
 
             assert send(url, Page(PAGE.key, "again", time.time(), {}, 8)) is None
             eventually(lambda: notified("8", "firing"), "the second failure under the same key")
-            assert send(url, PAGE, resolved=True) is None
+            assert send(url, PAGE, "resolve") is None
             eventually(lambda: notified("7", "resolved"), "the resolution")
             assert [alert["labels"]["number"] for alert in json.loads(fetch(url))] == ["8"]
 
@@ -98,7 +101,7 @@ def test_every_listed_alertmanager_gets_the_page_and_one_that_is_down_is_named(t
         assert [len(json.loads(fetch(url))) for url in urls[1:]] == [1, 1]
 
         async def failing():
-            pager = Pager(lambda: list(map(URL, urls)))
+            pager = Alertmanager(lambda: list(map(URL, urls)))
             found = await pager.failing_peers()
             await pager.close()
             return found
@@ -125,7 +128,7 @@ def test_each_address_of_an_alertmanagers_name_gets_the_page(monkeypatch):
         await runner.setup()
         for address in addresses:
             await web.TCPSite(runner, address, port).start()
-        pager = Pager(lambda: [URL(f"http://peers.test:{port}/api/v2/alerts")])
+        pager = Alertmanager(lambda: [URL(f"http://peers.test:{port}/api/v2/alerts")])
         assert await pager.page(PAGE) is None
         await pager.close()
         await runner.cleanup()
@@ -137,9 +140,9 @@ def test_each_address_of_an_alertmanagers_name_gets_the_page(monkeypatch):
 @pytest.mark.parametrize("raised_again", [False, True])
 def test_a_peer_that_missed_a_resolve_gets_it_later(raised_again):
     async def scenario():
-        pager = Pager(lambda: [URL(f"{peer.url}/api/v2/alerts") for peer in (sound, cut)])
+        pager = Alertmanager(lambda: [URL(f"{peer.url}/api/v2/alerts") for peer in (sound, cut)])
         cut.answer = lambda _: missed.append(1) or (503, {})
-        assert await pager.update(PAGE, resolved=True) is None
+        assert await pager.resolve(PAGE) is None
         while not missed:
             await asyncio.sleep(0.01)
         await pager.resend_resolves()

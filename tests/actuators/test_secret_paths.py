@@ -9,11 +9,14 @@ from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.base import Attempt
-from galewatch.actuators.pager import Page, Pager
+from galewatch.actuators.receivers import webhook as paging
+from galewatch.actuators.receivers.alertmanager import Alertmanager
+from galewatch.actuators.receivers.messages import Page
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
 from galewatch.gateway.backend import settings
 from galewatch.policy.parse import default_policy_text, parse_policy
+from tests.executor.receiver import why_not_taken
 
 HOOK = "https://hooks.example/services/hunter2"
 
@@ -51,9 +54,17 @@ def test_an_error_page_that_repeats_the_path_is_quoted_without_it():
         app.router.add_post("/{path:.*}", echo)
         async with TestServer(app) as server:
             hook, peer = server.make_url("/hunter2"), server.make_url("/hunter2/api/v2/alerts?k=swordfish")
-            webhook, pager, peers = Webhook(lambda: hook), Pager(lambda: [hook]), Pager(lambda: [peer] * 2)
+            webhook, pager, peers = (
+                Webhook(lambda: hook),
+                paging.Webhook(lambda: [hook]),
+                Alertmanager(lambda: [peer] * 2),
+            )
             reply = await webhook.execute(Attempt("a", 1, 1, "drain_host", "h1", {}))
-            told = [reply.note, await pager.page(Page("k", "s", 0)), *await peers.failing_peers()]
+            told = [
+                reply.note,
+                await why_not_taken(pager.page(Page("k", "s", 0))),
+                *await peers.failing_peers(),
+            ]
             for one in webhook, pager, peers:
                 await one.close()
         return told

@@ -17,9 +17,11 @@ from yarl import URL
 
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.http import ANSWER_BYTES_MAX
-from galewatch.actuators.pager import Page, Pager
+from galewatch.actuators.receivers import webhook as paging
+from galewatch.actuators.receivers.messages import Page
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import InvalidInput
+from tests.executor.receiver import why_not_taken
 
 ATTEMPT = Attempt("a-1", 2, 17, "rollback_deploy", "s-1", {"from": "v2", "to": "v1"})
 
@@ -194,8 +196,11 @@ def test_no_part_of_a_urls_credentials_is_quoted_however_the_answer_escapes_them
             url = (
                 url.replace("//", "//Someone:Open%26Sesame@") + "/PathKey?code=First%2FSecond%3D%3D&pin=4711"
             )
-            actuator, pager = Webhook(lambda: URL(url, encoded=True)), Pager(lambda: [URL(url, encoded=True)])
-            said = (await actuator.settle(ATTEMPT)).note, await pager.page(Page("key", "", 0))
+            actuator, pager = (
+                Webhook(lambda: URL(url, encoded=True)),
+                paging.Webhook(lambda: [URL(url, encoded=True)]),
+            )
+            said = (await actuator.settle(ATTEMPT)).note, await why_not_taken(pager.page(Page("key", "", 0)))
             await actuator.close()
             await pager.close()
             return said

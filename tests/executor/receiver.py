@@ -5,6 +5,16 @@ import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from galewatch.actuators.receivers.sender import NotTaken
+
+
+async def why_not_taken(call):
+    try:
+        await call
+    except NotTaken as refusal:
+        return str(refusal)
+    return None
+
 
 @contextmanager
 def running_receiver():

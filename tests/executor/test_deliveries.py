@@ -3,7 +3,7 @@
 from collections import Counter
 
 from galewatch.actuators.api import Troubles
-from galewatch.actuators.pager import Page
+from galewatch.actuators.receivers.messages import Page
 from galewatch.executor.deliveries import REPEAT_EVERY_S, SENDS_AT_ONCE, Deliveries
 from galewatch.executor.troubles import TroublePages
 from galewatch.trouble import Trouble

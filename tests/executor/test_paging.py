@@ -4,12 +4,15 @@ import asyncio
 import builtins
 import errno
 import itertools
+import json
 import os
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
 
+from galewatch.actuators import credentials
+from galewatch.actuators.receivers import setting
 from galewatch.cluster.config import Machine
 from galewatch.executor import paging, troubles
 from galewatch.trouble import Trouble
@@ -28,6 +31,11 @@ def hurried(monkeypatch):
     monkeypatch.setattr(troubles, "LINGER_S", 0.1)
 
 
+def settings_of(pager, **receivers):
+    named = {f"receiver.{name}": one for name, one in receivers.items()}
+    return SimpleNamespace(pager=pager, receivers=named, console="https://console")
+
+
 def run_executor(folder, pager, present, until, settings=None):
     async def gather():
         return present
@@ -37,9 +45,7 @@ def run_executor(folder, pager, present, until, settings=None):
         site = SimpleNamespace(
             machine=machine, folder=folder, data=folder, cluster=SimpleNamespace(machines=[])
         )
-        pages = paging.Paging(
-            site, None, None, settings or SimpleNamespace(pager=f"{pager.url}/api/v2/alerts")
-        )
+        pages = paging.Paging(site, None, None, settings or settings_of(f"{pager.url}/api/v2/alerts"))
         async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
             jobs = (
                 pages.follow_machine(gather),
@@ -52,7 +58,8 @@ def run_executor(folder, pager, present, until, settings=None):
                 await asyncio.sleep(0.01)
             for task in running:
                 task.cancel()
-        await pages._pager.close()
+        for sender in pages.senders():
+            await sender.close()
 
     asyncio.run(scenario())
 
@@ -115,7 +122,7 @@ def test_a_page_is_resolved_though_its_disk_was_full(tmp_path, monkeypatch):
 
 def test_a_page_is_kept_until_every_peer_has_its_resolve(tmp_path):
     with running_receiver() as first, running_receiver() as second:
-        both = SimpleNamespace(pager=f"{first.url}/api/v2/alerts {second.url}/api/v2/alerts")
+        both = settings_of(f"{first.url}/api/v2/alerts {second.url}/api/v2/alerts")
         run_executor(tmp_path, first, DOWN, lambda: first.taken and second.taken, both)
         refused = []
         second.answer = lambda body: (refused.append(body) or 503, {})
@@ -125,7 +132,7 @@ def test_a_page_is_kept_until_every_peer_has_its_resolve(tmp_path):
 
 
 def test_a_trouble_that_stands_is_sent_to_a_pager_that_is_set_later(tmp_path, caplog):
-    settings = SimpleNamespace(pager="")
+    settings = settings_of("")
 
     def is_sent():
         if "page: " in caplog.text:
@@ -135,3 +142,25 @@ def test_a_trouble_that_stands_is_sent_to_a_pager_that_is_set_later(tmp_path, ca
     with running_receiver() as pager:
         run_executor(tmp_path, pager, [Trouble("actuator", "It is down.")], is_sent, settings)
     assert "It is down." in pager.taken[0]["summary"]
+
+
+def test_a_trouble_goes_to_the_receivers_that_match_it_and_is_resolved_after_a_restart(tmp_path):
+    def logged(**fields):
+        text, taken = setting.check(json.dumps(fields), "file")
+        if taken:
+            credentials.keep(tmp_path, taken)
+        return text
+
+    with running_receiver() as duty, running_receiver() as others:
+        settings = settings_of(
+            "",
+            duty=logged(type="pagerduty", url=duty.url, routing_key="k", where=["page=trouble"]),
+            team=logged(type="webhook", url=others.url, where=["team=db"]),
+            chat=logged(type="slack", url=others.url, gets="notices"),
+        )
+        run_executor(tmp_path, None, DOWN, lambda: duty.taken, settings)
+        run_executor(tmp_path, None, [], lambda: len(duty.taken) > 1, settings)
+    assert [(one["event_action"], one["dedup_key"]) for one in duty.taken] == [
+        (action, "trouble actuator n1") for action in ("trigger", "resolve")
+    ]
+    assert others.taken == []

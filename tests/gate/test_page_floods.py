@@ -9,11 +9,13 @@ import pytest
 from galewatch.gate.state import pages as module
 from galewatch.gate.state.pages import Cause, Pages, PageState
 
+NO_RECEIVERS = SimpleNamespace(matching=lambda *_: set())
+
 
 class Book:
     def __init__(self):
         self.state, self.clock = PageState(), SimpleNamespace(steady=0.0, time=0.0)
-        self.pages = Pages(self.state, self.clock)
+        self.pages = Pages(self.state, self.clock, NO_RECEIVERS)
 
     @property
     def standing(self):
@@ -105,7 +107,7 @@ def test_pages_restored_at_every_step_and_in_any_order_are_the_same(small, seed)
         for name in "listed", "sources", "news":
             rows = list(getattr(state, name).items())
             setattr(state, name, dict(draw.sample(rows, len(rows))))
-        restored.pages = Pages(state, restored.clock)
+        restored.pages = Pages(state, restored.clock, NO_RECEIVERS)
         step, target, some = draw.randrange(5), draw.randrange(6), draw.sample(keys, draw.randrange(3))
         seconds = draw.choice([1, 20, 4000])
         for book in kept, restored:

@@ -4,13 +4,16 @@ import pytest
 import typer
 
 from galewatch.cli.durations import seconds_in
-from tests.cluster import running_cluster, samples
+from tests.cluster import running_cluster, samples, webhook
 from tests.programs import eventually
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("tokens")) as running:
+    with (
+        webhook() as target,
+        running_cluster(tmp_path_factory.mktemp("tokens"), actuator=target.url) as running,
+    ):
         yield running
 
 
@@ -28,7 +31,9 @@ def test_an_approver_may_read_and_rule_on_what_awaits_approval_and_nothing_else(
     cluster.send(samples("hw_errors", 50, host="h0") + samples("hw_errors", 50, host="h20"))
     wanted, unwanted = (cluster.decided("drain_host", host) for host in ("h0", "h20"))
     first, second = (f"/v1/actions/{one['action']['id']}" for one in (wanted, unwanted))
-    assert [status("GET", first), status("POST", f"{first}/approve"), status("POST", f"{second}/cancel")] == [200] * 3
+    assert [status("GET", first), status("POST", f"{first}/approve"), status("POST", f"{second}/cancel")] == [
+        200
+    ] * 3
     assert (cluster.ended(wanted), cluster.ended(unwanted)) == ("done", "cancelled")
     refused = [f"{first}/cancel", f"{first}/resolve", "/v1/stop", "/v1/mode", "/v1/tokens", "/v1/events"]
     assert {status("GET", "/v1/tokens"), *(status("POST", path, {}) for path in refused)} == {403}
@@ -53,7 +58,9 @@ def test_a_token_that_expires_does_not_stand_in_for_the_last_operator(cluster):
 
 @pytest.mark.parametrize("expires_s", [0, -1, 4e8, "1h"])
 def test_a_bad_lifetime_is_refused(cluster, expires_s):
-    assert cluster.ask("POST", "/v1/tokens", {"name": "x", "roles": ["read"], "expires_s": expires_s})[0] == 400
+    assert (
+        cluster.ask("POST", "/v1/tokens", {"name": "x", "roles": ["read"], "expires_s": expires_s})[0] == 400
+    )
 
 
 def test_durations():

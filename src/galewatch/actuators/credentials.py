@@ -1,13 +1,14 @@
 """Keeps a URL's credentials out of the log, which every reader can see and nobody can erase.
 
-The credentials are the user, the password and the query, and a pager's or an actuator's path too: services
-put their keys there. The whole URL goes into the file `DIR/secrets/NAME`, and the setting is what is left:
+The credentials are the user, the password and the query, and a receiver's or an actuator's path too:
+services put their keys there.
+The whole URL goes into the file `DIR/secrets/NAME`, and the setting is what is left:
 `https://host/path#credentials=NAME`. The file is read at each call. It must name the setting's own address,
 so a setting cannot send a password anywhere else.
 
 The log must tell two actuators on one host apart, so their paths are *veiled*: a short hash stands for each.
 
-A pager's setting may list several URLs: the peers of an Alertmanager cluster. They share one file.
+A pager or a receiver may list several URLs: the peers of an Alertmanager cluster. They share one file.
 """
 
 import hashlib
@@ -18,10 +19,10 @@ from yarl import URL
 
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.http import parse_http_url
-from galewatch.actuators.pager import ALERTMANAGER_PATH, is_alertmanager
 from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput
 
+ALERTMANAGER_PATH = "/api/v2/alerts"
 _MARKER = "#credentials="
 _NAME = re.compile(r"\w[\w.-]{0,63}", re.ASCII)
 _VEIL = re.compile(r"/(~[0-9a-f]{8})?")
@@ -33,13 +34,18 @@ _PASSWORD_WITH_SLASH = re.compile(r"://[^/@\s]*:\d*/[^@\s?]*@")
 
 def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
     """The setting for a URL and, if it has credentials, what to keep under `name`."""
-    urls = _parse(text, role) if role == "pager" else [parse_http_url(text, role)]
+    is_receiver = role in ("pager", "receiver")
+    urls = _parse(text, role) if is_receiver else [parse_http_url(text, role)]
     if _PASSWORD_WITH_SLASH.search(text):
         raise InvalidInput(
             f"the {role} URL is ambiguous. Write a password's '/' as %2F, or a path's '@' as %40"
         )
     has_fragment = any(url.raw_fragment for url in urls)
-    to_log = _address if has_fragment else {"pager": URL.origin, "actuator": _veiled}.get(role, _address)
+    to_log = (
+        _address
+        if has_fragment
+        else {"pager": URL.origin, "receiver": URL.origin, "actuator": _veiled}.get(role, _address)
+    )
     addresses = [to_log(url) for url in urls]
     has_credentials = any(
         url.raw_user or url.raw_password or url.raw_query_string or url.path != address.path
@@ -51,7 +57,15 @@ def split(text: str, role: str, name: str) -> tuple[str, Credentials | None]:
         raise InvalidInput(f"only Alertmanagers can be listed, and each URL must end in {ALERTMANAGER_PATH}")
     if not has_credentials:
         return text, None
-    return f"{' '.join(map(str, addresses))}{_MARKER}{name}", Credentials(name, text)
+    return naming(" ".join(map(str, addresses)), name), Credentials(name, text)
+
+
+def is_alertmanager(url: URL) -> bool:
+    return url.path.rstrip("/").endswith(ALERTMANAGER_PATH)
+
+
+def naming(address: str, name: str) -> str:
+    return f"{address}{_MARKER}{name}"
 
 
 def name_in(setting: str) -> str | None:

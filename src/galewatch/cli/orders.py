@@ -247,7 +247,11 @@ def create_token(
     token: TokenOption = None,
 ) -> None:
     """Print a new token. It cannot be shown again."""
-    say(ask(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role, "expires_s": expires})["token"])
+    say(
+        ask(cluster, token, "POST", "/v1/tokens", {"name": name, "roles": role, "expires_s": expires})[
+            "token"
+        ]
+    )
 
 
 @tokens.command("list")

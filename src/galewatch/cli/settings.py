@@ -1,4 +1,4 @@
-"""`settings`: the actuator, pager, reasoner, archive and inventory source of a running cluster."""
+"""`settings`: the actuators, pager, receivers, reasoner, archive and inventory source of a cluster."""
 
 import re
 import sys
@@ -16,9 +16,10 @@ from galewatch.cli.output import say, say_json, say_table
 from galewatch.errors import InvalidInput
 from galewatch.executor.settings import credential_files
 from galewatch.gate.records import SETTING_NAME, SETTINGS, role_of
-from galewatch.replica.models import setting as reasoner
+from galewatch.gateway.backend import settings
+from galewatch.policy.schema import Policy
 
-_NAMES = f"{', '.join(SETTINGS)}, or actuator.NAME"
+_NAMES = f"{', '.join(SETTINGS)}, actuator.NAME or receiver.NAME"
 
 
 def _known(name: str) -> str:
@@ -30,7 +31,7 @@ def _known(name: str) -> str:
 Name = Annotated[str, Argument(help=f"One of {_NAMES}.", callback=_known)]
 Value = Annotated[
     str,
-    Argument(help="A URL, a path, or the reasoner's JSON. With -, it is read from standard input."),
+    Argument(help="A URL, a path, or JSON. With -, it is read from standard input."),
 ]
 
 app = typer.Typer(help="Show and change the settings of a running cluster.", no_args_is_help=True)
@@ -82,12 +83,7 @@ def set_(
 def _keep_credentials(folder: Path, name: str, value: str, logged: str) -> None:
     """In DIR too, from which the bundles of a recovered cluster are made."""
     for file in credential_files({name: logged}):
-        _, taken = (
-            reasoner.check(value, file)
-            if name == "reasoner"
-            else credentials.split(value, role_of(name), file)
-        )
-        if taken:
+        if taken := settings.check(name, value, Policy(1, {}, {}, {}), file.removeprefix(f"{name}-"))[1]:
             credentials.keep(folder, taken)
 
 

@@ -11,7 +11,7 @@ import msgspec
 from yarl import URL
 
 from galewatch.cluster import certificates
-from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Site
+from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Port, Site
 from galewatch.errors import InvalidInput
 
 _ADDRESS = re.compile(
@@ -63,17 +63,18 @@ def write_cluster(folder: Path, cluster: Cluster, token: str | None = None) -> N
     folder.mkdir(parents=True, exist_ok=True)
     if (folder / "ca.key").exists() or not (folder / "ca.pem").exists():
         prepare_certificates(folder, cluster)
-    scheme = "https" if cluster.tls else "http"
     client = {
-        "urls": {
-            m.name: f"{scheme}://{URL.build(host=m.host).host_subcomponent}:{m.port}"
-            for m in cluster.machines
-        },
+        "urls": {m.name: gateway_url(cluster, m) for m in cluster.machines},
         "token": token or client_token(folder, cluster),
         "ca": "ca.pem" if cluster.tls else None,
     }
     write_json(folder / "client.json", client)
     write_json(folder / "cluster.json", cluster)
+
+
+def gateway_url(cluster: Cluster, machine: Machine) -> str:
+    host = URL.build(host=machine.host).host_subcomponent
+    return f"{'https' if cluster.tls else 'http'}://{host}:{machine.port + Port.HTTP}"
 
 
 def client_token(folder: Path, cluster: Cluster) -> str:

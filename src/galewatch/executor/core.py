@@ -22,7 +22,7 @@ import msgspec
 import xxhash
 
 from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
-from galewatch.actuators.pager import shorten
+from galewatch.actuators.receivers.messages import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.records import Claim, Learnt, Result

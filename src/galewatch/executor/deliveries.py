@@ -8,7 +8,7 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-from galewatch.actuators.pager import Page
+from galewatch.actuators.receivers.messages import Page
 
 REPEAT_EVERY_S = 60.0
 RETRY_MAX_S = 15.0
@@ -36,9 +36,12 @@ class Delivery:
 
 
 class Deliveries:
-    def __init__(self, phase: float) -> None:
-        """`phase` is from 0 to 1, and differs between machines, so that their repeats are spread out."""
-        self._first_repeat_s = REPEAT_EVERY_S * phase
+    def __init__(self, phase: float, needs_listing: bool = False) -> None:
+        """`phase` is from 0 to 1, and differs between machines, so that their repeats are spread out.
+
+        With `needs_listing`, every try waits for a new listing: for messages that do harm if they are stale.
+        """
+        self._first_repeat_s, self._needs_listing = REPEAT_EVERY_S * phase, needs_listing
         self._all: dict[tuple[str, int], Delivery] = {}
         self._listed: set[tuple[str, int]] = set()
         self._listed_at = self._queued_at = -math.inf
@@ -52,6 +55,8 @@ class Deliveries:
         """Lists a page, or says what has become of it. `wait_s` leaves it to another machine at first."""
         name = page.key, page.number
         self._listed.add(name)
+        if name in self._all and self._all[name].page.time != page.time:  # A trouble has come back.
+            del self._all[name]
         delivery = self._all.setdefault(name, Delivery(page, now, now + wait_s))
         if not (delivery.taken or delivery.failures):  # Its turn comes sooner once the zones have been heard.
             delivery.due = min(delivery.due, delivery.first_shown + wait_s)
@@ -99,7 +104,7 @@ class Deliveries:
 
     def _is_due(self, delivery: Delivery, now: float) -> bool:
         """An old listing does not show what the other machines have delivered, or what has been resolved."""
-        if delivery.step == "repeat":
+        if delivery.step == "repeat" or self._needs_listing:
             return delivery.due <= self._listed_at
         if delivery.step == "page" and not delivery.failures:
             return delivery.due <= max(self._listed_at, now - UNLISTED_PATIENCE_S)

@@ -5,9 +5,12 @@ import contextlib
 from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
+import msgspec
+
 from galewatch.actuators import api, credentials
+from galewatch.actuators.receivers import setting as receiver
 from galewatch.cluster.config import Port, Site
-from galewatch.cluster.folder import write_file
+from galewatch.cluster.folder import gateway_url, write_file
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.work import Work
@@ -21,8 +24,11 @@ TEND_EVERY_S = 1.0
 
 def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
     """The name of each file in `secrets/` that these settings need, and the setting that needs it."""
-    of_urls = (one for one in settings if role_of(one) in ("actuator", "pager", "inventory"))
-    urls = {credentials.name_in(settings[one] or ""): one for one in of_urls}
+    urls = {
+        credentials.name_in(receiver.parse(value).url if role_of(one) == "receiver" else value): one
+        for one, value in settings.items()
+        if value and role_of(one) in ("actuator", "pager", "receiver", "inventory")
+    }
     files = {name: setting for name, setting in urls.items() if name}
     return files | dict.fromkeys(secret_names(settings.get("reasoner")), "reasoner")
 
@@ -40,6 +46,22 @@ class Settings:
             self.pager = self._saved_pager = self._pager_file.read_text(errors="replace")
         except OSError:
             self.pager = self._saved_pager = site.cluster.pager or ""
+        self._receivers_file = site.data / "receivers"
+        self._for_receivers: dict[SettingName, str] = {}
+        with contextlib.suppress(OSError, msgspec.DecodeError, InvalidInput):
+            saved = msgspec.json.decode(self._receivers_file.read_bytes(), type=dict[str, str])
+            credential_files(saved)  # It raises if the file is damaged.
+            self._for_receivers = saved
+        self._saved_for_receivers = self._for_receivers
+
+    @property
+    def receivers(self) -> dict[SettingName, str]:
+        return {name: value for name, value in self._for_receivers.items() if role_of(name) == "receiver"}
+
+    @property
+    def console(self) -> str:
+        cluster = self._site.cluster
+        return self._for_receivers.get("console") or gateway_url(cluster, cluster.machines[0])
 
     @property
     def discovers(self) -> bool:
@@ -51,17 +73,25 @@ class Settings:
             self._values, self._position = work.settings, work.position
             self.actuators, self.actuator_for = work.actuators, work.actuator_for
             self.pager = work.settings.get("pager", "")
+            self._for_receivers = {
+                name: value
+                for name, value in work.settings.items()
+                if role_of(name) in ("receiver", "console")
+            }
 
     async def keep_applied(self) -> NoReturn:
         executors, supervisor = Fanout(self._site, Port.EXECUTOR), MachineClient(self._site)
         told: bool | None = None
         while True:
-            for name in credential_files({**self._values, "pager": self.pager}):
+            for name in credential_files({**self._values, **self.receivers, "pager": self.pager}):
                 await self._fetch(name, executors)
             with contextlib.suppress(OSError):  # The disk may be full. It is tried again.
                 if (pager := self.pager) != self._saved_pager:
                     await asyncio.to_thread(write_file, self._pager_file, pager.encode())
                     self._saved_pager = pager
+                if (latest := self._for_receivers) != self._saved_for_receivers:
+                    await asyncio.to_thread(write_file, self._receivers_file, msgspec.json.encode(latest))
+                    self._saved_for_receivers = latest
             with contextlib.suppress(Unavailable):
                 if self._position is not None and self._site.machine.holds_log:
                     await self._log.set_archive(self._values.get("archive"), self._position)

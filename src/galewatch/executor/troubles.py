@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from galewatch.actuators.api import Troubles
-from galewatch.actuators.pager import Page
+from galewatch.actuators.receivers.messages import Page
 from galewatch.trouble import Trouble
 
 GRACE_S = 10.0
@@ -45,7 +45,8 @@ class TroublePages:
 
     def delivered(self, page: Page) -> None:
         for watched in self._watched.values():
-            watched.delivered |= watched.page is page
+            own = watched.page
+            watched.delivered |= own is not None and (own.key, own.time) == (page.key, page.time)
 
     def step(
         self, present: list[Trouble], peers: Mapping[str, Troubles], now: float, time: float

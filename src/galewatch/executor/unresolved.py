@@ -1,6 +1,6 @@
 """The trouble pages of this machine that may be firing, kept on disk for the next executor.
 
-A page is noted before it is sent, and stays until every peer of the pager has taken its resolve. The file has
+A page is noted before it is sent, and stays until every receiver and peer has taken its resolve. The file has
 its room from the start and is written in place, since one of the troubles is a full disk.
 """
 
@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from galewatch.actuators.pager import Page, Pager
+from galewatch.actuators.receivers.messages import Page
 from galewatch.bell import Bell
 
 FILE_BYTES = 16 << 10
@@ -24,24 +24,16 @@ class Unresolved:
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self._pages = msgspec.json.decode(path.read_bytes(), type=dict[str, Page])
         self._saved: dict[str, Page] | None = None
-        self._resolving: set[str] = set()
 
     def add(self, pages: list[Page]) -> None:
-        for page in pages:
-            self._pages[page.key] = page
-            self._resolving.discard(page.key)
+        self._pages.update((page.key, page) for page in pages)
 
-    def resolve_all_but(self, standing: list[Page], pager: Pager) -> bool:
-        """Forgets those whose resolves have been taken. Returns whether the pager has any new to send."""
-        before = set(self._resolving)
-        for key in sorted(self._pages.keys() - {page.key for page in standing}):
-            if key not in before:
-                if pager.owe_resolve(self._pages[key]):
-                    self._resolving.add(key)
-            elif not pager.owes_resolve(self._pages[key]):
-                del self._pages[key]
-                self._resolving.remove(key)
-        return bool(self._resolving - before)
+    def all_but(self, standing: list[Page]) -> list[Page]:
+        return [self._pages[key] for key in self._pages.keys() - {page.key for page in standing}]
+
+    def forget(self, keys: set[str]) -> None:
+        for key in keys:
+            del self._pages[key]
 
     async def save(self) -> None:
         if (wanted := dict(self._pages)) != self._saved:

@@ -5,6 +5,7 @@
 from typing import Annotated, Literal
 
 import msgspec
+import xxhash
 from msgspec.structs import replace
 
 from galewatch.cluster.config import Machine
@@ -30,14 +31,18 @@ RULES = 8
 Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
-SETTINGS = "actuator", "pager", "reasoner", "archive", "inventory"
-SETTING_NAME = rf"^({'|'.join(SETTINGS)}|actuator\.{ACTUATOR_NAME})(?!\n)$"
+SETTINGS = "actuator", "pager", "reasoner", "archive", "inventory", "console"
+SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver)\.{ACTUATOR_NAME})(?!\n)$"
 SettingName = Annotated[str, msgspec.Meta(pattern=SETTING_NAME)]
 
 
 def role_of(setting: SettingName) -> str:
-    """One of `SETTINGS`: a named actuator's is `actuator`."""
+    """One of `SETTINGS`, or `receiver`. A named actuator's is `actuator`."""
     return setting.partition(".")[0]
+
+
+def setting_digest(value: str | None) -> int:
+    return xxhash.xxh32_intdigest((value or "").encode())
 
 
 # From replicas
@@ -181,8 +186,21 @@ class Steps(Tagged, frozen=True):
     steps: list[Claim | Result]
 
 
+class Taken(msgspec.Struct, frozen=True):
+    """The numbers of what one receiver has taken."""
+
+    receiver: str
+    setting: int
+    """The digest of its setting. What went to an earlier one is still owed."""
+    pages: list[int]
+    resolves: list[int]
+    notices: list[int]
+
+
 class Paged(Tagged, frozen=True):
     numbers: list[int] = []
+    """Of the pages that the pager has taken."""
+    by_receivers: list[Taken] = []
 
 
 class Warn(Tagged, frozen=True):
@@ -298,6 +316,8 @@ class Approve(Order, frozen=True):
 
     action: str
     approved: bool
+    only_if_awaited: bool = False
+    """Its author may rule only on an action that awaits approval."""
 
 
 class Resolve(Order, frozen=True):

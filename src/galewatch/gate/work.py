@@ -4,7 +4,7 @@ import msgspec
 
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.actions import Act
-from galewatch.gate.state.pages import Page
+from galewatch.gate.state.pages import Notice, Page
 from galewatch.wire.rpc import Method
 
 
@@ -55,6 +55,9 @@ class Pages(msgspec.Struct, frozen=True):
     has_pager: bool = False
     is_reserve: bool = False
     """It is a log member whose zone has workers, and the workers of every zone have their turns first."""
+    notices: dict[SettingName, list[Notice]] = {}
+    """The oldest that wait for each receiver that this machine looks after."""
+    console: str | None = None
 
 
 WORK: Method[WorkWanted, Work] = Method("work", WorkWanted, Work)

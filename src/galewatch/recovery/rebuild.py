@@ -9,7 +9,6 @@ import secrets
 import shutil
 import time
 from pathlib import Path
-from typing import get_args
 
 import msgspec
 
@@ -17,7 +16,7 @@ from galewatch.cluster.config import Cluster, token_digest
 from galewatch.cluster.folder import copy_tree, sync, write_cluster, write_file
 from galewatch.errors import Malformed
 from galewatch.gate.history import files
-from galewatch.gate.records import Grant, NewGeneration, Record, Role, pack_record
+from galewatch.gate.records import Grant, NewGeneration, Record, pack_record
 from galewatch.log import records
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.generation import successor

@@ -8,11 +8,13 @@ from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import Requests
+from galewatch.gate.arbiter.routing import Routing
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
@@ -49,11 +51,13 @@ class Arbiter:
         self.commons = commons = Commons(outline, clock, controls, targets, state.silent_hosts)
         self.cases = cases = Cases(state.cases, commons)
         self.sequence = sequence = DecisionSequence(memory.totals, clock)
-        self.pages = pages = Pages(memory.pages, clock)
+        self.routing = Routing(outline, controls, targets)
+        self.pages = pages = Pages(memory.pages, clock, self.routing)
+        self.notices = notices = Notices(memory.pages.notices, controls, self.routing, pages)
         self.vetoes = vetoes = Vetoes(outline, clock, controls, targets, cases)
         self._rules = rules = Rules(outline, targets, cases, commons, controls, clock)
         plans = Plans(outline, clock)
-        lifecycle = Lifecycle(outline, memory, targets, cases, plans, rules, vetoes, sequence, pages)
+        lifecycle = Lifecycle(outline, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices)
         self._lifecycle = lifecycle
         self.expiry = Expiry(outline, clock, targets)
         self._aftercare = Aftercare(outline, clock, targets, cases, plans)
@@ -74,7 +78,7 @@ class Arbiter:
             unremedied,
             outages,
         )
-        self.orders = Orders(outline, memory, targets, cases, lifecycle, pages)
+        self.orders = Orders(outline, memory, targets, cases, lifecycle, pages, notices)
         self.requests = Requests(outline, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence)
         self._due: set[str] = set()
         self.retitled: set[str] = set()

@@ -183,7 +183,7 @@ class ArbiterEnd:
             case records.Reverted():
                 arbiter.hear_reverted(record)
             case records.Paged():
-                arbiter.pages.delivered(record.numbers)
+                arbiter.notices.hear(record)
             case records.Warn():
                 arbiter.pages.warn(Cause(record.key, record.summary, {}))
             case records.Request() if is_halted:

@@ -22,6 +22,7 @@ from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.fences import Fences
+from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
@@ -58,6 +59,7 @@ class Lifecycle:
         vetoes: Vetoes,
         sequence: DecisionSequence,
         pages: Pages,
+        notices: Notices,
     ) -> None:
         self._outline, self._memory, self._clock, self._controls = (
             outline,
@@ -65,6 +67,7 @@ class Lifecycle:
             memory.clock,
             memory.controls,
         )
+        self._notices = notices
         self._targets, self._cases, self._rules, self._vetoes = targets, cases, rules, vetoes
         self._plans, self._sequence, self._pages, self._fences = plans, sequence, pages, Fences(memory)
 
@@ -154,6 +157,7 @@ class Lifecycle:
                 finished_position=clock.position,
             )
         )
+        self._notices.tell_of(self._targets.acts[-1])
 
     def _other_drains(self, in_force: dict[str, Force], kind: str, is_undone: bool) -> dict[str, Force]:
         """A host's other drains, once one kind has taken the host out or its undo has returned it."""

@@ -4,12 +4,14 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput, Refusal
+from galewatch.actuators.receivers.setting import RECEIVERS_MAX
+from galewatch.errors import FORBIDDEN, InvalidInput, Refusal
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.arbiter.cases import Blocked, Cases
 from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
 from galewatch.gate.arbiter.lifecycle import Lifecycle
+from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.rules import OTHER_CAUSE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
@@ -36,7 +38,9 @@ class Orders:
         cases: Cases,
         lifecycle: Lifecycle,
         pages: Pages,
+        notices: Notices,
     ) -> None:
+        self._notices = notices
         self._outline, self._memory, self._clock, self._controls = (
             outline,
             memory,
@@ -65,9 +69,12 @@ class Orders:
                 if order.name == "pager" and order.value and not controls.setting("pager"):
                     self._pages.raise_again()
                 controls.settings[order.name] = order
-                if records.role_of(order.name) == "actuator":
-                    if order.value is None and order.name not in records.SETTINGS:
-                        del controls.settings[order.name]
+                if order.value is None and order.name not in records.SETTINGS:
+                    del controls.settings[order.name]
+                if records.role_of(order.name) == "receiver":
+                    self._pages.follow_receiver(order.name)
+                    self._notices.follow_receiver(order.name)
+                elif records.role_of(order.name) == "actuator":
                     kinds = self._outline.policy.actions
                     self._follow_modes({one for one in kinds if controls.actuator_setting(one) == order.name})
                 elif order.name == "inventory":
@@ -103,6 +110,10 @@ class Orders:
             check_tenants([order.value], setting("inventory"), bool(self._outline.fleet.tenants_by_label))
         elif order.name == "inventory":
             check_tenants(actuators, order.value)
+        elif records.role_of(order.name) == "receiver" and order.value and not setting(order.name):
+            roles = list(map(records.role_of, self._controls.settings))
+            if roles.count("receiver") >= RECEIVERS_MAX:
+                raise InvalidInput(f"{RECEIVERS_MAX} receivers are set, which is the limit: unset one first")
 
     def _stop(self, order: records.Stop) -> None:
         self._controls.set_stop(order, self._clock.position)
@@ -181,6 +192,9 @@ class Orders:
 
     def _approve(self, order: records.Approve) -> None:
         act = self._targets.live.get(order.action)
+        if order.only_if_awaited and (act is None or act.approve_by is None):
+            cause = f"action {order.action!r} does not await approval"
+            raise Refusal(FORBIDDEN, f"{cause}, and the token {order.author!r} may rule on no other")
         if act is None or (order.approved and act.state != "pending"):
             raise Refusal("conflict", f"action {order.action!r} is not {'pending' if act else 'under way'}")
         if not order.approved:

@@ -11,14 +11,17 @@ pager. It hears of each action that has lasted a while, and of every page.
 
 from collections import deque
 from collections.abc import Collection
+from itertools import islice
 
 import xxhash
 
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
+from galewatch.gate.records import role_of
 from galewatch.gate.state.actions import Act
 from galewatch.gate.work import Pages, PagesWanted, Work, WorkWanted
 
+NOTICES_LISTED_MAX = 1000
 ACT_CHANGES_KEPT = 20_000
 RESERVE_AFTER_S = 5.0
 """Every zone's worker has had its turn by then."""
@@ -79,7 +82,15 @@ class Dispatcher:
     def pages(self, wanted: PagesWanted) -> Pages:
         has_pager = bool(self._gate.memory.controls.setting("pager"))
         groups, is_reserve = self._groups_of(wanted.machine), self._is_reserve(wanted.machine)
-        pages = Pages(self._gate.clock.index, [], [], has_pager, is_reserve)
+        controls, waiting = self._gate.memory.controls, self._gate.memory.pages.notices.values()
+        notices = {
+            name: list(islice((one for one in waiting if name in one.owed), NOTICES_LISTED_MAX))
+            for name in controls.settings
+            if role_of(name) == "receiver" and (is_reserve or (groups and self._group_of(name) in groups))
+        }
+        pages = Pages(
+            self._gate.clock.index, [], [], has_pager, is_reserve, notices, controls.setting("console")
+        )
         for page in self._gate.memory.pages.listed.values():
             if is_reserve or (groups and self._group_of(page.key) in groups):
                 pages.own.append(page)

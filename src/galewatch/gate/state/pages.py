@@ -7,15 +7,22 @@ stands for an hour.
 
 A standing page is never dropped. Once `STANDING_MAX` stand, each further cause joins an *overflow page*, of
 which there is one for each first word of a key: `more failed`, `more unknown`.
+
+The pager gets every page. A receiver gets those that it matches for any one source, so a source that matches
+a further receiver raises its page again at once.
 """
 
 import heapq
 from collections import defaultdict
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from functools import reduce
+from typing import NamedTuple, Protocol
 
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.actuators.receivers.setting import Receiver
+from galewatch.gate.state.actions import number_of
 from galewatch.gate.state.clock import Clock
 
 STANDING_MAX = 8192
@@ -29,6 +36,15 @@ SAME_ALARM_S = 60.0
 incident of its own waits no longer than this to be told."""
 
 
+Labels = dict[str, str]
+
+
+class Router(Protocol):
+    def receivers(self, gets: str) -> dict[str, Receiver]: ...
+    def matching(self, gets: str, each: Iterable[Labels]) -> set[str]: ...
+    def of_page(self, key: str, source: str) -> Labels: ...
+
+
 class Page(msgspec.Struct, frozen=True):
     key: str
     summary: str
@@ -36,11 +52,36 @@ class Page(msgspec.Struct, frozen=True):
     steady: float
     """When it was last raised or resolved."""
     delivered: bool = False
+    """To the pager."""
     number: int = 0
     """New each time that the key is raised."""
     time: float = 0.0
     resolved: bool = False
     repeats: int = 0
+    receivers: tuple[str, ...] = ()
+    """The settings of those that it is for."""
+    owed: tuple[str, ...] = ()
+    """Those of them that have yet to take it."""
+    unresolved: tuple[str, ...] = ()
+    """The receivers that hold an incident open under its key, and have yet to take a resolve."""
+    labels: Labels = {}
+    """Those that its sources shared when it was raised. It has none unless it has receivers."""
+
+    @property
+    def decision(self) -> int:
+        """The number of the decision that it is about, or 0."""
+        return 0 if "targets" in self.details else number_of(self.details.get("action", ""))
+
+    @property
+    def is_taken_by_all(self) -> bool:
+        return self.delivered and not self.owed
+
+
+class Notice(msgspec.Struct, frozen=True):
+    action: str
+    summary: str
+    labels: Labels
+    owed: tuple[str, ...]
 
 
 class Cause(NamedTuple):
@@ -51,10 +92,12 @@ class Cause(NamedTuple):
     """Its page tells a person all that matters of any other source, as one about the fleet's budget does."""
     is_own_incident: bool = False
     """A person must see to it whatever else shares its page, as with a bad deploy."""
+    stands_for: str = ""
+    """For an overflow page, the key that had no room."""
 
 
 class PageState(msgspec.Struct):
-    """Nothing depends on the order of these dictionaries."""
+    """Only the order of `notices` matters."""
 
     listed: dict[str, Page] = {}
     sources: dict[str, list[str]] = {}
@@ -62,6 +105,18 @@ class PageState(msgspec.Struct):
     news: dict[str, Cause] = {}
     """For a standing page, its newest cause that nobody has been told of."""
     raised: int = 0
+    notices: dict[int, Notice] = {}
+    """By the number of the decision, the oldest first."""
+
+
+def without(names: Iterable[str], name: str) -> tuple[str, ...]:
+    return tuple(one for one in names if one != name)
+
+
+def _shared(each: Iterable[Labels]) -> Labels:
+    return reduce(
+        lambda kept, its: {name: text for name, text in kept.items() if its.get(name) == text}, each
+    )
 
 
 def _target_in(source: str) -> str:
@@ -79,11 +134,11 @@ def _again_after_s(page: Page, news: Cause) -> float:
 
 
 class Pages:
-    def __init__(self, state: PageState, clock: Clock) -> None:
-        self._state, self._clock = state, clock
+    def __init__(self, state: PageState, clock: Clock, router: Router) -> None:
+        self._state, self._clock, self._router = state, clock, router
         self.changed = False
         self._standing = {key for key, page in state.listed.items() if not page.resolved}
-        self._undelivered = {page.number: key for key, page in state.listed.items() if not page.delivered}
+        self._keys = {page.number: key for key, page in state.listed.items()}
         self._givers = defaultdict[str, set[str]](set)
         """The sources of each key."""
         self._overflowed = defaultdict[str, set[str]](set)
@@ -104,8 +159,8 @@ class Pages:
         if key in self._givers:
             self._overflowed[overflow_key].add(key)
         summary = f"Over {STANDING_MAX:,} pages stand, so more like this one share a page: {cause.summary}"
-        shared = Cause(overflow_key, summary, cause.details)
-        if overflow_key in self._standing:
+        shared = Cause(overflow_key, summary, cause.details, stands_for=key)
+        if overflow_key in self._standing and not self._reaches_more(overflow_key, self._labels(key)):
             self._state.news[overflow_key] = shared
         else:
             self._raise(shared)
@@ -130,7 +185,8 @@ class Pages:
         for key, cause in by_key.items():
             if key not in before:
                 self._givers[key].add(source)
-                if key in self._standing:
+                its_own = (self._router.of_page(one, source) for one in [key])
+                if key in self._standing and not self._reaches_more(key, its_own):
                     is_fresh = self._clock.steady - state.listed[key].steady < SAME_ALARM_S
                     state.news[key] = cause if is_fresh else cause._replace(covers_others=False)
                 else:
@@ -151,16 +207,55 @@ class Pages:
     def delivered(self, numbers: list[int]) -> None:
         listed = self._state.listed
         for number in numbers:
-            if (key := self._undelivered.pop(number, None)) is not None:
+            if (key := self._keys.get(number)) is not None and not listed[key].delivered:
                 listed[key], self.changed = replace(listed[key], delivered=True), True
+
+    def taken(self, receiver: str, numbers: list[int], resolves: list[int]) -> None:
+        for page in self._numbered(numbers):
+            self._put(replace(page, owed=without(page.owed, receiver)))
+        for page in self._numbered(resolves):
+            self._put(replace(page, unresolved=without(page.unresolved, receiver)))
+
+    def follow_receiver(self, name: str) -> None:
+        """Its setting has changed. It gets the standing pages that it now matches, as a new pager does."""
+        receiver = self._router.receivers("pages").get(name)
+        for key, page in sorted(self._state.listed.items()):
+            if receiver and not page.resolved and any(map(receiver.matches, self._labels(key))):
+                labels = page.labels if page.receivers else _shared(self._labels(key))
+                receivers, owed = (tuple(sorted({*names, name})) for names in (page.receivers, page.owed))
+                unresolved = without(page.unresolved, name)
+                self._put(replace(page, receivers=receivers, owed=owed, unresolved=unresolved, labels=labels))
+            elif receiver:
+                unresolved = page.unresolved if receiver.keeps_incidents else without(page.unresolved, name)
+                owed = page.owed if page.resolved else without(page.owed, name)
+                self._put(replace(page, owed=owed, unresolved=unresolved))
+                if not page.resolved and name in page.receivers:
+                    self._withdraw(key, name, receiver.keeps_incidents)
+            else:
+                self._put(
+                    replace(page, owed=without(page.owed, name), unresolved=without(page.unresolved, name))
+                )
+                self._withdraw(key, name, False)
+
+    def _withdraw(self, key: str, name: str, is_owed_resolve: bool) -> None:
+        page = self._state.listed[key]
+        unresolved = tuple(sorted({*page.unresolved, name})) if is_owed_resolve else page.unresolved
+        self._put(replace(page, receivers=without(page.receivers, name), unresolved=unresolved))
+
+    def _numbered(self, numbers: list[int]) -> Iterator[Page]:
+        return (self._state.listed[self._keys[number]] for number in numbers if number in self._keys)
+
+    def _put(self, page: Page) -> None:
+        if page != self._state.listed[page.key]:
+            self._state.listed[page.key], self.changed = page, True
 
     def raise_again(self) -> None:
         """For a pager that was not there when the standing pages were raised."""
         for key in sorted(self._standing):
             self._forget(page := self._state.listed[key])
             self._state.raised = number = self._state.raised + 1
-            self._state.listed[key] = replace(page, number=number, delivered=False)
-            self._undelivered[number] = key
+            self._state.listed[key] = replace(page, number=number, delivered=False, owed=page.receivers)
+            self._keys[number] = key
 
     def review(self) -> None:
         """Call it about once a second."""
@@ -175,12 +270,15 @@ class Pages:
                 self._raise(news[key], page.repeats + 1)
         for page in [page for page in listed.values() if page.delivered and steady - page.steady > KEPT_S]:
             if page.resolved:
-                self._forget(page)
+                if not (page.owed or page.unresolved):
+                    self._forget(page)
             elif page.key not in self._givers and page.key not in self._overflowed:
                 self._resolve(page.key)
         if (surplus := len(listed) - len(self._standing) - RESOLVED_MAX) > 0:
             resolved = (page for page in listed.values() if page.resolved)
-            for page in heapq.nsmallest(surplus, resolved, lambda p: (not p.delivered, p.steady, p.number)):
+            for page in heapq.nsmallest(
+                surplus, resolved, lambda p: (not p.is_taken_by_all or bool(p.unresolved), p.steady, p.number)
+            ):
                 self._forget(page)
 
     def _worded(self, cause: Cause) -> tuple[str, dict[str, str]]:
@@ -197,11 +295,34 @@ class Pages:
             self._forget(earlier)
         state.raised += 1
         state.news.pop(key, None)
-        state.listed[key] = Page(
-            key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats
-        )
+        page = Page(key, summary, details, clock.steady, False, state.raised, clock.time, False, repeats)
+        state.listed[key] = self._routed(page, earlier, cause.stands_for)
         self._standing.add(key)
-        self._undelivered[state.raised], self.changed = key, True
+        self._keys[state.raised], self.changed = key, True
+
+    def _routed(self, page: Page, earlier: Page | None, stands_for: str) -> Page:
+        """It takes the place of the `earlier` page of its key, and so inherits what that still owed."""
+        names, unresolved = self._router.matching("pages", self._labels(page.key, stands_for)), set[str]()
+        if earlier:
+            # An overflow page does not remember its events, so it keeps the receivers that they brought.
+            names.update(earlier.receivers if stands_for and not earlier.resolved else earlier.owed)
+            unresolved = {*earlier.unresolved, *(() if earlier.resolved else self._with_incidents(earlier))}
+        labels = _shared(self._labels(page.key, stands_for)) if names else {}
+        receivers, gone = tuple(sorted(names)), tuple(sorted(unresolved - names))
+        return replace(page, receivers=receivers, owed=receivers, unresolved=gone, labels=labels)
+
+    def _labels(self, key: str, stands_for: str = "") -> Iterator[Labels]:
+        """One or more sets: each source's."""
+        for one in sorted({*self._overflowed.get(key, ()), stands_for} - {""}) or [key]:
+            for source in sorted(self._givers.get(one, [""])):
+                yield self._router.of_page(one, source)
+
+    def _reaches_more(self, key: str, each: Iterable[Labels]) -> bool:
+        return not self._router.matching("pages", each) <= set(self._state.listed[key].receivers)
+
+    def _with_incidents(self, page: Page) -> list[str]:
+        receivers = self._router.receivers("pages") if page.receivers else {}
+        return [name for name in page.receivers if receivers[name].keeps_incidents]
 
     def _leave_overflow(self, key: str) -> None:
         overflow_key = _overflow_key(key)
@@ -213,12 +334,13 @@ class Pages:
 
     def _resolve(self, key: str) -> None:
         if key in self._standing:
-            listed = self._state.listed
+            page = self._state.listed[key]
             self._standing.remove(key)
             self._state.news.pop(key, None)
-            listed[key], self.changed = replace(listed[key], resolved=True, steady=self._clock.steady), True
+            unresolved = tuple(sorted({*page.unresolved, *self._with_incidents(page)}))
+            self._put(replace(page, resolved=True, steady=self._clock.steady, unresolved=unresolved))
 
     def _forget(self, page: Page) -> None:
         del self._state.listed[page.key]
-        self._undelivered.pop(page.number, None)
+        self._keys.pop(page.number, None)
         self.changed = True

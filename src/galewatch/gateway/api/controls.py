@@ -167,7 +167,9 @@ def _signed(request: web.Request, given: Reasoned, role: records.Role = "operate
     }
 
 
-async def _read(request: web.Request, shape: type[T], empty: T | None = None, role: records.Role = "operate") -> T:
+async def _read(
+    request: web.Request, shape: type[T], empty: T | None = None, role: records.Role = "operate"
+) -> T:
     authorize(request, role)
     return empty if empty is not None and not request.body_exists else await read_json(request, shape)
 
@@ -342,7 +344,9 @@ def _derived(request: web.Request, *parts: str) -> bytes:
 @routes.get("/v1/tokens")
 async def get_tokens(request: web.Request) -> web.Response:
     authorize(request, "operate")
-    return json_response([Token(t.name, t.roles, t.author, t.expires) for t in request.app[BACKEND].tokens.listed()])
+    return json_response(
+        [Token(t.name, t.roles, t.author, t.expires) for t in request.app[BACKEND].tokens.listed()]
+    )
 
 
 async def _obey_in_log(request: web.Request, order: records.Grant | records.Revoke) -> None:
@@ -365,13 +369,17 @@ async def post_token(request: web.Request) -> web.Response:
     def made_from(*parts: str) -> tuple[str, records.Grant]:
         """A repeat must show the same token, so it follows from the key, which is then not logged."""
         token = base64.urlsafe_b64encode(_derived(request, key, given.name, *parts)).decode().rstrip("=")
-        return token, records.Grant(given.name, token_digest(token), roles, given.expires_s, key=token_digest(key), **signed)
+        return token, records.Grant(
+            given.name, token_digest(token), roles, given.expires_s, key=token_digest(key), **signed
+        )
 
     token, grant = made_from()  # Up to 0.6.0 the key and the name alone made it.
     if content_hash(grant) not in tokens.table.receipts:
         # Another request, or the same one after a recovery, must not bring a revoked token back.
         lifetime = [] if given.expires_s is None else [str(given.expires_s)]
-        token, grant = made_from(str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime)
+        token, grant = made_from(
+            str(tokens.basis.generation), signed["author"], given.reason, *roles, *lifetime
+        )
     check_generation(request, grant)
     await _obey_in_log(request, grant)
     expires = tokens.table.granted.get(given.name, grant).expires

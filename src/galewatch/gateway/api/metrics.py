@@ -180,7 +180,9 @@ def _of_cluster(seen: api.Overview, settings: api.Settings) -> Iterator[Metric]:
     yield _gauge("silent_series", "Series that have stopped reporting.", counts.silent_series)
     yield _gauge("awaiting_approval", "Actions that wait for a person's approval.", counts.awaiting_approval)
     yield _gauge(
-        "undelivered_pages", "Pages that no receiver has taken.", sum(not p.delivered for p in seen.pages)
+        "undelivered_pages",
+        "Pages that the pager or a receiver has yet to take.",
+        sum(not p.is_taken_by_all for p in seen.pages),
     )
     unfinished = dict.fromkeys(("pending", "claimed", "unknown"), 0.0)
     for act in seen.unfinished:

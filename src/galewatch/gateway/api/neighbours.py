@@ -5,10 +5,10 @@ import contextlib
 
 import aiohttp
 from aiohttp import web
-from yarl import URL
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import Machine, Port, Site
+from galewatch.cluster.config import Machine, Site
+from galewatch.cluster.folder import gateway_url
 from galewatch.gateway.http.http import BACKEND
 from galewatch.wire import tls
 from galewatch.wire.fanout import PATIENCE_S
@@ -26,10 +26,8 @@ async def answering(app: web.Application, machines: list[Machine]) -> set[str]:
     names = {site.machine.name}
 
     async def ask(machine: Machine) -> None:
-        scheme = "https" if site.cluster.tls else "http"
-        url = URL.build(scheme=scheme, host=machine.host, port=machine.port + Port.HTTP)
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with asyncio.timeout(PATIENCE_S), app[SESSION].head(url):
+            async with asyncio.timeout(PATIENCE_S), app[SESSION].head(gateway_url(site.cluster, machine)):
                 names.add(machine.name)
 
     await asyncio.gather(*(ask(roster.locate(site, one)) for one in machines if one.name not in names))

@@ -1,8 +1,9 @@
-"""The cluster's settings: the actuator, pager, reasoner, archive and the inventory's source.
+"""The cluster's settings: actuators, receivers, the pager, reasoner, archive and the inventory's source.
 
 They live in the log. `cluster.json` holds only those that a new cluster is founded with.
 """
 
+import re
 import secrets
 from collections.abc import Callable
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
+from galewatch.actuators.receivers import setting as receiver
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site
 from galewatch.discovery.open import check_source
 from galewatch.errors import InvalidInput
@@ -27,10 +29,16 @@ _ONCE_THE_DEFAULT = ReasonerSettings(error=0.05)
 
 def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str, Credentials | None]:
     """The text to log, and any credentials that were taken out of it. `tag` goes into their file's name."""
+    if role_of(name) in ("reasoner", "receiver"):  # JSON, which may come from a file with several lines.
+        value = re.sub(r"[\r\n\t]+", " ", value.removeprefix("\ufeff"))
     if not 0 < len(value) <= VALUE_MAX or not value.isprintable():
         raise InvalidInput(f"the {name} must be 1 to {VALUE_MAX} printable characters")
     if name == "reasoner":
         return reasoner.check(value, f"{name}-{tag}")
+    if role_of(name) == "receiver":
+        return receiver.check(value, f"{name}-{tag}")
+    if name == "console":
+        return receiver.check_console(value), None
     if name == "archive":
         check_address(value)
         return value, None

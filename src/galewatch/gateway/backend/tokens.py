@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import hmac
-from typing import get_args
 
 from galewatch.cluster.config import Site, token_digest
 from galewatch.errors import Unavailable

@@ -124,7 +124,9 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return await handler(request)
     except Refusal as error:
         more = {} if error.prefix is None else {"prefix": error.prefix}
-        return _error({NOT_FOUND: 404, FORBIDDEN: 403}.get(error.code, 409), error.code, str(error), None, **more)
+        return _error(
+            {NOT_FOUND: 404, FORBIDDEN: 403}.get(error.code, 409), error.code, str(error), None, **more
+        )
     except InvalidInput as error:
         return _error(400, "invalid", str(error))
     except RecursionError:

@@ -1,0 +1,160 @@
+"""Pages as alerts, for all the peers of an Alertmanager cluster."""
+
+import asyncio
+import re
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterable
+from datetime import UTC, datetime, timedelta
+
+from yarl import URL
+
+from galewatch.actuators.http import Caller
+from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
+from galewatch.actuators.receivers.sender import NotTaken, Sender, new_caller, post
+
+ALERT_LIFETIME = timedelta(hours=4)
+"""Far longer than the time between two sendings, so that an outage of ours does not resolve an alert."""
+TROUBLE_LIFETIME = timedelta(minutes=15)
+"""Only the machine that raised a trouble can resolve it, and it may never come back."""
+RESOLVES_AT_ONCE = 500
+PEERS_MAX = 16
+
+Call = Coroutine[None, None, str | None]
+"""It gives the reason why the alerts were not taken, or None."""
+
+
+class Alertmanager(Sender):
+    def __init__(self, urls: Callable[[], list[URL]]) -> None:
+        super().__init__(urls)
+        self._peer_callers = defaultdict[tuple[URL, str | None], Caller](new_caller)
+        """Each peer has connections of its own, so that one which hangs cannot use up the others'."""
+        self._calls: set[asyncio.Task[str | None]] = set()
+        self._owed: dict[URL, dict[tuple[str, int], tuple[Page, float]]] = {}
+        """For each URL, the resolves that not all its peers are known to have, and when each was sent."""
+
+    async def page(self, page: Page) -> None:
+        await self._send(page, resolved=False)
+
+    repeat = page
+
+    async def resolve(self, page: Page) -> None:
+        await self._send(page, resolved=True)
+
+    async def failing_peers(self) -> list[str]:
+        """Sends each listed peer no alerts, and says why any did not take that. Pages hide such a failure."""
+        try:
+            urls = self._urls()
+        except NotTaken:
+            return []
+        peers = urls if len(urls) > 1 else []
+        failures = await asyncio.gather(*(self._to_any_address(url, []) for url in peers))
+        return [f"{url.origin()} ({why})" for url, why in zip(peers, failures, strict=True) if why]
+
+    def owes_resolve(self, page: Page) -> bool:
+        return any((page.key, page.number) in owed for owed in self._owed.values())
+
+    async def resend_resolves(self) -> None:
+        """A resolve counts as sent once one peer has taken it, and another would go on firing for hours.
+
+        So each is sent again, in a batch, until all the peers behind a URL have taken it.
+        """
+        try:
+            urls = self._urls()
+        except NotTaken:
+            return
+        self._owed = {url: owed for url, owed in self._owed.items() if url in urls}
+        await asyncio.gather(*map(self._resend_to, self._owed))
+
+    async def _resend_to(self, url: URL) -> None:
+        owed, expired = self._owed[url], time.monotonic() - ALERT_LIFETIME.total_seconds()
+        for name in [name for name, (_, since) in owed.items() if since < expired]:
+            del owed[name]
+        names = list(owed)
+        for first in range(0, len(names), RESOLVES_AT_ONCE):
+            batch = {name: owed[name] for name in names[first : first + RESOLVES_AT_ONCE] if name in owed}
+            alerts = [_as_alert(page, resolved=True) for page, _ in batch.values()]
+            if any(await asyncio.gather(*await self._calls_to(url, alerts))):
+                return
+            for name, sent in batch.items():
+                if owed.get(name) is sent:
+                    del owed[name]
+
+    async def close(self) -> None:
+        await asyncio.gather(*self._calls)
+        for caller in self._peer_callers.values():
+            await caller.close()
+
+    async def _send(self, page: Page, *, resolved: bool) -> None:
+        urls = self._urls()
+        may_be_missed = resolved and (len(urls) > 1 or len(await _addresses_of(urls[0])) > 1)
+        for url in urls:
+            owed = self._owed.setdefault(url, {})
+            owed.pop((page.key, page.number), None)
+            if may_be_missed:
+                owed[page.key, page.number] = page, time.monotonic()
+        alerts = [_as_alert(page, resolved)]
+        if why_not := await self._any_of(self._to_any_address(url, alerts) for url in urls):
+            raise NotTaken(why_not)
+
+    async def _to_any_address(self, url: URL, alerts: list[dict[str, object]]) -> str | None:
+        return await self._any_of(await self._calls_to(url, alerts))
+
+    async def _calls_to(self, url: URL, alerts: list[dict[str, object]]) -> list[Call]:
+        """Peers do not pass alerts on, so a name with several addresses is sent them at each."""
+        return [self._call(url, address, alerts) for address in await _addresses_of(url)]
+
+    async def _call(self, url: URL, address: str | None, alerts: list[dict[str, object]]) -> str | None:
+        try:
+            await post(self._peer_callers[url.origin(), address], url, alerts, address=address)
+        except NotTaken as error:
+            return str(error)
+        return None
+
+    async def _any_of(self, calls: Iterable[Call]) -> str | None:
+        """Makes all the calls, and returns as soon as one has succeeded. The others go on."""
+        tasks, why_not = list(map(asyncio.create_task, calls)), None
+        for task in tasks:
+            self._calls.add(task)
+            task.add_done_callback(self._calls.discard)
+        for ended in asyncio.as_completed(tasks):
+            if (why_not := await ended) is None:
+                break
+        return why_not
+
+
+async def _addresses_of(url: URL) -> list[str | None]:
+    """`[None]` leaves the choice to the call, which also says what is wrong with a name that has none."""
+    try:
+        found = await asyncio.get_running_loop().getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
+    except (OSError, ValueError):
+        return [None]
+    addresses = sorted({str(place[0]) for *_, place in found})
+    return [*addresses[:PEERS_MAX]] if len(addresses) > 1 else [None]
+
+
+def _with_plain_names(texts: dict[str, str]) -> dict[str, str]:
+    """Before 0.27, Alertmanager refuses a label or an annotation whose name is not an identifier."""
+    return {re.sub(r"^\d|\W", "_", name, flags=re.ASCII): text for name, text in texts.items()}
+
+
+def _as_alert(page: Page, resolved: bool) -> dict[str, object]:
+    # Alertmanager identifies an alert by its labels, so they hold only what is the same on every machine.
+    # The number makes a second failure under one key a new alert, which notifies.
+    own = {
+        "alertname": "GalewatchPage",
+        "severity": "page",
+        "key": page.short_key(),
+        "number": str(page.number),
+    }
+    # Its clock may be behind ours, and an alert that ends in its future is still firing.
+    lifetime = ALERT_LIFETIME if page.number else TROUBLE_LIFETIME
+    ends = datetime.now(UTC) + (-timedelta(minutes=1) if resolved else lifetime)
+    return {
+        "labels": _with_plain_names(page.labels) | own,
+        "annotations": _with_plain_names(page.short_details()) | {"summary": shorten(page.summary, TEXT_MAX)},
+        "startsAt": min(datetime.fromtimestamp(page.time, UTC), ends).isoformat(),
+        "endsAt": ends.isoformat(),
+        **({"generatorURL": page.link} if page.link else {}),
+    }

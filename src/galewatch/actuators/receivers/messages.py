@@ -1,0 +1,44 @@
+"""What receivers are sent, and how it is cut to the sizes that they take."""
+
+from dataclasses import dataclass, field
+
+import xxhash
+
+KEY_MAX, TEXT_MAX, DETAILS_MAX = 255, 1024, 32
+"""The first two are PagerDuty's limits."""
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    key: str
+    summary: str
+    time: float
+    details: dict[str, str] = field(default_factory=dict)
+    number: int = 0
+    """New each time that the gate raises the key. A machine's own trouble has none."""
+    labels: dict[str, str] = field(default_factory=dict)
+    """Those that all its targets share. The `pager` setting gets none, and no link."""
+    link: str = ""
+
+    def short_key(self, length: int = KEY_MAX) -> str:
+        key = self.key
+        return key if len(key) <= length else f"{key[: length - 17]} {xxhash.xxh3_64_hexdigest(key.encode())}"
+
+    def short_details(self) -> dict[str, str]:
+        return {name: shorten(text, TEXT_MAX) for name, text in list(self.details.items())[:DETAILS_MAX]}
+
+
+@dataclass(frozen=True, slots=True)
+class Notice:
+    """An action is done, or has failed."""
+
+    action: str
+    summary: str
+    labels: dict[str, str]
+    link: str
+
+
+def shorten(text: str, length: int) -> str:
+    """Cuts out the middle, which in a sentence about a long id is the id."""
+    half = (length - 3) // 2
+    return text if len(text) <= length else f"{text[:half]}...{text[-half:]}"

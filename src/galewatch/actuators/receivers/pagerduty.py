@@ -1,0 +1,34 @@
+"""Pages as events of PagerDuty's Events API v2.
+
+A page is not repeated: that would open an incident again which a person has resolved.
+"""
+
+from galewatch.actuators.receivers.messages import TEXT_MAX, Page, shorten
+from galewatch.actuators.receivers.sender import NotTaken, Sender
+
+SOURCE_MAX = 255
+
+
+class PagerDuty(Sender):
+    async def page(self, page: Page) -> None:
+        payload = {
+            "summary": shorten(page.summary, TEXT_MAX),
+            "source": shorten(page.labels.get("target", "Galewatch"), SOURCE_MAX),
+            "severity": "critical",
+            "custom_details": page.labels | page.short_details(),
+        }
+        links = [{"href": page.link, "text": "Open in Galewatch"}]
+        await self._send("trigger", page, {"payload": payload, "links": links})
+
+    async def resolve(self, page: Page) -> None:
+        await self._send("resolve", page, {})
+
+    async def _send(self, action: str, page: Page, more: dict[str, object]) -> None:
+        url = self._urls()[0]  # The credentials' file keeps the routing key as the URL's fragment.
+        if not (routing_key := url.fragment):
+            raise NotTaken("its credentials hold no routing key: set the receiver again, with `routing_key`")
+        event = {"routing_key": routing_key, "event_action": action, "dedup_key": page.short_key()}
+        try:
+            await self._post(url.with_fragment(None), event | more)
+        except NotTaken as refusal:
+            raise NotTaken(str(refusal).replace(routing_key, "***")) from None

@@ -1,0 +1,92 @@
+"""What every type of receiver has in common."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+
+from yarl import URL
+
+from galewatch.actuators.http import Caller, NoAnswer
+from galewatch.actuators.receivers.messages import Notice, Page
+from galewatch.errors import InvalidInput
+
+PAUSE_MAX_S = 60.0
+
+
+class NotTaken(Exception):
+    """The receiver did not take a message. The text says why, and holds no secret."""
+
+    def __init__(self, why: str, status: int = 0) -> None:
+        super().__init__(why)
+        self.is_about_the_message = status in (400, 413, 422)
+
+
+class Sender:
+    """Sends to one receiver. A call that returns has been taken, and any other raises `NotTaken`."""
+
+    notices_at_once = 1
+
+    def __init__(self, urls: Callable[[], list[URL]]) -> None:
+        """`urls` is asked at each call, since it reads the credentials' file."""
+        self._read_urls = urls
+        self._caller = new_caller()
+        self._paused_until = 0.0
+
+    async def page(self, page: Page) -> None:
+        raise NotImplementedError
+
+    async def repeat(self, page: Page) -> None:
+        """Says that a page still stands. Most receivers would take that for another page."""
+
+    async def resolve(self, page: Page) -> None:
+        """Says that a page's cause has gone, to a receiver that has a word for it."""
+
+    async def tell(self, notices: Sequence[Notice]) -> None:
+        raise NotImplementedError
+
+    async def resend_resolves(self) -> None:
+        """For a receiver with several peers, of which `resolve` waits for only one."""
+
+    def owes_resolve(self, page: Page) -> bool:
+        return False
+
+    async def failing_peers(self) -> list[str]:
+        return []
+
+    async def close(self) -> None:
+        await self._caller.close()
+
+    def _urls(self) -> list[URL]:
+        try:
+            return self._read_urls()
+        except InvalidInput as error:
+            raise NotTaken(str(error)) from None
+
+    async def _post(self, url: URL, body: object) -> None:
+        """It keeps to a `Retry-After`, since Slack turns off a webhook that does not."""
+        await asyncio.sleep(self._paused_until - time.monotonic())
+        await post(self._caller, url, body, on_pause=self._pause)
+
+    def _pause(self, seconds: float) -> None:
+        self._paused_until = max(self._paused_until, time.monotonic() + min(seconds, PAUSE_MAX_S))
+
+
+def new_caller() -> Caller:
+    return Caller(path_is_secret=True, status_suffices=True)
+
+
+async def post(
+    caller: Caller,
+    url: URL,
+    body: object,
+    *,
+    address: str | None = None,
+    on_pause: Callable[[float], None] = lambda _: None,
+) -> None:
+    try:
+        answer = await caller.call("POST", url, body, address=address)
+    except NoAnswer as error:
+        raise NotTaken(str(error)) from None
+    if not 200 <= answer.status < 300:
+        on_pause(answer.retry_after_s)
+        raise NotTaken(f"it answered {answer.quoted}", answer.status)

@@ -1,0 +1,80 @@
+"""The settings `receiver.NAME` and `console`: checking them, and keeping their secrets out of the log."""
+
+from functools import lru_cache
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+from yarl import URL
+
+from galewatch.actuators import credentials
+from galewatch.actuators.api import Credentials
+from galewatch.actuators.http import parse_http_url
+from galewatch.errors import InvalidInput
+from galewatch.matchers import Matchers
+
+RECEIVERS_MAX = 64
+
+
+class Receiver(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    type: Literal["slack", "pagerduty", "alertmanager", "webhook"]
+    url: str
+    gets: Literal["pages", "notices"] = "pages"
+    where: tuple[str, ...] = ()
+    routing_key: str | None = None
+    """Only as a person gives it. It is never logged."""
+
+    def matches(self, labels: dict[str, str]) -> bool:
+        return _matchers(self.where).match(labels)
+
+    @property
+    def keeps_incidents(self) -> bool:
+        """It keeps a page open until it is told otherwise, so a resolve is owed to it as the page was."""
+        return self.type == "pagerduty"
+
+
+@lru_cache(4 * RECEIVERS_MAX)
+def _matchers(where: tuple[str, ...]) -> Matchers:
+    return Matchers(where, "the receiver's where")
+
+
+@lru_cache(4 * RECEIVERS_MAX)
+def parse(logged: str) -> Receiver:
+    return _decode(logged)
+
+
+def _decode(text: str) -> Receiver:
+    try:
+        return msgspec.json.decode(text, type=Receiver)
+    except msgspec.DecodeError as error:
+        raise InvalidInput(f'a receiver is JSON such as {{"type": "slack", "url": "URL"}}: {error}') from None
+
+
+def check(text: str, file: str) -> tuple[str, Credentials | None]:
+    """The text to log and, if it has secrets, what to keep in the file of that name."""
+    given = _decode(text)
+    _matchers(given.where)
+    if given.gets == "notices" and given.type not in ("slack", "webhook"):
+        raise InvalidInput(f"a receiver of type {given.type} gets only pages: notices need slack or webhook")
+    url, taken = credentials.split(given.url, "receiver", file)
+    if given.type != "alertmanager" and len(url.split()) > 1:
+        raise InvalidInput("only a receiver of type alertmanager may have several addresses in its url")
+    is_kept_already = taken is None and credentials.name_in(url) is not None
+    if given.routing_key is not None:
+        if given.type != "pagerduty":
+            raise InvalidInput("only a receiver of type pagerduty takes a routing_key")
+        if is_kept_already:
+            raise InvalidInput("a new routing_key needs the receiver's whole url beside it")
+    if routing_key := (given.routing_key or "").strip():
+        whole = URL(given.url).with_fragment(routing_key)
+        url, taken = credentials.naming(str(whole.origin()), file), Credentials(file, str(whole))
+    elif given.type == "pagerduty" and not is_kept_already:
+        raise InvalidInput("a receiver of type pagerduty needs a routing_key")
+    return msgspec.json.encode(replace(given, url=url, routing_key=None)).decode(), taken
+
+
+def check_console(text: str) -> str:
+    url = parse_http_url(text, "console")
+    if url != url.with_user(None).with_query(None).with_fragment(None):
+        raise InvalidInput("the console URL goes into every link, so it must have no password, '?' or '#'")
+    return str(url).rstrip("/")

@@ -1,0 +1,77 @@
+"""Works out a message's labels, and so which receivers get it."""
+
+from collections.abc import Iterable
+
+from galewatch.actuators.receivers.setting import Receiver, parse
+from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.records import role_of
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.pages import Labels
+from galewatch.policy.schema import Target
+from galewatch.policy.world import split_key
+
+_PHRASES = (
+    *("back in service", "blocked by", "held up", "no better", "no label", "no version"),
+    *("notices dropped", "set aside", "silent under", "unsettled under"),
+)
+"""The keys that begin with several fixed words."""
+_CULPRITS: dict[str, Target] = {"dependency": "service", "host": "host"}
+
+
+class Routing:
+    def __init__(self, outline: Outline, controls: Controls, targets: Targets) -> None:
+        self._outline, self._controls, self._targets = outline, controls, targets
+
+    def receivers(self, gets: str) -> dict[str, Receiver]:
+        """By the name of the setting."""
+        settings = self._controls.settings.items()
+        found = (
+            (name, parse(one.value)) for name, one in settings if one.value and role_of(name) == "receiver"
+        )
+        return {name: receiver for name, receiver in found if receiver.gets == gets}
+
+    def matching(self, gets: str, each: Iterable[Labels]) -> set[str]:
+        """Those that match for any one of a message's targets. With no receiver, `each` is not read."""
+        left = self.receivers(gets)
+        names = set(left)
+        for labels in each if left else ():
+            if not (left := {name: one for name, one in left.items() if not one.matches(labels)}):
+                break
+        return names.difference(left)
+
+    def of_target(self, of: Target, target: str) -> Labels:
+        """A label that the message itself gives is missing where it does not apply."""
+        given = self._outline.fleet.labels_of(of, target).items()
+        return {name: text for name, text in given if name not in ("kind", "state", "page")} | {
+            "target": target
+        }
+
+    def of_page(self, key: str, source: str) -> Labels:
+        """For one of its sources. A page about an event has none, and its key names any target."""
+        actions = self._outline.policy.actions
+        begins = (one for one in _PHRASES if f"{key} ".startswith(f"{one} "))
+        words = next(begins, key.partition(" ")[0])
+        kind, _, rest = key.removeprefix(words).lstrip().partition(" ")
+        topic, _, target = source.partition("\n")
+        about: Labels = {}
+        match topic.split(" "):
+            case ["need", kind] if kind in actions:
+                about = self.of_target(actions[kind].target, target)
+            case ["target", *_]:
+                about = self.of_target(*split_key(target_key := source.removeprefix("target ")))
+                if kind not in actions and (act := self._targets[target_key].unfinished):
+                    kind = act.kind
+            case ["silence", *_, signal]:
+                kind, declared = "", self._outline.policy.signals.get(signal)
+                if target and declared:
+                    about = self.of_target("service" if declared.of == "instance" else declared.of, target)
+            case ["outage", "rack"]:
+                kind, about = "", {"rack": target}
+            case ["outage", sort]:
+                kind, about = "", self.of_target(_CULPRITS[sort], target) if sort in _CULPRITS else {}
+            case [""] if kind in actions and rest:
+                about = self.of_target(actions[kind].target, rest)
+            case _:
+                kind = ""
+        return about | ({"kind": kind} if kind in actions else {}) | {"page": words.replace(" ", "_")}

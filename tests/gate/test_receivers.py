@@ -1,0 +1,194 @@
+"""Which receivers are owed which pages and notices."""
+
+import json
+
+import pytest
+
+from galewatch.actuators.receivers import setting
+from galewatch.gate import records
+from galewatch.gate.arbiter import notices
+from galewatch.gate.state import pages
+from tests.gate.rig import Rig, refolded, small_inventory
+
+TEAMS = {"h0": "db", "h1": "web", "h2": "db"}
+KEY = "protected drain_host"
+
+
+class TickingRig(Rig):
+    def send(self, *samples, **subject):
+        super().send(*samples, **subject)
+        self.wait(0)
+
+
+def rig_with(protected=False):
+    inventory = small_inventory()
+    for host in inventory["hosts"]:
+        if team := TEAMS.get(host["id"]):
+            host |= {"labels": {"team": team, "site": "oslo", "state": "given"}, "protected": protected}
+    return TickingRig(inventory=inventory)
+
+
+def put(rig, name, *where, **fields):
+    value = json.dumps({"type": "webhook", "url": "http://r", "where": where} | fields)
+    return rig.record(records.Setting(f"receiver.{name}", value))
+
+
+def take(rig, name, pages=(), resolves=(), notices=(), value=None):
+    digest = records.setting_digest(value or rig.gate.memory.controls.setting(f"receiver.{name}"))
+    taken = records.Taken(f"receiver.{name}", digest, list(pages), list(resolves), list(notices))
+    rig.record(records.Paged([], [taken]))
+
+
+def short(names):
+    return [name.removeprefix("receiver.") for name in names]
+
+
+def fail_to_drain(rig, host):
+    rig.fail(host)
+    rig.vote("drain_host", host)
+    rig.claim(act := rig.last_act())
+    rig.result(act, "failed")
+    return act
+
+
+def test_a_page_is_for_those_who_match_its_name_kind_and_target():
+    rig = rig_with()
+    put(rig, "all")
+    put(rig, "db", "page=failed", "kind=drain_host", "target=h0", "team=db", "state=")
+    put(rig, "web", "team=web")
+    put(rig, "approvals", "page=approve")
+    put(rig, "chat", gets="notices")
+    act = fail_to_drain(rig, "h0")
+    page = rig.pages["failed drain_host h0"]
+    assert (short(page.owed), page.decision) == (["all", "db"], act.number)
+    take(rig, "db", [page.number])
+    assert short(rig.pages[page.key].owed) == ["all"]
+    assert refolded(rig.entries, lambda: 1) == rig.gate.checkpoint()
+
+
+@pytest.mark.parametrize(
+    ("key", "source", "labels"),
+    [
+        ("no better drain_host", "target host:h0", "no_better drain_host h0"),
+        ("back in service drain_host", "target host:h0", "back_in_service drain_host h0"),
+        ("rack_budget racks", "need drain_host\nh0", "rack_budget drain_host h0"),
+        ("blocked by c-7", "need drain_host\nh0", "blocked_by drain_host h0"),
+        ("deploy too old", "need rollback_deploy\ns1", "deploy rollback_deploy s1"),
+        ("lost error_rate", "silence error_rate\ns1", "lost - s1"),
+        ("crowded hw_errors", "silence crowded hw_errors\nh0", "crowded - h0"),
+        ("blind hw_errors", "silence hw_errors", "blind - -"),
+        ("outage dependency s1", "outage dependency\ns1", "outage - s1"),
+        ("outage fleet", "outage fleet\nthe whole fleet", "outage - -"),
+        ("failed drain_host a host: b", "", "failed drain_host a host: b"),
+        ("unstarted", "target host:a host: b", "unstarted - a host: b"),
+        ("set aside 7", "stop", "set_aside - -"),
+        ("no version", "", "no_version - -"),
+    ],
+)
+def test_each_sort_of_page_has_its_labels(key, source, labels):
+    found = rig_with().gate.arbiter.routing.of_page(key, source)
+    assert " ".join(found.get(name, "-") for name in ("page", "kind", "target")) == labels
+    assert found.get("team") == TEAMS.get(found.get("target"))
+
+
+def test_a_target_that_joins_a_page_tells_its_own_team_at_once():
+    rig = rig_with(protected=True)
+    for team in "db", "web":
+        put(rig, team, f"team={team}")
+    rig.fail("h0")
+    take(rig, "db", [number := rig.pages[KEY].number])
+    rig.fail("h2")
+    assert (rig.pages[KEY].number, rig.pages[KEY].owed) == (number, ())
+    rig.fail("h1")
+    assert "web" in short(rig.pages[KEY].owed)
+    assert {"site", "kind", "page"} == rig.pages[KEY].labels.keys() - {"rack"}
+
+
+def test_an_incident_is_owed_its_resolve_unless_the_page_comes_back_for_it():
+    rig = rig_with(protected=True)
+    put(rig, "db", "team=db", type="pagerduty")
+    put(rig, "hook")
+    listed = rig.gate.memory.pages.listed
+    rig.fail("h0")
+    take(rig, "db", [listed[KEY].number])
+    rig.heal("h0")
+    assert short(listed[KEY].unresolved) == ["db"]
+    rig.fail("h0")
+    assert (short(listed[KEY].owed), listed[KEY].unresolved) == (["db", "hook"], ())
+    take(rig, "db", [listed[KEY].number])
+    rig.heal("h0")
+    rig.fail("h1")
+    assert (short(listed[KEY].owed), short(listed[KEY].unresolved)) == (["hook"], ["db"])
+    take(rig, "db", resolves=[listed[KEY].number])
+    assert listed[KEY].unresolved == ()
+
+
+def test_a_resolved_page_is_kept_until_each_receiver_has_it():
+    rig = rig_with(protected=True)
+    put(rig, "slow")
+    rig.fail("h0")
+    rig.record(records.Paged([number := rig.pages[KEY].number]))
+    rig.heal("h0")
+    rig.wait(2 * pages.KEPT_S)
+    assert KEY in rig.gate.memory.pages.listed
+    take(rig, "slow", [number])
+    rig.wait(2)
+    assert KEY not in rig.gate.memory.pages.listed
+
+
+def test_standing_pages_follow_a_receivers_setting():
+    rig = rig_with(protected=True)
+    rig.fail("h0")
+    put(rig, "duty", "team=db", type="pagerduty")
+    assert (short(rig.pages[KEY].owed), rig.pages[KEY].labels["team"]) == (["duty"], "db")
+    former = rig.gate.memory.controls.setting("receiver.duty")
+    put(rig, "duty", "team=db", type="pagerduty", url="http://moved")
+    take(rig, "duty", [rig.pages[KEY].number], value=former)
+    assert short(rig.pages[KEY].owed) == ["duty"]
+    put(rig, "duty", "team=web", type="pagerduty")
+    assert (rig.pages[KEY].receivers, short(rig.pages[KEY].unresolved)) == ((), ["duty"])
+    rig.record(records.Setting("receiver.duty", None))
+    assert rig.pages[KEY].unresolved == () and "receiver.duty" not in rig.gate.memory.controls.settings
+
+
+def test_a_page_that_overflows_still_reaches_its_team(monkeypatch):
+    monkeypatch.setattr(pages, "STANDING_MAX", 0)
+    rig = rig_with()
+    for team in "db", "web":
+        put(rig, team, "page=failed", f"team={team}")
+    for host in "h0", "h1":
+        rig.gate.arbiter.pages.notify(pages.Cause(f"failed drain_host {host}", "", {}))
+    assert short(rig.pages["more failed"].owed) == ["db", "web"]
+
+
+def test_a_notice_waits_for_each_receiver_that_matches_its_end():
+    rig = rig_with()
+    waiting = rig.gate.memory.pages.notices
+    put(rig, "chat", gets="notices")
+    put(rig, "db", "team=db", "state=done", gets="notices")
+    put(rig, "failures", "state=failed", gets="notices")
+    rig.fail("h0")
+    rig.do("drain_host", "h0")
+    ((number, notice),) = waiting.items()
+    assert (notice.action, short(notice.owed)) == (rig.last_act().id, ["chat", "db"])
+    take(rig, "chat", notices=[number])
+    assert short(waiting[number].owed) == ["db"]
+    rig.record(records.Setting("receiver.db", None))
+    assert not waiting
+
+
+def test_too_many_waiting_notices_drop_the_oldest_and_page(monkeypatch):
+    monkeypatch.setattr(notices, "WAITING_MAX", 1)
+    rig = rig_with()
+    put(rig, "chat", gets="notices")
+    for host in "h0", "h20":
+        rig.fail(host)
+        rig.do("drain_host", host)
+    assert [one.labels["target"] for one in rig.gate.memory.pages.notices.values()] == ["h20"]
+    assert "notices dropped receiver.chat" in rig.pages
+
+
+def test_receivers_have_a_limit():
+    rig = rig_with()
+    errors = [put(rig, f"r{number}").error for number in range(setting.RECEIVERS_MAX + 1)]
+    assert not any(errors[:-1]) and errors[-1] and not put(rig, "r0", "team=db").error
