@@ -256,3 +256,43 @@ def test_a_peer_that_stops_reading_does_not_grow_our_memory(tmp_path):
             assert sum(isinstance(error, NotSent) for error in errors) >= 12
 
     asyncio.run(scene())
+
+
+@pytest.mark.parametrize("beats", [0.1, 2.5])
+def test_a_call_times_out_whether_or_not_a_beat_comes_first(tmp_path, beats):
+    async def scenario():
+        async with Service(make_site(tmp_path)) as service:
+            with pytest.raises(Unavailable, match="did not answer within"):
+                await service.link.call(WAIT, None, beats * connection.BEAT_S)
+
+    uvloop.run(scenario())
+
+
+def test_a_call_that_is_given_up_before_it_was_sent_is_never_sent(tmp_path):
+    async def scenario():
+        async with Service(site := make_site(tmp_path)) as service:
+            with contextlib.closing(Link(site, site.machine, Port.HTTP)) as link:
+                link.start(ECHO, b"first", PATIENCE_S).cancel()
+                await link.call(ECHO, b"second", PATIENCE_S)
+            assert service.heard == [b"second"]
+
+    uvloop.run(scenario())
+
+
+def test_calls_that_end_together_are_answered_in_one_write(tmp_path, monkeypatch):
+    writes, send = [], connection.Connection.send_encoded
+
+    def counted(self, data):
+        writes.append(sum(isinstance(one, frames.Reply) for one in frames.FrameReader().feed(bytes(data))))
+        send(self, data)
+
+    async def scenario():
+        async with Service(make_site(tmp_path)) as service:
+            calls = [service.link.start(WAIT, None, PATIENCE_S) for _ in range(50)]
+            await service.link.call(ECHO, None, PATIENCE_S)
+            monkeypatch.setattr(server_module._Accepted, "send_encoded", counted)
+            service.released.set()
+            await asyncio.gather(*calls)
+            assert list(filter(None, writes)) == [50]
+
+    uvloop.run(scenario())

@@ -295,6 +295,10 @@ SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | 
 DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
+PATCH_ANSWERS: Method[list[Lookup], list[Answer | None]] = Method(
+    "patch_answers", list[Lookup], list[Answer | None]
+)
+"""Takes patches in log order. It waits until the first is confirmed, and answers as many as are by then."""
 NEWS: Method[NewsWanted, News] = Method("news", NewsWanted, News)
 """All that a gateway lacks after its cursor. It does not wait for something to happen."""
 CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes | None)

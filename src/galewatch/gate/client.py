@@ -8,16 +8,20 @@ costs its zone no votes. A member's replicas stay with its own gate. `ask_any` l
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable
+from functools import partial
 
 import xxhash
 
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gate import api, records
+from galewatch.gate.patch_answers import RETRY_S, PatchAnswers
 from galewatch.gate.state.memory import Answer
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Appended, Kind, Stored
 from galewatch.log.ledger.basis import Basis
+from galewatch.wire.lookout import Lookout, Silent
 from galewatch.wire.methods import Rep, Req
 from galewatch.wire.rpc import Link, Method, NotSent
 
@@ -30,10 +34,6 @@ _FILE_S = 30.0
 _SHUN_S = 2.0
 
 
-class _Silent(Unavailable):
-    """A gate has stopped answering even the shortest of questions."""
-
-
 class GateClient:
     def __init__(self, site: Site, log: LogClient) -> None:
         self._site, self._log = site, log
@@ -44,6 +44,8 @@ class GateClient:
         self._reviewed_at = time.monotonic()
         self._shunned_until: dict[str, float] = {}
         self._watches: dict[str, asyncio.Task[None]] = {}
+        self._lookouts: dict[Link, Lookout] = {}
+        self._patch_answers = PatchAnswers(partial(self.ask_any, api.PATCH_ANSWERS))
 
     async def append(
         self,
@@ -74,23 +76,29 @@ class GateClient:
         (stored,) = appended.verdicts
         assert isinstance(stored, Stored)
         lookup = api.Lookup(appended.index, stored.first)
-        deadline = asyncio.get_running_loop().time() + patience_s
-        answer = None
-        while answer is None and asyncio.get_running_loop().time() < deadline:
-            with contextlib.suppress(Unavailable):
-                answer = await self.ask_any(api.ANSWER, lookup)
-            if answer is None:
-                await asyncio.sleep(0.1)
+        if isinstance(order, records.Change):
+            answer = await self._patch_answers.wait_for(lookup, patience_s)
+        else:
+            answer = await self._answer_to(lookup, patience_s)
         if answer is None:
             raise Unavailable(f"the record is at position {stored.first}, but the gate has not answered it")
         answer.raise_if_refused()
         return answer
 
+    async def _answer_to(self, lookup: api.Lookup, patience_s: float) -> Answer | None:
+        deadline = time.monotonic() + patience_s
+        while time.monotonic() < deadline:
+            with contextlib.suppress(Unavailable):
+                if (answer := await self.ask_any(api.ANSWER, lookup)) is not None:
+                    return answer
+            await asyncio.sleep(RETRY_S)
+        return None
+
     async def ask(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate, which stays the same for as long as it answers."""
         gate = self._current
         if self._site.machine.holds_log:
-            return await _call(self._link(gate), method, request, timeout_s)
+            return await _if_in_service(self._link(gate).start(method, request, timeout_s))
         if gate != self._members[0]:
             self._start_review()
         try:
@@ -112,7 +120,7 @@ class GateClient:
                 return await self._ask_while_alive(gate, method, request, timeout_s)
             except NotSent:
                 self._leave(gate)
-            except _Silent:
+            except Silent:
                 self._start_watching(gate)
             except Unavailable as error:
                 if api.BEHIND in str(error):  # The caller's next try goes to one that may be further.
@@ -163,7 +171,9 @@ class GateClient:
     async def file_of(self, gate: Machine, name: str) -> bytes | None:
         """The probes have their own connection, where they do not queue behind a large file."""
         with contextlib.closing(Link(self._site, gate, Port.GATE)) as probes:
-            return await self._ask_while_alive(gate, api.FILE, name, _FILE_S, probes)
+            return await self._ask_while_alive(
+                gate, api.FILE, name, _FILE_S, Lookout(partial(_probe, probes))
+            )
 
     async def _ask_while_alive(
         self,
@@ -171,27 +181,17 @@ class GateClient:
         method: Method[Req, Rep],
         request: Req,
         timeout_s: float,
-        probes: Link | None = None,
+        lookout: Lookout | None = None,
     ) -> Rep:
         """However long the call may take, a gate that has gone silent is left at once."""
-        call = asyncio.create_task(_call(self._link(gate), method, request, timeout_s))
+        if (link := self._link(gate)) not in self._lookouts:
+            self._lookouts[link] = Lookout(partial(_probe, link))
+        lookout = lookout or self._lookouts[link]
         try:
-            while not (await asyncio.wait([call], timeout=_PROBE_AFTER_S))[0]:
-                await self._probe(gate, probes or self._link(gate), call)
-            return call.result()
-        finally:
-            _abandon(call)
-
-    async def _probe(self, gate: Machine, link: Link, call: "asyncio.Task[Rep]") -> None:
-        """A long poll and a machine without power look alike, so a waiting call is doubled by a short one."""
-        probe = asyncio.create_task(link.call(api.STATUS, None, SILENT_AFTER_S))
-        try:
-            await asyncio.wait([call, probe], return_when=asyncio.FIRST_COMPLETED)
-            if not call.done() and (silence := probe.exception()) and api.NOT_FOLDING not in str(silence):
-                self._leave(gate)
-                raise _Silent(str(silence))
-        finally:
-            _abandon(probe)
+            return await _if_in_service(lookout.watch(link.start(method, request, timeout_s), _PROBE_AFTER_S))
+        except Silent:
+            self._leave(gate)
+            raise
 
     def _leave(self, gate: Machine) -> None:
         if gate == self._current and not self._site.machine.holds_log:
@@ -233,10 +233,18 @@ class GateClient:
         return self._links[member, port]
 
 
-async def _call(link: Link, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
+async def _probe(link: Link) -> None:
+    try:
+        await link.call(api.STATUS, None, SILENT_AFTER_S)
+    except Unavailable as error:
+        if api.NOT_FOLDING not in str(error):
+            raise
+
+
+async def _if_in_service(call: Awaitable[Rep]) -> Rep:
     """A gate that is out of service is treated as one that cannot be reached."""
     try:
-        return await link.call(method, request, timeout_s)
+        return await call
     except Unavailable as error:
         if api.NOT_FOLDING in str(error):
             raise NotSent(str(error)) from None

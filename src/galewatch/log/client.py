@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -18,6 +19,7 @@ from galewatch.log.ledger.ledger import Members
 from galewatch.log.ledger.tokens import Tokens, pack_restatement
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
+from galewatch.wire.lookout import Lookout
 from galewatch.wire.rpc import Method
 
 T = TypeVar("T")
@@ -43,6 +45,7 @@ class LogClient:
         self._site = site
         self._router = Router(site)
         self._shunned_until: dict[str, float] = {}
+        self._lookouts: dict[str, Lookout] = {}
         self._barriers: list[tuple[float, asyncio.Future[Head]]] = []
         self._barrier_task: asyncio.Task[None] | None = None
 
@@ -228,15 +231,12 @@ class LogClient:
         return None
 
     async def _read_from(self, name: str, read: api.Read) -> list[Entry] | None:
+        if name not in self._lookouts:
+            self._lookouts[name] = Lookout(partial(self._ask, name, api.STATUS, _POLL_S))
         link = self._router.link(name, "reads")
-        call = asyncio.create_task(link.call(api.READ, read, read.wait_s + _SLOW_READ_S))
-        try:
-            while not (await asyncio.wait([call], timeout=read.wait_s + _RETRY_GAP_S))[0]:
-                await self._ask(name, api.STATUS, _POLL_S)
-            return call.result()
-        finally:
-            if not call.cancel() and not call.cancelled():
-                call.exception()
+        return await self._lookouts[name].watch(
+            link.start(api.READ, read, read.wait_s + _SLOW_READ_S), read.wait_s + _RETRY_GAP_S
+        )
 
     async def _ask(self, name: str, method: Method[None, T], timeout_s: float = _ANSWER_S) -> T:
         try:

@@ -7,15 +7,16 @@ frozen and its connections stay open.
 
 import asyncio
 import math
-from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import msgspec
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.basis import Outdated
-from galewatch.wire.rpc import Link, NotSent
+from galewatch.wire.rpc import Link, NotSent, fail
 
 _SLOW_S = 0.1
 _ASK_GAP_S = 0.025
@@ -32,15 +33,21 @@ class _Route(NamedTuple):
     through: str
 
 
-@dataclass(eq=False)
-class _Flight:
+class _Flight(msgspec.Struct, eq=False):
+    request: api.Request
     resend: bool
     started_at: float
     route: _Route | None = None
-    scope: asyncio.Timeout | None = None
-    """Set while it is on its way, so that a change of route can cut the wait short."""
-    review: asyncio.TimerHandle | None = None
-    """When to decide whether to give up."""
+    """Set while the request is on its way."""
+    wait: "asyncio.Future[Any] | None" = None
+    """For the answer, or else for a route. Giving up, or a change of route, cuts it short."""
+    timer: asyncio.TimerHandle | None = None
+    """Until the request counts as slow, and then until it is time to decide whether to give up."""
+    is_given_up: bool = False
+
+
+class _GivenUp(Exception):
+    pass
 
 
 class Router:
@@ -52,7 +59,6 @@ class Router:
         self._site = site
         self._links: dict[tuple[str, str], Link] = {}
         self._route: _Route | None = None
-        self._routed = asyncio.Event()
         self._flights: dict[_Flight, None] = {}
         self._views: dict[str, api.View] = {}
         self._unreachable: set[str] = set()
@@ -83,65 +89,70 @@ class Router:
 
     async def call(self, request: api.Request, resend: bool, deadline: float) -> api.FromLeader:
         loop = asyncio.get_running_loop()
-        flight = _Flight(resend, loop.time())
+        flight, obstacle = _Flight(request, resend, loop.time()), None
         self._flights[flight] = None
-        alarm = loop.call_later(_SLOW_S, self.ask_everyone)
-        obstacle = None
+        flight.timer = loop.call_at(
+            min(flight.started_at + _SLOW_S, deadline), self._on_slow, flight, deadline
+        )
         try:
-            async with asyncio.timeout(None) as patience:
-                flight.review = loop.call_at(deadline, self._review, flight, request, patience)
-                while True:
-                    while (route := self._route) is None:
-                        self.ask_everyone()
-                        await self._routed.wait()
-                    if route.through != route.leader and loop.time() - self._asked_at > _DETOUR_REVIEW_S:
-                        self.ask_everyone()
-                    reply = await self._attempt(flight, route, request)
-                    if isinstance(reply, api.FromLeader):
-                        return reply
-                    obstacle = reply
-                    self._abandon(route)
-                    if loop.time() >= deadline:
-                        raise TimeoutError
-        except TimeoutError:
-            raise Unavailable(self._explain(obstacle)) from None
+            while not flight.is_given_up:
+                if (route := self._route) is None:
+                    self.ask_everyone()
+                    flight.wait = loop.create_future()
+                    await flight.wait
+                    continue
+                if route.through != route.leader and loop.time() - self._asked_at > _DETOUR_REVIEW_S:
+                    self.ask_everyone()
+                reply = await self._attempt(flight, route)
+                if isinstance(reply, api.FromLeader):
+                    return reply
+                obstacle = reply
+                self._abandon(route)
+                flight.is_given_up |= loop.time() >= deadline
+        except _GivenUp:
+            pass
         finally:
-            alarm.cancel()
-            if flight.review is not None:
-                flight.review.cancel()
+            flight.timer.cancel()
+            flight.timer = flight.wait = None
             del self._flights[flight]
+        raise Unavailable(self._explain(obstacle))
 
-    def _review(self, flight: _Flight, request: api.Request, patience: asyncio.Timeout) -> None:
+    def _on_slow(self, flight: _Flight, deadline: float) -> None:
+        self.ask_everyone()
+        flight.timer = asyncio.get_running_loop().call_at(deadline, self._review, flight)
+
+    def _review(self, flight: _Flight) -> None:
         """A write that a working leader has is likely to commit, so giving up would only store it twice."""
-        loop, route = asyncio.get_running_loop(), flight.route
-        view = self._views.get(route.through) if route and flight.scope else None
+        loop, route, request = asyncio.get_running_loop(), flight.route, flight.request
+        view = self._views.get(route.through) if route else None
         still_leads = route and view and (view.term, view.leader) == route[:2]
         may_be_on_its_way = loop.time() + _EXTENSION_S < flight.started_at + api.patience_s(request)
         if isinstance(request, api.Write) and still_leads and (may_be_on_its_way or (view and view.is_late)):
-            flight.review = loop.call_later(_EXTENSION_S, self._review, flight, request, patience)
-        else:
-            patience.reschedule(loop.time())
+            flight.timer = loop.call_later(_EXTENSION_S, self._review, flight)
+            return
+        flight.is_given_up = True
+        if flight.wait is not None:
+            fail(flight.wait, _GivenUp())
 
-    async def _attempt(self, flight: _Flight, route: _Route, request: api.Request) -> api.FromLeader | str:
+    async def _attempt(self, flight: _Flight, route: _Route) -> api.FromLeader | str:
         """Returns the reply, or why to try again."""
+        request, flight.route = flight.request, route
         may_be_bulky = isinstance(request, api.Write) and request.kind != Kind.STOP
         link = self.link(route.through, "writes" if may_be_bulky else "questions")
-        flight.route = route
         try:
-            async with asyncio.timeout(None) as flight.scope:
-                call = api.ForLeader(request, pass_on=route.through != route.leader)
-                reply = await link.call(api.LEADER, call, api.LONGEST_WAIT_S)
+            call = api.ForLeader(request, pass_on=route.through != route.leader)
+            flight.wait = link.start(api.LEADER, call, api.LONGEST_WAIT_S)
+            reply: api.FromLeader = await flight.wait
         except NotSent as error:
             self._unreachable.add(route.through)
             return str(error)
-        except (TimeoutError, Unavailable) as error:
-            reason = str(error) or f"{route.leader} did not answer, and is no longer the way to the log"
+        except Unavailable as error:
             if flight.resend:
-                return reason
+                return str(error)
             self._abandon(route)
-            raise Unavailable(reason) from None
+            raise Unavailable(str(error)) from None
         finally:
-            flight.scope = None
+            flight.route = flight.wait = None
         if reply.declined is None:
             return reply
         if reply.declined.outdated:
@@ -154,7 +165,6 @@ class Router:
         if self._route == route:
             self._route = None
             self._views.pop(route.through, None)
-            self._routed.clear()
 
     def _explain(self, obstacle: str | None) -> str:
         waits = [
@@ -205,10 +215,16 @@ class Router:
         if route == old or (old is not None and route.term < old.term):
             return
         self._route = route
-        self._routed.set()
-        if old is not None and old[:2] == route[:2] and old.through not in self._unreachable:
-            return  # A shorter way to the same leader. What is on its way will arrive.
-        now = asyncio.get_running_loop().time()
+        # After a shorter way to the same leader is found, what is on its way will still arrive.
+        is_shortcut = old is not None and old[:2] == route[:2] and old.through not in self._unreachable
         for flight in self._flights:
-            if flight.scope is not None and flight.scope.when() is None and flight.route != route:
-                flight.scope.reschedule(now if flight.resend else now + _LAST_WORD_S)
+            if flight.wait is None or flight.wait.done():
+                continue
+            if flight.route is None:
+                flight.wait.set_result(None)
+            elif flight.route != route and not is_shortcut:
+                left = Unavailable(
+                    f"{flight.route.leader} did not answer, and is no longer the way to the log"
+                )
+                wait_s = 0 if flight.resend else _LAST_WORD_S
+                asyncio.get_running_loop().call_later(wait_s, fail, flight.wait, left)

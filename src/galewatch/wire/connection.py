@@ -83,7 +83,8 @@ class Connection(asyncio.Protocol, abc.ABC):
     def _await_beat(self) -> None:
         """All of a process's connections beat together, so that it wakes once for them."""
         loop = asyncio.get_running_loop()
-        self._timer = loop.call_at((round(loop.time() / BEAT_S) + 1) * BEAT_S, self._beat)
+        self.next_beat_at = (round(loop.time() / BEAT_S) + 1) * BEAT_S
+        self._timer = loop.call_at(self.next_beat_at, self._beat)
 
     def _beat(self) -> None:
         self.quiet_beats += 1

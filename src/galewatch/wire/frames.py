@@ -100,6 +100,10 @@ class FrameReader:
         self._buffer = bytearray()
 
     def feed(self, data: bytes) -> Iterator[Received]:
+        length = len(data) - _LENGTH_BYTES
+        if not self._buffer and length == int.from_bytes(data[:_LENGTH_BYTES], "big") <= self.limit:
+            yield unpack(_decoder, memoryview(data)[_LENGTH_BYTES:])  # One whole frame needs no copy.
+            return
         self._buffer += data
         while len(buffer := self._buffer) >= _LENGTH_BYTES:
             length = int.from_bytes(buffer[:_LENGTH_BYTES], "big")

@@ -5,6 +5,8 @@ import itertools
 import ssl
 import time
 from collections import deque
+from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -33,6 +35,23 @@ class NotSent(Unavailable):
     """The request never left this process, so it certainly had no effect."""
 
 
+class _Call(msgspec.Struct):
+    id: int
+    reply: "msgspec.msgpack.Decoder[Any]"
+    timeout_s: float
+    deadline: float
+    queueing: "asyncio.Task[None] | None" = None
+    connection: "_Dialled | None" = None
+    """Set once the call has been sent."""
+    timer: asyncio.TimerHandle | None = None
+
+
+def fail(answer: "asyncio.Future[Any]", error: Exception) -> None:
+    """Ends a call with this error, unless it has ended."""
+    if not answer.done():
+        answer.set_exception(error)
+
+
 class Link:
     """The way to one process. It dials when first used, and again whenever the connection is lost or silent.
 
@@ -56,27 +75,25 @@ class Link:
         self._in_flight = self._queued = 0
 
     async def call(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
+        return await self.start(method, request, timeout_s)
+
+    def start(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> "asyncio.Future[Rep]":
+        """A call that costs no task. Cancelling its future, or giving it an exception, gives the call up."""
         if self._in_flight >= CALLS_IN_FLIGHT_MAX:
             raise NotSent(f"overloaded: {self._in_flight:,} calls to {self._label} are in flight")
-        call_id = next(self._ids)
-        call = frames.encode(Call(call_id, method.name, request))
-        loop, connection = asyncio.get_running_loop(), self._connection
-        deadline = loop.time() + timeout_s
+        loop, connection, call_id = asyncio.get_running_loop(), self._connection, next(self._ids)
+        encoded = frames.encode(Call(call_id, method.name, request))
+        call = _Call(call_id, method.reply, timeout_s, loop.time() + timeout_s)
+        answer: asyncio.Future[Rep] = loop.create_future()
+        answer.add_done_callback(partial(self._end, call))
         self._in_flight += 1
-        try:
-            if self._queued or connection is None or not (connection.usable and connection.writable.is_set()):
-                connection = await self._queue_for_connection(timeout_s)
-            answer = connection.ask(call_id, call)
-            timer = loop.call_at(deadline, self._give_up, answer, timeout_s)
-            try:
-                return frames.unpack(method.reply, await answer)
-            finally:
-                timer.cancel()
-                connection.waiting.pop(call_id, None)
-        except Malformed as error:
-            raise Unavailable(f"the answer from {self._label} does not decode: {error}") from None
-        finally:
-            self._in_flight -= 1
+        if self._queued or connection is None or not (connection.usable and connection.writable.is_set()):
+            self._queued += 1
+            call.queueing = loop.create_task(self._send_in_turn(call, encoded, answer))
+            call.queueing.add_done_callback(self._leave_queue)
+        else:
+            connection.ask(call, encoded, answer)
+        return answer
 
     def notify(self, topic: Topic[Req], message: Req) -> None:
         """Never waits. The message is dropped if the connection is congested, or the next dial fails."""
@@ -101,19 +118,30 @@ class Link:
         if self._connection is not None:
             self._connection.transport.abort()
 
-    def _give_up(self, answer: "asyncio.Future[msgspec.Raw]", timeout_s: float) -> None:
-        if not answer.done():
-            answer.set_exception(Unavailable(f"{self._label} did not answer within {timeout_s:.2g} s"))
+    def _end(self, call: _Call, _: object) -> None:
+        self._in_flight -= 1
+        if call.connection is not None:
+            del call.connection.waiting[call.id]
+        if call.timer is not None:
+            call.timer.cancel()
+        if call.queueing is not None:
+            call.queueing.cancel()
+        call.timer = call.queueing = None
 
-    async def _queue_for_connection(self, timeout_s: float) -> "_Dialled":
-        self._queued += 1
+    def _leave_queue(self, _: object) -> None:
+        self._queued -= 1
+
+    async def _send_in_turn(self, call: _Call, encoded: bytearray, answer: "asyncio.Future[Any]") -> None:
         try:
-            async with asyncio.timeout(timeout_s):
-                return await self._writable_connection()
+            async with asyncio.timeout_at(call.deadline):
+                connection = await self._writable_connection()
         except TimeoutError:
-            raise NotSent(f"could not reach {self._label} within {timeout_s:.2g} s") from None
-        finally:
-            self._queued -= 1
+            fail(answer, NotSent(f"could not reach {self._label} within {call.timeout_s:.2g} s"))
+        except Exception as error:
+            fail(answer, error.with_traceback(None))
+        else:
+            if not answer.done():
+                connection.ask(call, encoded, answer)
 
     async def _writable_connection(self) -> "_Dialled":
         async with self._turn:
@@ -187,7 +215,7 @@ class _Dialled(Connection):
     def __init__(self, label: str) -> None:
         super().__init__()
         self.greeting: asyncio.Future[Welcome | None] = asyncio.get_running_loop().create_future()
-        self.waiting: dict[int, asyncio.Future[msgspec.Raw]] = {}
+        self.waiting: dict[int, tuple[_Call, asyncio.Future[Any]]] = {}
         self._label = label
         self._retired = False
         self._unanswered_beats = 0
@@ -196,22 +224,34 @@ class _Dialled(Connection):
     def usable(self) -> bool:
         return not self._retired and not self.closed
 
-    def ask(self, call_id: int, call: bytearray) -> "asyncio.Future[msgspec.Raw]":
-        self.send_encoded(call)
-        self.waiting[call_id] = asyncio.get_running_loop().create_future()
-        return self.waiting[call_id]
+    def ask(self, call: _Call, encoded: bytearray, answer: "asyncio.Future[Any]") -> None:
+        call.connection, self.waiting[call.id] = self, (call, answer)
+        self._time_if_due(call, answer)
+        self.send_encoded(encoded)
+
+    def _time_if_due(self, call: _Call, answer: "asyncio.Future[Any]") -> None:
+        """Nearly every call is answered long before its deadline, so only the last beat sets its timer."""
+        if call.deadline <= self.next_beat_at and call.timer is None:
+            late = Unavailable(f"{self._label} did not answer within {call.timeout_s:.2g} s")
+            call.timer = asyncio.get_running_loop().call_at(call.deadline, fail, answer, late)
+
+    def _take_answer(self, frame: Reply[msgspec.Raw] | Failure) -> None:
+        call, answer = self.waiting[frame.id]
+        if isinstance(frame, Failure):
+            fail(answer, (InvalidInput if frame.error == "invalid" else Unavailable)(frame.message))
+        elif not answer.done():
+            try:
+                answer.set_result(frames.unpack(call.reply, frame.body))
+            except Malformed as error:
+                fail(answer, Unavailable(f"the answer from {self._label} does not decode: {error}"))
+            except Exception as error:  # A type's own check has refused it, which is the caller's business.
+                fail(answer, error)
 
     def on_frame(self, frame: Received) -> None:
         match frame:
             case Reply() | Failure():
-                future = self.waiting.pop(frame.id, None)
-                if future is None or future.done():
-                    return
-                if isinstance(frame, Reply):
-                    future.set_result(frame.body)
-                else:
-                    error = InvalidInput if frame.error == "invalid" else Unavailable
-                    future.set_exception(error(frame.message))
+                if frame.id in self.waiting:
+                    self._take_answer(frame)
             case Pulse():
                 pass
             case Welcome() if not self.greeting.done():
@@ -221,6 +261,8 @@ class _Dialled(Connection):
                 raise Malformed(f"{type(frame).__name__} is out of place")
 
     def on_beat(self) -> None:
+        for call, answer in self.waiting.values():
+            self._time_if_due(call, answer)
         expecting = self.spoke_last or bool(self.waiting)
         self._unanswered_beats = min(self._unanswered_beats + 1, self.quiet_beats) if expecting else 0
         if self._unanswered_beats >= _UNANSWERED_BEATS_MAX:
@@ -234,6 +276,5 @@ class _Dialled(Connection):
     def on_closed(self) -> None:
         if not self.greeting.done():
             self.greeting.set_result(None)
-        for future in self.waiting.values():
-            if not future.done():
-                future.set_exception(Unavailable(f"the connection to {self._label} was lost"))
+        for _, answer in self.waiting.values():
+            fail(answer, Unavailable(f"the connection to {self._label} was lost"))

@@ -18,6 +18,8 @@ from galewatch.wire.methods import Method, Rep, Req, Topic
 
 _GREETING_BEATS_MAX = 25
 _QUIET_BEATS_MAX = 150
+_JOINED_BYTES_MAX = 4096
+"""A larger reply is written at once."""
 
 
 class Server:
@@ -72,6 +74,7 @@ class _Accepted(Connection):
         self._greeted = False
         self._beats = 0
         self._in_flight = 0
+        self._replies = bytearray()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -173,9 +176,24 @@ class _Accepted(Connection):
         del self._server.answers[answer]
         if not answer.cancelled():
             try:
-                self.send(Reply(call_id, answer.result()))
+                self._reply(frames.encode(Reply(call_id, answer.result())))
             except Exception as error:
                 self._fail(call_id, error)
+
+    def _reply(self, encoded: bytearray) -> None:
+        """A round answers many calls at once. Their replies share one write, and so one wake-up."""
+        if len(encoded) > _JOINED_BYTES_MAX or not (self._in_flight or self._replies):
+            self._send_replies()
+            self.send_encoded(encoded)
+            return
+        if not self._replies:
+            asyncio.get_running_loop().call_soon(self._send_replies)
+        self._replies += encoded
+
+    def _send_replies(self) -> None:
+        if self._replies:
+            replies, self._replies = self._replies, bytearray()
+            self.send_encoded(replies)
 
     def _fail(self, call_id: int, error: Exception) -> None:
         if isinstance(error, Unavailable):

@@ -6,6 +6,7 @@ feeds, which only lead to proposals, and the acceptance of a change of the inven
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import takewhile
 from typing import Any
 
 import msgspec
@@ -168,6 +169,14 @@ class Queries:
         await self._confirmed(lookup.index)  # Even a refusal must not be set aside later.
         return answer
 
+    async def _patch_answers(self, lookups: list[api.Lookup]) -> list[Answer | None]:
+        """A patch's answer is fixed at its own position, so it waits for no later output to be confirmed."""
+        for first in lookups[:1]:
+            await self._reach(first.index)
+            await self._confirmed(first.index)
+        confirmed = takewhile(lambda one: one.index <= self._fold.confirmer.confirmed, lookups)
+        return [await self._logged_answer(lookup) for lookup in confirmed]
+
     async def _logged_answer(self, lookup: api.Lookup) -> Answer | None:
         await self._reach(lookup.index)
         if lookup.index in self._fold.attested.set_aside:
@@ -242,6 +251,7 @@ UNHELD: _Table = {
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,
+    api.PATCH_ANSWERS: Queries._patch_answers,
     api.NEWS: Queries._news,  # It holds back what it must by itself.
     api.CLOSED_CATALOG: Queries._closed_catalog,
     api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
