@@ -27,7 +27,7 @@ def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delive
             site,
             SimpleNamespace(barrier=barrier),
             SimpleNamespace(append=append, ask=ask),
-            SimpleNamespace(pager=f"{pager.url}/api/v2/alerts"),
+            SimpleNamespace(receivers={}, console="", pager=f"{pager.url}/api/v2/alerts"),
         )
         async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
             running = list(
@@ -37,7 +37,7 @@ def test_a_page_is_repeated_though_the_log_has_no_room_to_say_that_it_was_delive
                 await asyncio.sleep(0.01)
             for task in running:
                 task.cancel()
-        await pages._pager.close()
+        await pages.senders()[0].close()
 
     monkeypatch.setattr(deliveries, "REPEAT_EVERY_S", 0.05)
     with running_receiver() as pager:

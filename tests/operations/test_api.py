@@ -61,7 +61,7 @@ def test_the_manual_has_every_route_with_its_role_and_limit():
 
 
 def test_every_route_demands_the_role_that_is_described(cluster):
-    lacking = {"send": "read", "read": "send", "operate": "read"}
+    lacking = {"approve": "read", "send": "read", "read": "send", "operate": "read"}
     tokens = {
         role: ok(cluster, "token", "create", f"only-{role}", "--role", role).strip()
         for role in ("send", "read")
