@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import COMMON, Observed
-from galewatch.evidence.stored.rows import FrozenTable, Owned
-from galewatch.native.layouts import SERIES
+from galewatch.native.frozen import FrozenTable
+from galewatch.native.layouts import Records
 from galewatch.policy.catalog import SUBJECTS, Numbers
 
 T = TypeVar("T")
@@ -34,16 +34,14 @@ class Capture:
     ) -> None:
         """`changed` and `rest` are copies of all but the tables, still in the fold's own numbers."""
         world, self._changed, self._rest = tables.world, changed, rest
-        self._series, self._signals = world.series, world.policy.signals
+        self._signals = world.policy.signals
         self._fleet_series = numbers.fleet_numbers(np.arange(len(changed)))
         self._fleet_slots = {
             of: numbers.fleet_slots(of, np.arange(world.catalog.subjects(of))) for of in SUBJECTS
         }
         self._signal_of, self._slot_of = world.series_signal, tables.slots
         self._tables = {
-            (signal, name): FrozenTable(
-                table, np.ones(len(table.first), np.bool_) if only is None else only[world.series[signal]]
-            )
+            (signal, name): FrozenTable(table, None if only is None else only[world.series[signal]])
             for signal, name, table in tables
         }
         self._keys: dict[int, NDArray[np.bool_]] = {}
@@ -80,31 +78,25 @@ class Capture:
 
     def _stored_tables(self, series: Numbers) -> tuple[list[StoredTable], memoryview]:
         signals, names = self._signal_of[series], [None, *self._signals]
-        taken: list[tuple[StoredTable, Owned, Owned]] = []
-        size = 0
+        tables, out = [], _Output()
         for (signal, name), table in self._tables.items():
             if not len(its := series[signals == names.index(signal)]):
                 continue
-            rows, records = table.take(self._slot_of[its].astype(np.int64))
-            if len(rows[0]) or len(records[0]):
-                places = []
-                for dtype, (owners, _) in (table.row_type, rows), (SERIES, records), (SLOT, records):
-                    places.append(StoredRecords.of(dtype, size, len(owners)))
-                    size += len(owners) * dtype.itemsize
-                taken.append((StoredTable(signal, name, *places), rows, records))
-        data = np.empty(size, np.uint8)
-        for stored, rows, records in taken:
-            fleet_slots = self._fleet_slots[self._signals[stored.signal].of]
-            stored.rows.read(data)["slot"] = _put_in_order(rows, fleet_slots, data[stored.rows.offset :])
-            stored.slots.read(data)["slot"] = _put_in_order(
-                records, fleet_slots, data[stored.series.offset :]
+            slots, fleet_slots = (
+                self._slot_of[its].astype(np.int64),
+                self._fleet_slots[self._signals[signal].of],
             )
-        return [stored for stored, *_ in taken], data.data
+            rows, records, owners = table.take(slots[fleet_slots[slots].argsort(kind="stable")], fleet_slots)
+            if len(rows) or len(records):
+                tables.append(StoredTable(signal, name, *map(out.add, (rows, records, owners.view(SLOT)))))
+        return tables, memoryview(b"".join(out.pieces))
 
 
-def _put_in_order(owned: Owned, fleet_slots: Numbers, out: NDArray[np.uint8]) -> Numbers:
-    """Returns the fleet's slot of each. The rows of one series keep their order."""
-    owners, records = fleet_slots[owned[0]], owned[1]
-    order = owners.argsort(kind="stable")
-    records.take(order, 0, out[: records.size].reshape(records.shape), "clip")
-    return owners[order]
+class _Output:
+    def __init__(self) -> None:
+        self.pieces: list[memoryview] = []
+
+    def add(self, records: Records) -> StoredRecords:
+        stored = StoredRecords.of(records.dtype, sum(map(len, self.pieces)), len(records))
+        self.pieces.append(records.view(np.uint8).data)
+        return stored

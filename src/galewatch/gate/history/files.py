@@ -31,7 +31,7 @@ _Version = tuple[int, int, int]
 FOLDER = "seals"
 _NAME = re.compile(r"[a-z]+-(?P<number>\d+)-(?P<hash>[0-9a-f]{64})\.zst", re.ASCII)
 _DRAFT = re.compile(rf"[a-z]+-\d+-\d+{re.escape(PARTIAL)}", re.ASCII)
-_PIECE_BYTES = 256 << 10
+_PIECE_BYTES = 1 << 20
 """Files pass through memory in such pieces. Each is synced, so that the log's syncs never wait for many."""
 
 
@@ -70,9 +70,18 @@ def _version_of(file: BinaryIO) -> _Version:
 
 
 def in_pieces(parts: Parts) -> Iterator[memoryview]:
+    """Small parts are joined, since each hash or compression means queueing for the interpreter again."""
+    waiting = bytearray()
     for part in parts:
-        view = memoryview(part).cast("B")
+        if len(view := memoryview(part).cast("B")) < _PIECE_BYTES:
+            waiting += view
+            view = view[:0]
+        if waiting and (view or len(waiting) >= _PIECE_BYTES):
+            yield memoryview(waiting)
+            waiting = bytearray()
         yield from (view[at : at + _PIECE_BYTES] for at in range(0, len(view), _PIECE_BYTES))
+    if waiting:
+        yield memoryview(waiting)
 
 
 class Files:
