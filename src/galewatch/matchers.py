@@ -5,6 +5,7 @@ A regex is RE2, whose time is linear in the text, so no label's value can stall 
 
 import re
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 from typing import Protocol
 
 import re2  # type: ignore[import-untyped]
@@ -72,3 +73,9 @@ class Matchers:
 
     def first_failing(self, labels: Mapping[str, str]) -> Matcher | None:
         return next((one for one in self.each if not one.match(labels)), None)
+
+
+@lru_cache(4096)
+def compiled(texts: tuple[str, ...]) -> Matchers:
+    """For lists that are matched again and again, such as a policy's."""
+    return Matchers(texts)

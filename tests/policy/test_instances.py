@@ -24,7 +24,7 @@ from galewatch.policy.inventory import (
     hosts_of,
     parse_inventory,
 )
-from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.parse import default_policy_text, load_yaml, parse_policy
 from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.topology import Count
 from galewatch.policy.world import World
@@ -214,7 +214,9 @@ def test_a_world_of_0_5_0_keeps_its_meaning_and_gives_a_doubled_alias_to_its_las
     policy = msgspec.to_builtins(POLICY)
     del policy["follow_exporters"], policy["labels"]["device"]
     for action in policy["actions"].values():
-        del action["notes"], action["actuator"]
+        del action["notes"], action["actuator"], action["select"]
+    written = load_yaml(default_policy_text())
+    policy |= {section: written[section] for section in ("signals", "conditions")}
     was = old.World.of(msgspec.convert(policy, old.Policy), msgspec.convert(given, old_schema.Inventory))
     was.apply(old_schema.Patch([old_schema.Host("h3", "r0", ("10.0.0.5",))]))
 

@@ -501,6 +501,8 @@ class Observations:
             for series in world.series[signal][slots].tolist() if signal in self._wanted_clear else ():
                 self.note(series, position)  # It starts clear, and no healthy sample will say so.
         self.censuses.follow(touched)
+        if touched.relabelled:
+            self._note_all(edits.follow_labels(tables, touched.relabelled, position), position)
         Rollouts(self, touched, position, time).follow()
         renamed = dict(renames.series_of_facts(touched, world)) if self.facts else {}
         for old, new in renamed.items():

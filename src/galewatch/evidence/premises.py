@@ -53,6 +53,9 @@ class Premises:
         self.action = seen.world.policy.actions[need.kind]
         self._censuses: list[Census] | None = None
         self.notices = notices_for(need, seen)
+        self.is_selected = not self.action.select or self.action.selects(
+            seen.world.topology.labels_of(self.action.target, need.target)
+        )
 
     @property
     def censuses(self) -> list[Census]:
@@ -77,6 +80,8 @@ class Premises:
         return census.witnesses
 
     def symptoms(self) -> Symptoms | None:
+        if not self.is_selected:
+            return None
         since, began, dated, came_by = [], 0, math.inf, math.inf
         for census in self.censuses:
             if len(witnesses := self.witnesses(census)) < (enough := census.enough):

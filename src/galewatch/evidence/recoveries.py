@@ -39,21 +39,25 @@ def _was_false(census: Census, found: Premises, since: float, retracted_to: dict
         start = max(since, math.nextafter(retracted_to.get(series, -math.inf), math.inf))
         if not (own := traces[tables.slots.item(series)]):
             return False
-        spans += [list(_proven_spans(trace, opposite, table.rule.samples, start)) for trace in own]
+        rule = table.rule_at(tables.slots.item(series))
+        run = (rule.clears_samples, rule.clears_for_s) if opposite == CLEAR else (rule.samples, rule.for_s)
+        spans += [list(_proven_spans(trace, opposite, *run, start)) for trace in own]
     return bool(spans and reduce(_overlaps, spans))
 
 
-def _proven_spans(trace: Trace, state: int, samples: int, start: float) -> Iterator[Span]:
-    """When the trace was in that state by a run of `samples`, none of them older than `start`."""
-    run, proven = 0, math.inf
+def _proven_spans(trace: Trace, state: int, samples: int, for_s: float, start: float) -> Iterator[Span]:
+    """When the trace was in that state by a run of `samples` over `for_s`, none older than `start`."""
+    run, began, proven = 0, start, math.inf
     for stretch in trace.stretches:
         if stretch.state != state and proven < math.inf:
             yield proven, stretch.first
             proven = math.inf
         counts = stretch.leads == state and stretch.last >= start
+        if not run:  # The first sample from `start` on is at most one gap after it.
+            began = stretch.first if stretch.first >= start else start + stretch.gap_s * (for_s > 0)
         run = run + stretch.samples_within(start, math.inf) if counts else 0
-        if stretch.state == state and run >= samples:
-            proven = min(proven, max(start, stretch.first))
+        if stretch.state == state and run >= samples and stretch.last >= began + for_s:
+            proven = min(proven, max(began + for_s, stretch.first))
     if proven < math.inf:
         yield proven, math.inf
 

@@ -71,6 +71,8 @@ def _retract_from(row: np.void, retraction: Retraction) -> bool:
         if retraction.covers(at) if at else buffered_ts[place] <= retraction.last_time:
             row["value"][place] = math.nan
             owes &= bool(row["base_proof_first"])
+    if "bad" in (row.dtype.names or ()):
+        row["bad"][(retraction.first <= row["bad"]) & (row["bad"] <= retraction.last)] = 0
     if retraction.undermines((row["base_proof_first"], row["base_proof_last"]), row["base_dated"]):
         has_recovered = bool(row["base_state"] == CLEAR and row["base_fired_ts"] < math.inf)
         owes = has_recovered and retraction.first > _fired_from(row)

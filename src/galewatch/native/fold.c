@@ -1,10 +1,10 @@
 // Files samples in their conditions' tables. It returns to Python only where a reading may have changed, and
 // for facts and deploys. docs/evidence.md has the rules.
 
-#include "table.h"
+#include "meters.h"
 
-// Why the fold stopped. The first two may come together, after the sample. The rest are before it.
-enum { END = 0, CHANGED = 1, REVISED = 2, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16, LATECOMER = 32 };
+// Why the fold stopped. The first three may come together, after the sample. The rest are before it.
+enum { END = 0, CHANGED = 1, REVISED = 2, KEEP_LABELS = 64, STATEMENT = 4, NO_ROOM = 8, UNKNOWN_SERIES = 16, LATECOMER = 32 };
 
 // In place of a table's number: the series' events count for nothing, are facts or deploys, or are of an
 // instance that has left.
@@ -16,8 +16,8 @@ enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
 enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
 
-// Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See ingest/provenance.py.
-enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1 };
+// Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See evidence/frames/provenance.py.
+enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1, METERED_SHIFT = 61, LABELLED_SHIFT = 62 };
 
 enum { NO_INSTANCE = 1 };  // In place of a pod. See evidence/event.py.
 
@@ -146,6 +146,7 @@ static inline bool follows_on(const struct table *t, const struct row *row, cons
 // A release may change which of a series' labels make its family.
 static inline void set_variant(struct table *t, struct row *row, int64_t variant) {
     if (row->flags & DOUBLED) t->doubled[FAMILY(row->variant)]--, t->doubled[FAMILY(variant)]++;
+    if ((row->variant ^ variant) & ~3) row->flags &= ~NAMED;
     row->variant = variant;
 }
 
@@ -190,7 +191,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         // One that does not owe was kept only for its run or its age, and starts as a new one does.
         if (row->flags & OWES) state = UNKNOWN;
     } else {
-        const bool is_bad = leads_to(&t->rule, s->value) == FIRING;
+        const bool is_bad = leads_by(t->overrides ? t->overrides + t->choices[slot] : &t->rule, s->value) == FIRING;
         if (is_bad && t->rule.samples > 1 && (s->variant || s->pod)) count_stranger(t, series, s->time);
         if (count >= VARIANTS_MAX || (count && t->further >= FURTHER_ROWS_MAX)) {
             if (overflows_until(t, slot) < s->time) *news |= CHANGED;
@@ -225,15 +226,13 @@ static inline bool is_repeat(const struct row *row, const struct sample *s) {
 // Whether a sample would add to a run although it is less than one scrape from its neighbour in that run. It is
 // then a second server's view of the same scrape, or a recording rule's. The policy's own interval comes first.
 static inline bool is_same_scrape(const struct table *t, const struct row *row, const struct sample *s) {
-    const int leads = leads_to(&t->rule, s->value);
+    const int leads = leads_to(t, row, s->value);
     if (!s->scrape_ms || t->rule.scrape_s || leads == NEITHER || leads == row->state) return false;
-    // A busy server dates a scrape late, and so the next one seems early.
-    const double *ts = BUFFER_TS(t, row), interval_s = s->scrape_ms / 1000.0;
-    const double scrape_s = interval_s - larger(0.01 * interval_s, smaller(0.1 * interval_s, BUSY_JITTER_S));
+    const double *ts = BUFFER_TS(t, row), scrape_s = least_gap(s->scrape_ms / 1000.0);
     int next = 0;
     while (next < DEPTH && ts[next] <= s->ts) next++;
     for (int place = next ? next - 1 : 0; place <= next && place < DEPTH; place++)
-        if (fabs(s->ts - ts[place]) < scrape_s && leads_to(&t->rule, row->value[place]) == leads) return true;
+        if (fabs(s->ts - ts[place]) < scrape_s && leads_to(t, row, row->value[place]) == leads) return true;
     return false;
 }
 
@@ -282,7 +281,7 @@ static bool hear_alert(const struct table *t, struct row *row, const struct samp
 // An alert's stretches begin when it says that it began or ended, and last until its newest notification.
 static void trace_alert(const struct table *t, struct row *row, const struct sample *s) {
     if (isnan(s->value) || row->flags & DOUBTED) return;
-    const int state = leads_to(&t->rule, s->value) == FIRING ? FIRING : CLEAR;
+    const int state = leads_to(t, row, s->value) == FIRING ? FIRING : CLEAR;
     const double first = larger(smaller(s->sent_ts, s->ts), row->trace->first);
     extend(row->trace, &(struct stretch){first, s->ts, s->position, 0, 1, state, state}, INFINITY);
 }
@@ -331,6 +330,7 @@ __attribute__((always_inline)) static inline int file(struct table *t, struct ro
     double *ts = BUFFER_TS(t, row);
     if (t->rule.earlier == DEPTH) memmove(row->ts, row->ts + 1, DEPTH * sizeof *ts);  // Which needs no call.
     else memmove(row->ts, row->ts + 1, t->rule.earlier * sizeof *ts);
+    if (t->rule.out_of) memmove(bad_beside(&t->rule, row->ts), bad_beside(&t->rule, row->ts + 1), t->rule.earlier * sizeof(int64_t));
     int place = 0;
     for (; place < DEPTH - 1 && ts[place + 1] <= s->ts; place++) {
         ts[place] = ts[place + 1], row->value[place] = row->value[place + 1];
@@ -340,6 +340,7 @@ __attribute__((always_inline)) static inline int file(struct table *t, struct ro
     row->sent_ts[place] = s->sent_ts;
     ts[place] = s->ts, row->value[place] = value, row->position[place] = s->position, row->stamp[place] = s->stamp;
     if (!isnan(value) && s->ts > row->heard) row->heard = s->ts;
+    if (t->rule.out_of) mark_bad(t, row);
     return place;
 }
 
@@ -375,15 +376,15 @@ static bool has_run_since(const struct table *t, const struct row *row, const st
     if (m.dated <= old->heard) return false;
     if (m.state == FIRING || m.proof_last > old->position[DEPTH - 1]) return true;
     if (!m.count) return true;  // A very long run is counted afresh once it is whole.
-    return m.leads == CLEAR && is_whole(&m, &t->rule, row->variant, BUFFER_TS(t, row)[DEPTH - 1]);
+    return m.leads == CLEAR && is_whole(&m, rule_of(t, row), row->variant, BUFFER_TS(t, row)[DEPTH - 1]);
 }
 
 // Whether one of a row's family has read bad since the row last read healthy.
 static bool is_contradicted(const struct table *t, const struct row *row) {
-    if (leads_to(&t->rule, row->value[DEPTH - 1]) != CLEAR) return false;
+    if (leads_to(t, row, row->value[DEPTH - 1]) != CLEAR) return false;
     FOR_ROWS(debtor, t, row->slot) {
         const bool is_kin = is_elsewhere(t, row, debtor->variant, debtor->kinship, debtor->pod);
-        const bool is_bad = debtor->flags & OWES && leads_to(&t->rule, debtor->value[DEPTH - 1]) == FIRING;
+        const bool is_bad = debtor->flags & OWES && leads_to(t, debtor, debtor->value[DEPTH - 1]) == FIRING;
         if (is_kin && is_bad && debtor->heard >= row->heard) return true;
     }
     return false;
@@ -466,7 +467,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
     struct series *series = &t->series[row->slot];
-    if (has_one_sample(t, row) && leads_to(&t->rule, row->value[DEPTH - 1]) == FIRING && series->strangers)
+    if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series->strangers)
         series->strangers = 0, series->strangers_from = series->strangers_to = 0;
 
     if (s->ts < row->born && !alert) {  // It is older than the sample that opened the row.
@@ -477,7 +478,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     if (another_owes(t, row) && is_contradicted(t, row)) row->flags |= APART;
     bool is_newest = false;
     if (s->ts > newest_ts + JOINED_WITHIN_S || !closes_gap(t, row, s)) {
-        const bool starts_afresh = row->flags & MOVED && leads_to(&t->rule, s->value) == CLEAR;
+        const bool starts_afresh = row->flags & MOVED && leads_to(t, row, s->value) == CLEAR;
         const bool breaks_run = may_be_copy && (is_sent_again(row, s, newest_ts) || starts_afresh || has_missed_scrapes(t, row, s));
         row->flags &= ~(MOVED | OUTRUN);
         if (breaks_run) file(t, row, s, NAN);
@@ -577,9 +578,10 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
 // does not lead away from the state. It can only end a run. False if the sample is not such a one.
 static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
-    const int leads = leads_to(&t->rule, s->value);
-    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | DOUBLED)) && !row->base.resets_owed && !row->base.stands_in;
+    const int leads = leads_to(t, row, s->value);
+    const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | DOUBLED | NAMED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
+    if (t->rule.out_of && row->run) return false;  // Its bad samples go on counting.
     if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
     if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
     if (row->stamp[DEPTH - 1] == GAP_STAMP || fingerprint(s) == row->anchor) return false;
@@ -594,7 +596,7 @@ static inline bool take_routine(struct table *t, struct row *row, const struct s
 }
 
 // Files a sample in the copy of a row whose instance has left, so that its trace goes on. False if the sample
-// is of another variant. With `is_new`, the row is all zeros, and becomes this variant's.
+// is of another variant. With `is_new`, the row is all zeros but for `choice_of`, and becomes this variant's.
 int64_t file_late(
     struct table *t, struct row *row, int64_t is_new, int64_t variant, double ts, double value, int64_t position
 ) {
@@ -604,6 +606,60 @@ int64_t file_late(
     if (is_alert(variant)) trace_alert(t, row, &s);
     else if (ts >= BUFFER_TS(t, row)[0] && !is_repeat(row, &s)) file(t, row, &s, value);
     return true;
+}
+
+// Meters
+
+// A meter's row for a sample. If there is no room, the series of the tables that follow overflow too.
+static struct row *meter_row(struct table *const *tables, int64_t slot, const struct sample *s, int *news) {
+    struct table *t = *tables;
+    struct row *row = find(t, slot, s);
+    if (row && silent_after(t, row) >= s->time) return row;
+    if (drop_silent_rows(t, slot, s->time)) *news |= CHANGED;
+    int count = 0;
+    FOR_ROWS(other, t, slot) count++;
+    if (count >= VARIANTS_MAX || (count && t->further >= FURTHER_ROWS_MAX)) {
+        for (; *tables; tables++) {
+            if (overflows_until(*tables, slot) < s->time) *news |= CHANGED;
+            (*tables)->series[slot].overflowed = s->time;
+            if (*news) set_due(*tables, slot);
+        }
+        return NULL;
+    }
+    row = add_row(t, slot);
+    row->variant = s->variant, row->kinship = s->kinship, row->pod = s->pod;
+    restart(t, row, CLEAR, s->ts);
+    row->until = INFINITY;
+    add_due(t, row);
+    return row;
+}
+
+// Gives a sample the value that the first of its signal's tables measures. False if it counts for nothing.
+__attribute__((noinline)) static bool measure(struct table *const *tables, int64_t slot, struct sample *s, int mark, int *news) {
+    const struct table *t = *tables;
+    const uint32_t text = ORIGIN(s->variant) == PLAIN ? s->scrape_ms : 0;
+    if ((t->rule.meter == PATTERN) != (text != 0)) return false;  // Its gateway had another policy.
+    if (mark || (!text && isnan(s->value))) return mark != MARK_GAP;
+    if (s->ts + t->rule.unknown_after_s < s->time) return false;
+    struct row *row = meter_row(tables, slot, s, news);
+    if (!row) return false;
+    if (text) s->scrape_ms = 0;
+    const bool counts = text ? count_text(t, row, s->ts, text == NO_MATCH ? 0 : s->stamp * 0x9E3779B1u + text, &s->value)
+                             : measure_rate(t, row, s->sent_ts, &s->value);
+    if (counts && s->ts >= row->heard) row->heard = s->ts, row->position[DEPTH - 1] = s->position;
+    return counts;
+}
+
+// Marks the rows that need the labels which came with a sample. A rate's are kept from the start, since no
+// gateway can tell which of its samples will be bad.
+static int name_rows(struct table *const *tables, int64_t slot, const struct sample *s) {
+    int news = END;
+    for (; *tables; tables++) {
+        const bool is_meter = (*tables)->rule.meter;
+        struct row *row = is_meter || (*tables)->owing[slot] ? find(*tables, slot, s) : NULL;
+        if (row && !(row->flags & NAMED) && (is_meter || row->flags & OWES)) row->flags |= NAMED, news = KEEP_LABELS;
+    }
+    return news;
 }
 
 // The walk
@@ -662,20 +718,25 @@ int64_t fold(struct cursor *c) {
 
         const double time = c->spans[c->span].time, sent_ts = c->ts[at];
         const int64_t variant = marked & (((int64_t)1 << MARK_SHIFT) - 1);
-        const int64_t pod = c->pods ? c->pods[at] : 0;
-        const struct sample sample = {
+        const int64_t pod = c->pods ? c->pods[at] : 0, known = c->kinships ? c->kinships[at] : 0;
+        struct sample sample = {
             .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
             .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
-            .time = time, .by_host = pod == NO_INSTANCE, .kinship = c->kinships ? c->kinships[at] : 0,
-            .scrape_ms = c->kinships ? c->kinships[at] >> SCRAPE_SHIFT & SCRAPE_MS_MAX : 0,
+            .time = time, .by_host = pod == NO_INSTANCE, .kinship = known, .scrape_ms = known >> SCRAPE_SHIFT & SCRAPE_MS_MAX,
         };
         int news = END;
-        for (struct table *const *t = &c->tables[route->table]; *t; t++)
+        struct table *const *tables = &c->tables[route->table];
+        for (struct table *const *t = tables; *t; t++)
             if (!has_room(*t)) return NO_ROOM;
-        for (struct table *const *t = &c->tables[route->table]; *t; t++) {
+        // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
+        const bool is_metered = (*tables)->rule.meter;
+        if (is_metered != (known >> METERED_SHIFT & 1)) continue;
+        const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
+        for (struct table *const *t = tables + is_metered; counts && *t; t++) {
             struct row *row = find(*t, route->slot, &sample);
             if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
         }
+        if (known >> LABELLED_SHIFT & 1) news |= name_rows(tables, route->slot, &sample);
         if (news) return news;
     }
     return END;

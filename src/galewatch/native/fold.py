@@ -11,11 +11,13 @@ from galewatch.native.layouts import Records
 from galewatch.native.library import Columns, Integers, address, addresses, constants, kernel
 from galewatch.native.table import Table
 
-# Why the fold stopped. The first two may come together.
+# Why the fold stopped. The first three may come together.
 CHANGED = 1
 """The sample has been filed, and its series may read otherwise."""
 REVISED = 2
 """The sample has been filed. It was late, and changes what was firing before a deploy."""
+KEEP_LABELS = 64
+"""The sample has been filed, and a row needs the labels that came with it."""
 STATEMENT = 4
 """The event is a fact or a deploy."""
 LATECOMER = 32

@@ -11,10 +11,11 @@ Records = NDArray[Any]
 
 CLEAR, FIRING, UNKNOWN, NEITHER = range(4)
 FIRES, ENDED, DOUBTED, GUESSED, OWES, POOLED, HEIR, BY_HOST = 1, 2, 4, 8, 32, 256, 512, 1024
-DOUBLED, YOUNG = 4096, 8192
+DOUBLED, YOUNG, NAMED = 4096, 8192, 16384
 FAMILIES = 1 << 13
 ALWAYS, UNLESS_DOUBLED, NEVER = range(3)
 """When a debt may pass to another address."""
+NO_METER, RATE, PATTERN = range(3)
 DEPTH = 4
 """How many samples a row's buffer holds."""
 STRETCHES = 5
@@ -43,8 +44,18 @@ SERIES = _record(
 )  # fmt: skip
 
 
-def row_type(earlier: int) -> np.dtype[Any]:
-    """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`."""
+def row_type(
+    earlier: int, *, counts_bad: bool = False, marks: int = 0, has_choice: bool = False
+) -> np.dtype[Any]:
+    """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`.
+
+    The other arguments add what a rule with `out_of`, a meter and a condition with overrides need.
+    """
+    optional = [
+        (counts_bad, "bad", ("<i8", earlier + DEPTH)),
+        (marks, "marks", ("<f8", 2 * marks)),
+        (has_choice, "choice", "<i8"),
+    ]
     return _record(
         next="<u4", slot="<u4", variant="<i8", pod="<u4", anchor="<u4", run="<u2", state="u1", toward="u1",
         flags="<u2", kinship="<u2", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8",
@@ -53,6 +64,7 @@ def row_type(earlier: int) -> np.dtype[Any]:
         trace=("<u8", STRETCHES * _STRETCH_WORDS),
         value=("<f8", DEPTH), sent_ts=("<f8", DEPTH),
         position=("<i8", DEPTH), stamp=("<u4", DEPTH), ts=("<f8", earlier + DEPTH),
+        **{name: kind for is_needed, name, kind in optional if is_needed},
     )  # fmt: skip
 
 

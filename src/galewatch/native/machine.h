@@ -5,7 +5,7 @@
 //     any ──▶ CLEAR          at a deploy, if the rule says so
 //
 // `step` is given a pointer into its row's timestamps, so it can look back at earlier ones without keeping
-// them. Rules such as "N of M" or "for five minutes" belong in `is_whole`.
+// them. Under a rule with `out_of`, the row also keeps which of those samples were bad: see `bad_beside`.
 
 #pragma once
 
@@ -29,19 +29,27 @@ enum { PLAIN, SCRAPE, RULE, ALERT };
 #define BUSY_JITTER_S 0.1
 #define TURN_JITTER_SHARE 0.05
 #define SLOWEST_SCRAPE_S 60.0
+#define ROUNDING_S 1e-6  // The difference of two Unix times, as doubles, is off by less than this.
 
+enum { DEPTH = 4 };  // How many samples a row's buffer holds.
 enum { ALWAYS, UNLESS_DOUBLED, NEVER };  // See `may_pass_on` in table.h.
+
+enum { NO_METER, RATE, PATTERN };  // See meters.h.
 
 // A threshold that is met from below has a sign of -1, and its value negated.
 struct rule {
     double fires_sign, fires, clears_sign, clears;
     double scrape_s;  // As the policy declares it, or 0.
     double unknown_after_s;
-    int64_t samples;
-    int64_t earlier;  // How many timestamps a row keeps of samples that have left its buffer.
+    double for_s, clears_for_s;  // How long a run must last, to fire and to clear.
+    double window_s;  // Of a meter.
+    int64_t samples, clears_samples;  // How many samples a run must have.
+    int64_t out_of;  // If not 0, it fires when `samples` of the last so many are bad.
     int64_t is_reset_by_deploy;
     int64_t exporters_move;  // Whether a variant may take the place of an ended one of its family.
     int64_t debts_move;  // When it may do so with one that owes a healthy run.
+    int64_t meter, marks;  // What a meter's table measures, and how many marks each of its rows keeps.
+    int64_t earlier;  // How many timestamps a row keeps of samples that have left its buffer.
 };
 
 struct machine {
@@ -63,7 +71,8 @@ struct machine {
     uint16_t stands_in;  // While it fires in the place of an instance that left: the samples still to come.
     uint8_t state, leads;
     uint8_t resets_owed;  // How many of its series' newest deploys it has yet to take.
-    uint8_t has_copies;  // Whether the run may hold one scrape twice. See `measure_gaps`.
+    uint8_t has_copies : 1;  // Whether the run may hold one scrape twice. See `measure_gaps`.
+    uint8_t window : 7;  // With `out_of`: how many of its newest samples count. None from before it cleared does.
 };
 
 static inline struct machine new_machine(int state, double ts) {
@@ -80,10 +89,13 @@ static inline uint32_t hash_of(double number) {
 static inline double larger(double one, double other) { return one > other ? one : other; }
 static inline double smaller(double one, double other) { return one < other ? one : other; }
 
-static inline int leads_to(const struct rule *rule, double value) {
+static inline int leads_by(const struct rule *rule, double value) {
     if (value * rule->fires_sign > rule->fires) return FIRING;
     return value * rule->clears_sign > rule->clears ? CLEAR : NEITHER;
 }
+
+static inline int64_t samples_toward(const struct rule *rule, int state) { return state == CLEAR ? rule->clears_samples : rule->samples; }
+static inline double span_toward(const struct rule *rule, int state) { return state == CLEAR ? rule->clears_for_s : rule->for_s; }
 
 static inline bool fired_at(const struct machine *m, double ts) { return m->fired_ts <= ts && ts < m->cleared_ts; }
 
@@ -168,13 +180,23 @@ static inline void measure_gaps(struct machine *m, const double *ts) {
     m->pair_interval_s = m->has_copies = 0;
 }
 
+// A busy server dates a scrape late, and so the next one seems early. Two scrapes are still this far apart.
+static inline double least_gap(double interval_s) {
+    return interval_s - larger(0.01 * interval_s, smaller(0.1 * interval_s, BUSY_JITTER_S));
+}
+
+// Whether the run has the samples and the span that the rule asks for, with its last sample at `ts`.
+static inline bool is_long_enough(const struct machine *m, const struct rule *rule, double ts) {
+    return m->count >= samples_toward(rule, m->leads) && ts - m->first_ts >= span_toward(rule, m->leads) - ROUNDING_S;
+}
+
 // Whether the run is enough to change the state. It must last as long as so many real scrapes would. Copies
 // of one reading come close together, so its longest gap is the best guess at the interval. A run that
 // can hold no copies may come as unevenly as it likes.
 static inline bool is_whole(const struct machine *m, const struct rule *rule, int64_t variant, double ts) {
     const int origin = ORIGIN(variant);
-    const double gaps = rule->samples - 1, lasted_s = ts - m->first_ts;
-    if (m->count < rule->samples) return false;
+    const double gaps = samples_toward(rule, m->leads) - 1, lasted_s = ts - m->first_ts;
+    if (!is_long_enough(m, rule, ts)) return false;
     if (origin == PLAIN) return true;
     double scrape_s = rule->scrape_s;
     if (!scrape_s) {
@@ -185,32 +207,106 @@ static inline bool is_whole(const struct machine *m, const struct rule *rule, in
     return (!m->has_copies || lasted_s >= (gaps - 0.5) * m->longest_gap_s) && lasted_s >= 0.99 * gaps * scrape_s;
 }
 
+// When the newest whole run began, for a rule with a span. The run in progress ends at `ts`, and is long enough.
+// If the row no longer has that sample's date, this is early by at most the run's longest gap.
+static inline double start_of_span(const struct machine *m, const struct rule *rule, const double *ts) {
+    const int64_t gaps = samples_toward(rule, m->leads) - 1;
+    const double latest = *ts - span_toward(rule, m->leads) + ROUNDING_S;
+    for (int64_t back = gaps; back <= rule->earlier && back < m->count; back++)
+        if (ts[-back] <= latest) return ts[-back];
+    const double start = larger(m->first_ts, smaller(latest - m->longest_gap_s, *ts - gaps * (double)m->longest_gap_s));
+    return m->dated <= latest ? larger(start, m->dated) : start;
+}
+
+// So many out of the last so many
+
+// Under such a rule a row's timestamps are followed by as many numbers. Each is its sample's position if that
+// was bad, AFRESH if no earlier sample counts with later ones, and otherwise 0.
+enum { AFRESH = -1 };
+
+static inline int64_t *bad_beside(const struct rule *rule, const double *ts) { return (int64_t *)(ts + rule->earlier + DEPTH); }
+
+// The newest bad samples that count, and no more than would make it fire.
+struct tally {
+    int count;
+    double first_ts;
+    int64_t first_position, last_position;
+};
+
+// Two samples that are closer than this may be one reading. It goes by the same signs as `is_whole`.
+static inline double gap_of_readings(const struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
+    if (ORIGIN(variant) == PLAIN) return 0;
+    if (rule->scrape_s || ORIGIN(variant) != SCRAPE) return least_gap(rule->scrape_s ? rule->scrape_s : USUAL_SCRAPE_S);
+    if (LABELS(variant) && REPLICA(variant)) return 0;
+    const double last_s = gap_before(ts), before_s = gap_before(ts - 1);
+    const double longest_s = before_s < INFINITY ? smaller(larger(last_s, before_s), USUAL_SCRAPE_S) : 0;
+    return larger(least_gap(interval_of_pair(ts)), m->copies > 1 || may_take_turns(ts) ? 0.25 * longest_s : 0);
+}
+
+// The machine's last sample is at `ts`.
+static inline struct tally tally_bad(const struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
+    const int64_t *bad = bad_beside(rule, ts);
+    const double gap_s = gap_of_readings(m, rule, variant, ts);
+    struct tally found = {0, INFINITY, INT64_MAX, 0};
+    for (int back = 0, next = 0; back < m->window && found.count < rule->samples && bad[-back] != AFRESH; back++) {
+        if (!bad[-back] || back < next || found.first_ts - ts[-back] < gap_s) continue;
+        found.count++, found.first_ts = ts[-back], next = back + (rule->scrape_s ? 0 : m->copies_usual);
+        if (bad[-back] < found.first_position) found.first_position = bad[-back];
+        if (bad[-back] > found.last_position) found.last_position = bad[-back];
+    }
+    return found;
+}
+
 // Transitions
+
+// Takes a bad sample under a rule with `out_of`. True if it fires by this one and earlier ones.
+static inline bool step_out_of(struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
+    const struct tally bad = tally_bad(m, rule, variant, ts);
+    if (bad.count < rule->samples) return false;
+    if (m->state != FIRING) become(m, FIRING, *ts), m->proof_first = bad.first_position, m->proof_last = bad.last_position;
+    m->dated = bad.first_ts;
+    return true;
+}
+
+// Takes any other sample, which is in its run already. True if the run is whole and agrees with the state.
+static inline bool step_in_run(struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
+    const int leads = m->leads;
+    const bool is_timed = span_toward(rule, leads) > 0, leads_away = leads != NEITHER && leads != m->state;
+    if (leads_away && ORIGIN(variant) != PLAIN) {
+        measure_gaps(m, ts);
+    } else {
+        m->longest_gap_s = is_timed && m->count > 1 ? larger(m->longest_gap_s, gap_before(ts)) : 0;
+        m->pair_interval_s = m->has_copies = 0;
+    }
+    if (leads_away && is_whole(m, rule, variant, *ts)) {
+        become(m, leads, *ts);
+        m->proof_first = m->first_position, m->proof_last = m->last_position, m->window = 0;
+    }
+    if (leads != m->state || !is_long_enough(m, rule, *ts)) return false;
+    const int64_t samples = samples_toward(rule, leads);
+    if (is_timed) m->dated = start_of_span(m, rule, ts);
+    else if (samples - 1 <= rule->earlier) m->dated = ts[1 - samples];
+    else m->dated = m->first_ts, m->count = 0;  // Runs too long to look back on go end to end.
+    return true;
+}
 
 static inline void step(
     struct machine *m, const struct rule *rule, int64_t variant, const double *ts, double value, int64_t position
 ) {
-    const int leads = leads_to(rule, value);
-    const bool may_repeat = ORIGIN(variant) != PLAIN;
-    if (may_repeat) learn_copies(m, leads, value, gap_before(ts));
+    const int leads = leads_by(rule, value);
+    if (ORIGIN(variant) != PLAIN) learn_copies(m, leads, value, gap_before(ts));
     if (leads != m->leads || !m->count)
         m->leads = leads, m->count = 0, m->first_ts = *ts, m->first_position = m->last_position = position;
     if (position < m->first_position) m->first_position = position;
     if (position > m->last_position) m->last_position = position;
     m->count += m->count < UINT16_MAX;
-    if (leads != NEITHER && leads != m->state) {
-        if (may_repeat) measure_gaps(m, ts);
-        if (is_whole(m, rule, variant, *ts)) {
-            become(m, leads, *ts);
-            m->proof_first = m->first_position, m->proof_last = m->last_position;
-        }
-    } else {
-        m->longest_gap_s = m->pair_interval_s = m->has_copies = 0;
-    }
-    const bool agrees = leads == m->state && m->count >= rule->samples;
-    if (agrees && rule->samples - 1 <= rule->earlier) m->dated = ts[1 - rule->samples];
-    else if (agrees) m->dated = m->first_ts, m->count = 0;  // Runs too long to look back on go end to end.
-    if (m->stands_in && !isnan(value) && !--m->stands_in && !agrees) clear_without_proof(m, *ts);
+    if (m->window < rule->out_of) m->window++;
+    const bool agrees = rule->out_of && leads == FIRING ? step_out_of(m, rule, variant, ts) : step_in_run(m, rule, variant, ts);
+    if (!m->stands_in || isnan(value)) return;
+    // It fires in another's place for as long as its own samples could not yet have made it fire.
+    const bool lacks_only_time = m->stands_in == 1 && leads == FIRING && m->count >= rule->samples;
+    if (agrees) m->stands_in = 0;
+    else if (!lacks_only_time && !--m->stands_in) clear_without_proof(m, *ts);
 }
 
 // Takes a deploy. Its notice may be so late that the machine has taken samples dated after it, the last of
@@ -219,6 +315,7 @@ static inline void reset(struct machine *m, const struct rule *rule, const doubl
     if (!rule->is_reset_by_deploy || (spares && fired_at(m, ts))) return;
     // Just after the deploy, so that it still counts as having fired at the deploy.
     if (m->dated <= ts) clear_without_proof(m, ts + 1e-6);
+    while (m->window && (m->window > rule->earlier || last[1 - m->window] <= ts)) m->window--;
     if (!m->count || m->first_ts > ts) return;
     int after = 0;
     while (after < m->count && after < rule->earlier && last[-after] > ts) after++;

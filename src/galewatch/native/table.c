@@ -13,7 +13,7 @@ struct reading {
     double fired_ts, dated, heard, born;
     int64_t proof_first, proof_last;
     double resolved_ts, alerted_ts;
-    int64_t may_resume;
+    int64_t may_resume, left;
 };
 
 enum { ALL_THAT_COUNT = -1 };
@@ -35,7 +35,13 @@ static void take_state(struct reading *out, const struct row *row, const struct 
 static void take_run(struct reading *out, const struct table *t, const struct row *row, const struct machine *m) {
     const double gap_s = gap_before(BUFFER_TS(t, row) + DEPTH - 1);
     out->toward = row->toward, out->run = row->run, out->run_began = m->first_position;
+    if (t->rule.out_of && row->toward == FIRING)
+        out->run_began = tally_bad(m, &t->rule, row->variant, BUFFER_TS(t, row) + DEPTH - 1).first_position;
     out->interval_s = gap_s < INFINITY ? gap_s : 0;
+    const bool is_timed = span_toward(rule_of(t, row), row->toward) > 0;
+    out->left = samples_left(t, row, m, row->toward, is_timed ? m->count : row->run);
+    // A first sample shows no interval. All that is known is that the whole span is still to come.
+    if (is_timed && !out->interval_s) out->left = 2, out->interval_s = span_toward(rule_of(t, row), row->toward) / 2;
 }
 
 // Whether a row has yet to make its first run in the place of one of its family that ended while it owed one.
@@ -54,7 +60,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
         .heard = pod <= 0 && series->heard ? series->heard : -INFINITY, .resolved_ts = -INFINITY,
         .alerted_ts = -INFINITY,
     };
-    struct reading rising = {.run = 0}, falling = {.run = INT64_MAX};
+    struct reading rising = {.left = INT64_MAX}, falling = {.left = 0};
     double firing_dated = -INFINITY, clear_dated = -INFINITY;
     int64_t cleared_at = series->recovered;
     int live = 0, firing = 0, unclear = 0, clearing = 0, paused = 0, doubted = 0, taking_over = 0, lost_for_good = 0;
@@ -91,8 +97,11 @@ static struct reading combine(const struct table *t, const struct question *q, i
         if (m.proof_last > cleared_at) cleared_at = m.proof_last, clear_dated = -INFINITY;
         if (m.proof_last == cleared_at || cleared_at == series->recovered)
             clear_dated = larger(clear_dated, is_resolved(row) ? INFINITY : m.dated);
-        if (row->toward == FIRING && row->run > rising.run) take_run(&rising, t, row, &m);
-        if (row->toward == CLEAR && row->run < falling.run) take_run(&falling, t, row, &m);
+        if (row->toward == NEITHER) continue;
+        struct reading own = {0};
+        take_run(&own, t, row, &m);
+        if (own.toward == FIRING && own.left < rising.left) rising = own;
+        if (own.toward == CLEAR && own.left > falling.left) falling = own;
     }
     const bool is_new = !t->first[q->slot] && !series->heard;
     const bool fits = pod > 0 || overflows_until(t, q->slot) < q->time;
@@ -103,6 +112,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
     // The run that would change the state: the first to fire, or the last to clear.
     const struct reading *run = !firing && rising.run ? &rising : unclear && clearing == unclear ? &falling : NULL;
     if (run) out.toward = run->toward, out.run = run->run, out.run_began = run->run_began, out.interval_s = run->interval_s;
+    if (run) out.left = run->left;
     return out;
 }
 
@@ -284,6 +294,21 @@ int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t po
     return changed;
 }
 
+// A query's answer is dated `ts`. Ends every row that has no sample of it, as a stale marker would.
+int64_t end_unanswered(struct table *t, double ts, double time, int64_t position, int64_t *out) {
+    int64_t changed = 0;
+    for (int64_t slot = 0; slot < t->slots; slot++) {
+        bool has_changed = false;
+        FOR_ROWS(row, t, slot) {
+            if (row->flags & ENDED || row->sent_ts[DEPTH - 1] >= ts || row->heard == -INFINITY || silent_after(t, row) < time) continue;
+            row->flags |= ENDED, row->ended = smaller(ts, time), has_changed = true;
+            settle(t, row, position);
+        }
+        if (has_changed) out[changed++] = slot;
+    }
+    return changed;
+}
+
 // A series has room for two deploys. If samples from before the older are still in the buffer, the base cannot take
 // it yet: it would break their run, and the trace would never show that they fired. The two newer ones do its work.
 static void part_with_oldest_reset(const struct table *t, struct row *row) {
@@ -336,7 +361,7 @@ int64_t stand_in(struct table *t, int64_t left, int64_t joined, int64_t variant,
         struct row *row = add_row(t, joined);
         restart(t, row, FIRING, -INFINITY);
         row->variant = variant, row->since = old->since, row->began = old->began, row->born = time;
-        row->base.dated = was.dated, row->base.fired_ts = was.fired_ts, row->base.stands_in = t->rule.samples;
+        row->base.dated = was.dated, row->base.fired_ts = was.fired_ts, row->base.stands_in = larger(t->rule.samples, t->rule.out_of);
         row->base.proof_first = was.proof_first, row->base.proof_last = was.proof_last, row->base.resets_owed = 0;
         settle_series(t, joined, position);
         return true;

@@ -16,10 +16,12 @@
 #include "machine.h"
 #include "trace.h"
 
-enum { DEPTH = 4, VARIANTS_MAX = 256, FURTHER_ROWS_MAX = 1 << 20, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
+enum { VARIANTS_MAX = 256, FURTHER_ROWS_MAX = 1 << 20, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
 
 // For so long a pod that fell silent while firing is remembered, so that a person can be told.
 #define LOST_POD_KEPT_S 900.0
+// A run with a span is hinted at again when it is this close to whole. See replica/beliefs/foresight.py.
+#define LEAD_S 4.0
 
 enum {
     FIRES = 1,  // Its machine does, although the row may read as unknown.
@@ -36,6 +38,7 @@ enum {
     OUTRUN = 2048,  // It owes, and a successor has had a whole run since it was last heard.
     DOUBLED = 4096,  // A younger one of its family was heard beside it for over the silence limit.
     YOUNG = 8192,  // It began beside one of its family, and it is too soon to tell whether that one is DOUBLED.
+    NAMED = 16384,  // Python keeps its labels. See evidence/conditions/labels.py.
 };
 
 struct row {
@@ -62,6 +65,7 @@ struct row {
     int64_t position[DEPTH];
     uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
     double ts[];  // `rule.earlier` that have left the buffer, and then its own. An empty place has -infinity.
+    // What follows is there only if the table needs it: `bad_beside` or a meter's marks, and last `choice_of`.
 };
 
 // A place in a series' order of samples. `position` is 0 if there is none.
@@ -98,6 +102,8 @@ struct table {
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
     uint32_t *doubled;  // By family, and not by slot: how many rows are DOUBLED.
+    const uint8_t *choices;  // Which of `overrides` a new row gets. Both are null if the condition has none.
+    const struct rule *overrides;  // By choice, with `rule` first. They differ only in `fires` and in `clears`.
     double time;  // Of the last `expire`.
 
     // For replicas: the slots whose states have changed, or whose runs have grown or broken. Null in a gate.
@@ -117,6 +123,15 @@ static inline struct row *row_at(const struct table *t, uint32_t number) {
 
 #define FOR_ROWS(name, t, slot) for (struct row *name = row_at(t, (t)->first[slot]); name; name = row_at(t, name->next))
 #define BUFFER_TS(t, row) ((row)->ts + (t)->rule.earlier)
+
+// A row has its own, so that a copy of it can still be read when its subject has left.
+static inline int64_t *choice_of(const struct table *t, const struct row *row) { return (int64_t *)((char *)row + t->stride) - 1; }
+
+static inline const struct rule *rule_of(const struct table *t, const struct row *row) {
+    return t->overrides ? t->overrides + *choice_of(t, row) : &t->rule;
+}
+
+static inline int leads_to(const struct table *t, const struct row *row, double value) { return leads_by(rule_of(t, row), value); }
 
 static const struct moment THE_END = {INFINITY, 0};
 
@@ -200,7 +215,7 @@ __attribute__((always_inline)) static inline void take_place(struct machine *m, 
     const double *ts = BUFFER_TS(t, row) + place;
     if (*ts == -INFINITY) return;
     if (m->resets_owed) take_resets(m, t, row, ts - 1, (struct moment){*ts, row->position[place]});
-    step(m, &t->rule, row->variant, ts, row->value[place], row->position[place]);
+    step(m, rule_of(t, row), row->variant, ts, row->value[place], row->position[place]);
 }
 
 // The machine as it stands after the samples and deploys before a moment.
@@ -311,8 +326,42 @@ static inline void set_run(struct table *t, struct row *row, int toward, int run
     if (was_near || is_near(t, row)) hint(t, row->slot);
 }
 
+// Brings `bad_beside` up to date with the buffer. A break that the fold put before a sample has its position.
+static inline void mark_bad(const struct table *t, struct row *row) {
+    int64_t *bad = bad_beside(&t->rule, BUFFER_TS(t, row));
+    for (int place = 0; place < DEPTH; place++) {
+        const bool is_break = place < DEPTH - 1 && row->position[place] == row->position[place + 1] && isnan(row->value[place]);
+        bad[place] = leads_to(t, row, row->value[place]) == FIRING ? row->position[place] : is_break ? AFRESH : 0;
+    }
+}
+
+// How many more samples a run needs, if they go on coming as its last two did. It may have enough, and not
+// yet span enough time.
+static inline int64_t samples_left(const struct table *t, const struct row *row, const struct machine *now, int toward, int count) {
+    const double gap_s = gap_before(BUFFER_TS(t, row) + DEPTH - 1);
+    const double left_s = now->first_ts + span_toward(rule_of(t, row), toward) - BUFFER_TS(t, row)[DEPTH - 1];
+    const double by_time = left_s > ROUNDING_S ? 1 + (int64_t)((left_s - ROUNDING_S) / larger(gap_s, 0.001)) : 1;
+    return larger(samples_toward(rule_of(t, row), toward) - count, by_time);
+}
+
+static inline void settle_run(struct table *t, struct row *row, const struct machine *now) {
+    const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
+    int toward = now->leads, count = now->count;
+    if (t->rule.out_of && now->state != FIRING && (toward != CLEAR || now->state == CLEAR))
+        toward = FIRING, count = tally_bad(now, &t->rule, row->variant, newest).count;
+    if (toward == NEITHER || toward == now->state || !count) return set_run(t, row, NEITHER, 0);
+    int64_t most = samples_toward(rule_of(t, row), toward) - 1;
+    if (span_toward(rule_of(t, row), toward) > 0) {  // Each change of `run` is a hint, so it rests in the long middle.
+        const int64_t left = samples_left(t, row, now, toward, count);
+        most = left == 1 || left * gap_before(newest) <= LEAD_S ? UINT16_MAX : RUNS_COUNTED;
+    }
+    set_run(t, row, most ? toward : NEITHER, count < most ? count : most);
+}
+
 // Works out a row's state and run, when the log is at `position`. True if the state changed.
 static inline bool settle(struct table *t, struct row *row, int64_t position) {
+    if (t->rule.meter) return false;
+    if (t->rule.out_of) mark_bad(t, row);
     const struct machine now = replay(t, row, THE_END);
     const bool is_unjudged = ORIGIN(row->variant) == ALERT && isnan(row->value[DEPTH - 1]);
     const int state = row->flags & (ENDED | DOUBTED) || is_unjudged ? UNKNOWN : now.state;
@@ -320,12 +369,9 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires;
     const int owes = now.state == UNKNOWN ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
     if (owes) row->flags ^= OWES, t->owing[row->slot] += owes;
-    if (!(row->flags & OWES)) row->flags &= ~HEIR;
+    if (!(row->flags & OWES)) row->flags &= ~(HEIR | NAMED);
     if (owes > 0) row->flags &= ~POOLED;  // A debt from after the upgrade is its own variant's.
-    // A run may have enough samples, and not yet span enough time.
-    const int run = now.count < t->rule.samples ? now.count : t->rule.samples - 1;
-    if (run && now.leads != NEITHER && now.leads != now.state) set_run(t, row, now.leads, run);
-    else set_run(t, row, NEITHER, 0);
+    settle_run(t, row, &now);
     if (state == row->state) return fires || owes;
     // A late sample or a retraction may bring back a state whose run is older than the state before.
     row->began = state == now.state && now.proof_first && now.proof_last > row->since ? now.proof_first : position;
@@ -374,6 +420,7 @@ static inline struct row *add_row(struct table *t, int64_t slot) {
     while (*link) link = &row_at(t, *link)->next;
     memset(added, 0, t->stride);
     *link = number, added->slot = slot;
+    if (t->overrides) *choice_of(t, added) = t->choices[slot];
     return added;
 }
 

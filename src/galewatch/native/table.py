@@ -7,7 +7,7 @@ import ctypes
 import math
 import struct
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from ctypes import c_double, c_int64, c_void_p
 from typing import Any, NamedTuple, Protocol
 
@@ -23,6 +23,7 @@ from galewatch.native.layouts import (
     FAMILIES,
     FIRES,
     MACHINE,
+    NO_METER,
     OWES,
     SERIES,
     STRETCH,
@@ -43,25 +44,42 @@ _NO_SLOTS = np.zeros(0, np.int64)
 
 
 class Rule(NamedTuple):
+    """As in `machine.h`."""
+
     fires_sign: float = 1.0
     fires: float = math.inf
     clears_sign: float = 1.0
     clears: float = math.inf
     scrape_s: float = 0.0
     unknown_after_s: float = math.inf
+    for_s: float = 0.0
+    clears_for_s: float = 0.0
+    window_s: float = 0.0
     samples: int = 1
+    clears_samples: int = 1
+    out_of: int = 0
     is_reset_by_deploy: bool = False
     exporters_move: bool = False
     debts_move: int = ALWAYS
+    meter: int = NO_METER
+    marks: int = 0
+
+    @property
+    def goes_by_count(self) -> bool:
+        """Whether `samples` in a row is all that it takes, both ways."""
+        return not (self.for_s or self.clears_for_s or self.out_of) and self.samples == self.clears_samples
+
+
+class _Rule(ctypes.Structure):
+    _fields_ = (
+        *((name, c_double if isinstance(one, float) else c_int64) for name, one in Rule()._asdict().items()),
+        ("earlier", c_int64),
+    )
 
 
 class _Table(ctypes.Structure):
     _fields_ = (
-        *((name, c_double) for name in Rule._fields[:6]),
-        *(
-            (name, c_int64)
-            for name in ("samples", "earlier", "is_reset_by_deploy", "exporters_move", "debts_move")
-        ),
+        ("rule", _Rule),
         ("rows", c_void_p),
         *(
             (name, c_int64)
@@ -71,6 +89,7 @@ class _Table(ctypes.Structure):
             (name, c_void_p)
             for name in ("first", "series", "firing", "owing", "due", "blocks_due", "doubled")
         ),
+        *((name, c_void_p) for name in ("choices", "overrides")),
         ("time", c_double),
         *((name, c_void_p) for name in ("hints", "hinted")),
         *((name, c_int64) for name in ("hint_count", "hint_run")),
@@ -82,7 +101,7 @@ class _Table(ctypes.Structure):
 if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table)]:  # type: ignore[index]
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
-_READING = struct.Struct("<6qd3q4d2q2dq")
+_READING = struct.Struct("<6qd3q4d2q2d2q")
 RawReading = tuple[Any, ...]
 """The fields of `struct reading`."""
 _PAST = struct.Struct(f"<6q4dq{(STRETCHES + DEPTH) * STRETCH.size}s")
@@ -107,6 +126,7 @@ _read_pasts_at = _of_table("read_pasts_at", c_int64, c_int64, c_void_p)
 _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
 _expire = _of_table("expire", c_double, c_void_p)
 _unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
+_end_unanswered = _of_table("end_unanswered", c_double, c_double, c_int64, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
@@ -124,10 +144,17 @@ class Listener(Protocol):
 
 
 class Table:
-    def __init__(self, rule: Rule, slots: int, gives_hints: bool = False) -> None:
-        earlier = min(max(rule.samples - 1, EARLIER_MIN), EARLIER_MAX)
-        self.row_type, self._gives_hints = row_type(earlier), gives_hints
-        self.native = _Table(earlier=earlier, stride=self.row_type.itemsize, used=1, hint_run=1)
+    def __init__(
+        self, rule: Rule, slots: int, gives_hints: bool = False, overrides: Sequence[Rule] = ()
+    ) -> None:
+        """A slot follows one of `overrides`, in place of `rule`, once `choices` says so."""
+        longest = max(rule.samples, *(one.clears_samples for one in (rule, *overrides)))
+        self._earlier = earlier = max(min(longest - 1, EARLIER_MAX), EARLIER_MIN, rule.out_of)
+        self.row_type = row_type(
+            earlier, counts_bad=rule.out_of > 0, marks=rule.marks, has_choice=bool(overrides)
+        )
+        self._gives_hints = gives_hints
+        self.native = _Table(stride=self.row_type.itemsize, used=1, hint_run=1)
         self.address = ctypes.addressof(self.native)
         self.listeners: list[weakref.ref[Listener]] = []
         self._readings = ctypes.create_string_buffer((VARIANTS_MAX + 1) * _READING.size)
@@ -139,15 +166,19 @@ class Table:
         self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
         self._doubled = np.zeros(FAMILIES, np.uint32)
         self.native.doubled = self._doubled.ctypes.data
+        self.choices = np.zeros(0, np.uint8)
+        """By slot: which of `rules` it follows. A row takes its slot's when it is added or loaded."""
+        self.rules = rule, *overrides
         self.grow(slots)
-        self.set_rule(rule)
+        self.set_rules(*self.rules)
         self._hold(slots + 64)
 
-    def set_rule(self, rule: Rule) -> None:
-        """Its `samples` must be those that the table was made for."""
-        self.rule = rule
-        for name, value in rule._asdict().items():
-            setattr(self.native, name, value)
+    def set_rules(self, rule: Rule, *overrides: Rule) -> None:
+        """They must need the same rows as those that the table was made for."""
+        self.rule, self.rules = rule, (rule, *overrides)
+        self._native_rules = (_Rule * len(self.rules))(*(_Rule(*one, self._earlier) for one in self.rules))
+        self.native.rule = self._native_rules[0]
+        self.native.overrides = ctypes.addressof(self._native_rules) if overrides else None
         self._look_at_all()
 
     def _look_at_all(self) -> None:
@@ -185,6 +216,9 @@ class Table:
         native.slots, native.first, native.series = slots, self.first.ctypes.data, series.ctypes.data
         native.firing, native.due = self.firing.ctypes.data, self._due.ctypes.data
         native.owing, native.blocks_due = self.owing.ctypes.data, self._blocks_due.ctypes.data
+        if len(self.rules) > 1:
+            self.choices = np.pad(self.choices, more)
+            native.choices = self.choices.ctypes.data
         if self._gives_hints:
             self._hints, self._hinted = np.pad(self._hints, more), np.pad(self._hinted, more)
             native.hints, native.hinted = self._hints.ctypes.data, self._hinted.ctypes.data
@@ -222,6 +256,12 @@ class Table:
         return out[: self._on(function, slots, *arguments, address(out, dtype, 0))]
 
     # Reading
+
+    def choice_at(self, slot: int) -> int:
+        return self.choices.item(slot) if len(self.rules) > 1 else 0
+
+    def rule_at(self, slot: int) -> Rule:
+        return self.rules[self.choice_at(slot)]
 
     def read(self, slot: int, time: float) -> RawReading:
         _read_series(self.address, self._checked(slot), time, self._readings)
@@ -280,10 +320,15 @@ class Table:
         """The newest `struct stretch` among the slot's rows that have been dropped, if any had samples."""
         return self.series["parting"][slot].tobytes() if self._sampled.item(slot) > 0 else None
 
-    def with_late_sample(self, rows: bytes, variant: int, ts: float, value: float, position: int) -> bytes:
-        """Some copies of its rows that owe no reset, with one more sample in the row of its variant."""
+    def with_late_sample(
+        self, rows: bytes, variant: int, ts: float, value: float, position: int, choice: int = 0
+    ) -> bytes:
+        """Some copies of its rows that owe no reset, with one more sample in the row of its variant. If that
+        row is new, it follows this one of `rules`."""
         stride = self.row_type.itemsize
         filed = np.frombuffer(rows + bytes(stride), np.uint8).copy()
+        if choice:
+            filed.view(self.row_type)["choice"][-1] = range(len(self.rules))[choice]
         for start in range(0, len(filed), stride):
             is_new = start == len(rows)
             if _file_late(self.address, filed.ctypes.data + start, is_new, variant, ts, value, position):
@@ -326,6 +371,11 @@ class Table:
         """Gives every alert a notification with no value. The result lasts until the next call."""
         self.announce()
         return self._changed[: _unjudge_alerts(self.address, time, position, self._changed_at)]
+
+    def end_unanswered(self, ts: float, time: float, position: int) -> Integers:
+        """Ends every row that has no sample of a query's answer. The result lasts until the next call."""
+        self.announce()
+        return self._changed[: _end_unanswered(self.address, ts, time, position, self._changed_at)]
 
     def set_debt(self, row: np.void, owes: bool) -> None:
         """Of one of `rows_of`. Whatever this says, a row owes while it fires, and not while it is clear."""
@@ -393,6 +443,8 @@ class Table:
             self._hold((start + count) * 5 // 4 + 64)
         loaded, numbers = self.rows[start : start + count], np.arange(start, start + count)
         loaded.view(np.uint8)[:] = np.ascontiguousarray(converted(rows, self.row_type)).view(np.uint8)
+        if len(self.rules) > 1:
+            loaded["choice"] = self.choices[owners]
         is_first, is_last = np.diff(owners, prepend=-1) != 0, np.diff(owners, append=-1) != 0
         loaded["next"], self.first[owners[is_first]] = np.where(is_last, 0, numbers + 1), numbers[is_first]
         self.native.used += count

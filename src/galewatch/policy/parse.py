@@ -1,7 +1,7 @@
 """Reads a policy, and refuses a wrong one with the place and the cause."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from importlib import resources
 
 import msgspec
@@ -9,6 +9,7 @@ from ruamel.yaml import YAML
 from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
+from galewatch.matchers import Matcher
 from galewatch.policy.schema import Action, Budget, Condition, Exclusive, Keep, Policy, Rule, Signal
 
 POLICY_BYTES_MAX = 1 << 20
@@ -133,6 +134,32 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
         yield "signal", f"{condition.signal!r} is not declared under signals with the role sample"
     elif condition.reset_by_deploy and signal.of not in ("instance", "service"):
         yield "reset_by_deploy", f"a deploy cannot reset a signal of a {signal.of}"
+    if condition.out_of is not None and condition.for_s:
+        yield "out_of", "it counts samples that need not be in a row, so it cannot go with for_s"
+    if condition.out_of is not None and condition.out_of < condition.samples:
+        yield "out_of", f"{condition.samples} samples can never be among the last {condition.out_of}"
+    usual, *others = condition.alternatives()
+    yield from _threshold_problems(usual)
+    for number, (override, other) in enumerate(zip(condition.overrides, others, strict=True)):
+        place = f"overrides[{number}]"
+        yield from _matcher_problems(f"{place}.select", override.select)
+        if override.fires is None and override.clears is None:
+            yield place, "give fires, clears or both"
+        for at, earlier in enumerate(condition.overrides[:number]):
+            if set(earlier.select) == set(override.select):
+                yield f"{place}.select", f"overrides[{at}] selects the same subjects, and comes first"
+        yield from ((f"{place}.{field}", cause) for field, cause in _threshold_problems(other))
+
+
+def _matcher_problems(place: str, texts: Iterable[str]) -> Problems:
+    for number, text in enumerate(texts):
+        try:
+            Matcher(text)
+        except InvalidInput as error:
+            yield f"{place}[{number}]", str(error)
+
+
+def _threshold_problems(condition: Condition) -> Problems:
     fires, clears = condition.fires, condition.clears
     for place, threshold in ("fires", fires), ("clears", clears):
         bounds = [bound for bound in (threshold.above, threshold.below) if bound is not None]
@@ -162,6 +189,9 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             yield place, "failing_before_deploy is only for an action that reverts a deploy"
         elif caution.failing_before_deploy not in [premise.condition for premise in action.when]:
             yield place, f"{caution.failing_before_deploy!r} is not one of this action's conditions"
+    yield from _matcher_problems("select", action.select)
+    if action.select and action.undoes is not None:
+        yield "select", f"an undo follows {action.undoes} wherever that was taken, so select there"
     if action.second_group and action.target == "service":
         yield "second_group", "only its own group reasons about a service"
     if action.stays_in_service and action.target != "host":

@@ -1,13 +1,16 @@
 """The policy file's shape. `docs/policy.md` is its reference, and `default.yaml` an example."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from fractions import Fraction
 from functools import cache
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, field
+from msgspec.structs import replace
+
+from galewatch.matchers import compiled
 
 Subject = Literal["host", "tenant", "service", "instance"]
 Target = Literal["host", "tenant", "service"]
@@ -15,6 +18,7 @@ Params = dict[str, str | float]
 
 SECONDS_MAX = 10 * 366 * 86_400
 COUNT_MAX = 1000
+OUT_OF_MAX = 64
 
 # Every text, number and list has a bound, which also keeps out infinity and NaN.
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -23,8 +27,10 @@ ACTUATOR_NAME = "[A-Za-z0-9][A-Za-z0-9_-]{0,39}"
 Text = Annotated[str, Meta(max_length=1024)]
 Number = Annotated[float, Meta(ge=-1e300, le=1e300)]
 Seconds = Annotated[float, Meta(gt=0, le=SECONDS_MAX)]
+Span = Annotated[float, Meta(ge=0, le=SECONDS_MAX)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=1, le=COUNT_MAX)]
+MatcherTexts = Annotated[tuple[Text, ...], Meta(max_length=32)]
 
 
 @cache
@@ -52,12 +58,42 @@ class Threshold(Declared, frozen=True):
         return self.below is not None and value < self.below
 
 
+class Clearing(Threshold, frozen=True):
+    """Its `samples` and `for_s` replace the condition's, for clearing only."""
+
+    samples: Count | None = None
+    for_s: Span | None = None
+
+
+class Override(Declared, frozen=True):
+    select: MatcherTexts
+    fires: Threshold | None = None
+    clears: Clearing | None = None
+
+
 class Condition(Declared, frozen=True):
     signal: str
     fires: Threshold
-    clears: Threshold
+    clears: Clearing
     samples: Count = 3
     reset_by_deploy: bool = False
+    for_s: Span = 0.0
+    """A run must also span this long, by its samples' `ts`."""
+    out_of: Annotated[int, Meta(ge=1, le=OUT_OF_MAX)] | None = None
+    """It fires when `samples` of the last so many are bad."""
+    overrides: Annotated[tuple[Override, ...], Meta(max_length=100)] = ()
+    """The first that selects a subject holds for it."""
+
+    def alternatives(self) -> list["Condition"]:
+        """Itself, and then what each override makes of it."""
+        return [
+            replace(self, fires=one.fires or self.fires, clears=one.clears or self.clears, overrides=())
+            for one in (Override(()), *self.overrides)
+        ]
+
+    def choice_for(self, labels: Mapping[str, str]) -> int:
+        """Which of its `alternatives` holds for a subject with these labels."""
+        return next((at for at, one in enumerate(self.overrides, 1) if compiled(one.select).match(labels)), 0)
 
 
 class Premise(Declared, frozen=True):
@@ -96,6 +132,11 @@ class Action(Declared, frozen=True):
     """From the runbook, for a model that reasons about this action."""
     actuator: Annotated[str, Meta(pattern=rf"^{ACTUATOR_NAME}(?!\n)$")] | None = None
     """The NAME of the setting `actuator.NAME`. Without one, the kind goes to the setting `actuator`."""
+    select: MatcherTexts = ()
+    """The agent takes it only on targets whose labels match."""
+
+    def selects(self, labels: Mapping[str, str]) -> bool:
+        return compiled(self.select).match(labels)
 
     def is_alike(self, ours: Params, theirs: Params) -> bool:
         """Whether two sets of parameters mean the same action."""
@@ -110,7 +151,7 @@ class Action(Declared, frozen=True):
 
 
 class HoldDown(Declared, frozen=True, tag="hold_down"):
-    seconds: Annotated[float, Meta(ge=0, le=SECONDS_MAX)]
+    seconds: Span
 
 
 class Exclusive(Declared, frozen=True, tag="exclusive"):

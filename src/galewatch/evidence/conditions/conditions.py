@@ -65,16 +65,19 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     may_resume: bool = False
     """It is unknown only for a stale marker, a successor's first run, missed scrapes or an alert that may be
     a late copy, and the silence limit has not passed."""
+    left: int = 0
+    """How many more samples the run in progress needs, if they go on coming at its interval."""
 
 
 def reading_of(raw: RawReading) -> Reading:
     (
         state, since, began, toward, run, run_began, interval_s, pod, counts, lost,
-        fired_ts, dated, heard, born, proof_first, proof_last, resolved_ts, alerted_ts, may_resume,
+        fired_ts, dated, heard, born, proof_first, proof_last, resolved_ts, alerted_ts, may_resume, left,
     ) = raw  # fmt: skip
     return Reading(
         STATES[state], since, began, _TOWARD[toward], run, run_began, interval_s, pod, counts != 0, lost != 0,
         fired_ts, dated, heard, born, (proof_first, proof_last), resolved_ts, alerted_ts, may_resume != 0,
+        left,
     )  # fmt: skip
 
 
@@ -84,8 +87,9 @@ def leads_to(condition: Condition, value: float) -> State | None:
     return CLEAR if condition.clears.met_by(value) else None
 
 
-def rule_of(policy: Policy, signal: str, condition: Condition | None) -> Rule:
-    """With no condition, a table only keeps samples and says when each series was heard."""
+def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[Rule, ...]:
+    """One for each of a condition's `alternatives`. With no condition, a table only keeps samples and says
+    when each series was heard."""
     of, of_hosts = policy.signals[signal].of, UNLESS_DOUBLED if policy.follow_exporters else NEVER
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
@@ -94,10 +98,24 @@ def rule_of(policy: Policy, signal: str, condition: Condition | None) -> Rule:
         # Several pods of a service on one host are usual, so there they say nothing of second exporters.
         debts_move=of_hosts if of == "host" else ALWAYS,
     )
-    if condition is None:
-        return rule
-    thresholds = *_signed(condition.fires), *_signed(condition.clears)
-    return Rule(*thresholds, *rule[4:6], condition.samples, condition.reset_by_deploy, *rule[8:])
+    return tuple(_rule_for(one, rule) for one in condition.alternatives()) if condition else (rule,)
+
+
+def _rule_for(condition: Condition, of_signal: Rule) -> Rule:
+    clearing = condition.clears
+    (fires_sign, fires), (clears_sign, clears) = _signed(condition.fires), _signed(clearing)
+    return of_signal._replace(
+        fires_sign=fires_sign,
+        fires=fires,
+        clears_sign=clears_sign,
+        clears=clears,
+        samples=condition.samples,
+        for_s=condition.for_s,
+        out_of=condition.out_of or 0,
+        clears_samples=clearing.samples or condition.out_of or condition.samples,
+        clears_for_s=condition.for_s if clearing.for_s is None else clearing.for_s,
+        is_reset_by_deploy=condition.reset_by_deploy,
+    )
 
 
 def _signed(threshold: Threshold) -> tuple[float, float]:

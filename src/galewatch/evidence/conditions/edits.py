@@ -3,20 +3,23 @@
 A condition whose definition stays keeps its state, under any name. A new or changed one is worked out from
 each series' buffer, and where that does not settle it, is unknown until its next run. It also takes on the
 debts of its *forerunners*, the conditions whose place it takes: no edit is a recovery.
+
+New labels that bring a subject under another override count as an edit of that subject's condition.
 """
 
 import math
+from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
-from numpy.typing import NDArray
 
-from galewatch.evidence.conditions.conditions import rule_of
+from galewatch.evidence.conditions.conditions import rules_of
 from galewatch.evidence.conditions.forerunners import forerunners_of, with_debts
-from galewatch.evidence.conditions.tables import BySignal, Tables, conditions_by_signal, new_table
+from galewatch.evidence.conditions.tables import BySignal, Tables, choices_of, conditions_by_signal, new_table
 from galewatch.native import layouts
 from galewatch.native.layouts import CLEAR, DEPTH, FIRES, NEITHER, OWES, UNKNOWN, Records
-from galewatch.native.library import Floats
-from galewatch.native.table import Rule, Table
+from galewatch.native.library import Floats, Integers
+from galewatch.native.table import Table
+from galewatch.policy.schema import Target
 from galewatch.policy.world import World
 
 
@@ -41,7 +44,8 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
                 if condition in by_definition:
                     _copy(by_definition[condition], table)
                 elif earlier:
-                    _work_out(earlier[own] if own else old.any_of(signal), table, own is not None, position)
+                    source = earlier[own] if own else old.any_of(signal)
+                    _work_out(source, table, np.arange(len(source.first)), own is not None, position)
                     carried |= {own} if own else set()
             for other in forerunners:
                 if other not in carried:
@@ -49,11 +53,51 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
             kept[signal][name] = table
     tables = Tables(world, old.gives_hints, kept)
     for signal, name, table in tables:
-        if (rule := rule_of(policy, signal, policy.conditions.get(name))) != table.rule:
-            table.set_rule(rule)
+        if (rules := rules_of(policy, signal, policy.conditions.get(name))) != table.rules:
+            table.set_rules(*rules)
         if policy.scrape_interval_s != before.scrape_interval_s:
             table.refresh(np.flatnonzero(table.first), position)
     return tables
+
+
+def follow_labels(
+    tables: Tables, old_labels: Mapping[tuple[Target, str], Mapping[str, str]], position: int
+) -> set[int]:
+    """Takes the new labels of some targets. Returns the series whose needs that may have changed."""
+    world, changed = tables.world, set(_follow_overrides(tables, old_labels, position))
+    for kind, action in world.policy.actions.items():
+        for (of, name), old in old_labels.items() if action.select else ():
+            if of == action.target and action.selects(old) != action.selects(
+                world.topology.labels_of(of, name)
+            ):
+                for signal in filter(tables.by_signal.__contains__, world.signals_of(kind)):
+                    changed.update(world.series_about(signal, of, name))
+    return changed
+
+
+def _follow_overrides(
+    tables: Tables, targets: Collection[tuple[Target, str]], position: int
+) -> Iterator[int]:
+    """Yields the series that another override now holds for."""
+    world = tables.world
+    for signal, name, table in tables:
+        if len(table.rules) == 1:
+            continue
+        subject = world.policy.signals[signal].of
+        labelled = "service" if subject == "instance" else subject
+        slots = tables.slots_of(
+            [
+                one
+                for of, target in targets
+                if of == labelled
+                for one in world.series_about(signal, of, target)
+            ]
+        )
+        choices = choices_of(world, name, slots)
+        if len(changed := np.sort(slots[choices != table.choices[slots]])):
+            table.choices[slots] = choices
+            _work_out(table, table, changed, True, position)
+            yield from world.series[signal][changed].tolist()
 
 
 def _copy(old: Table, new: Table) -> None:
@@ -61,13 +105,21 @@ def _copy(old: Table, new: Table) -> None:
     new.load(old.copy_rows(np.flatnonzero(old.first)), remembered, old.series[remembered])
 
 
-def _work_out(old: Table, new: Table, is_its_successor: bool, position: int) -> None:
-    """Fills a table with another's samples, and with machines that have seen only those."""
-    rows, remembered = old.copy_rows(np.flatnonzero(old.first)), old.remembered()
-    was, values, rule = old.machines(rows), rows["value"], new.rule
-    is_clear = ((values * rule.clears_sign > rule.clears) | np.isnan(values)).all(axis=1)
+def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, position: int) -> None:
+    """Gives some slots of a table the samples that an old one has, and machines that have seen only those.
+    The two may be the same table."""
+    rows, remembered = old.copy_rows(slots), old.remembered(slots)
+    was, old_limits, records = old.machines(rows), _limits(old, rows), old.series[remembered]
+    rows = layouts.converted(rows, new.row_type)
+    if len(new.rules) > 1:
+        rows["choice"] = new.choices[rows["slot"]]
+    if new.rule.out_of:
+        rows["bad"] = 0
+    values, limits = rows["value"], _limits(new, rows)
+    fires_sign, fires, clears_sign, clears = limits
+    is_clear = ((values.T * clears_sign > clears) | np.isnan(values.T)).all(axis=0)
     is_clear &= (was["state"] == CLEAR) | (~np.isnan(values).all(axis=1) & (not is_its_successor))
-    is_clear |= rule.fires == math.inf  # No condition reads the signal.
+    is_clear |= new.rule.fires == math.inf  # No condition reads the signal.
     for name in layouts.MACHINE.names or ():
         rows[f"base_{name}"] = layouts.BLANK_MACHINE.get(name, 0)
     state = np.where(is_clear, CLEAR, UNKNOWN)
@@ -77,14 +129,16 @@ def _work_out(old: Table, new: Table, is_its_successor: bool, position: int) -> 
     oldest_ts = _oldest_ts(rows)
     rows["base_dated"][~is_clear] = oldest_ts[~is_clear]
     # Until a run settles the new condition, an old failure supports no action. But a deploy must still find
-    # that the version which it replaces was failing.
+    # that the version which it replaces was failing, unless a new threshold excuses the samples.
     failing = ~is_clear & (was["fired_ts"] < was["cleared_ts"]) & (was["cleared_ts"] == math.inf)
-    failing &= _is_still_bad(old.rule, rule, values[:, -1])
+    failing &= (values[:, -1] * fires_sign > fires) | (old_limits[:2] == limits[:2]).all(axis=0)
     for name in "fired_ts", "proof_first", "proof_last":
         rows[f"base_{name}"][failing] = was[name][failing]
     for which in "older", "reset":
         rows["base_resets_owed"] += old.series[f"{which}_ts"][rows["slot"]] >= np.maximum(oldest_ts, 1)
-    new.load(rows, remembered, old.series[remembered])
+    if new is old:
+        new.forget(slots.tolist())
+    new.load(rows, remembered, records)
     unsettled = ~is_clear | (rows["flags"] & (layouts.ENDED | layouts.DOUBTED) != 0) | np.isnan(values[:, -1])
     new.refresh(np.unique(rows["slot"][unsettled]).astype(np.int64), position)
 
@@ -95,7 +149,6 @@ def _oldest_ts(rows: Records) -> Floats:
     return oldest
 
 
-def _is_still_bad(old: Rule, new: Rule, newest: Floats) -> NDArray[np.bool_]:
-    """Unless a new threshold excuses the samples."""
-    is_same = (old.fires_sign, old.fires) == (new.fires_sign, new.fires)
-    return np.asarray((newest * new.fires_sign > new.fires) | is_same)
+def _limits(table: Table, rows: Records) -> Floats:
+    """The signs and thresholds that begin each row's `Rule`, as four columns. One item may stand for all."""
+    return np.array([rule[:4] for rule in table.rules])[rows["choice"] if len(table.rules) > 1 else [0]].T

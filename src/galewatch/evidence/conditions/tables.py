@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.evidence.conditions.conditions import rule_of
+from galewatch.evidence.conditions.conditions import rules_of
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
 from galewatch.native.layouts import Records
@@ -68,8 +68,22 @@ def conditions_by_signal(policy: Policy) -> dict[str, list[str]]:
 
 
 def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
-    rule = rule_of(world.policy, signal, world.policy.conditions.get(name))
-    return Table(rule, len(world.series[signal]), gives_hints)
+    rule, *overrides = rules_of(world.policy, signal, world.policy.conditions.get(name))
+    table = Table(rule, len(world.series[signal]), gives_hints, overrides)
+    if overrides:
+        live = world.topology.live(world.policy.signals[signal].of)
+        table.choices[live] = choices_of(world, name, live)
+    return table
+
+
+def choices_of(world: World, name: str, slots: Integers | list[int]) -> Integers:
+    """Which of a condition's `alternatives` holds for each subject. An instance has its service's."""
+    condition, owners = world.policy.conditions[name], np.asarray(slots, np.int64)
+    if (of := world.policy.signals[condition.signal].of) == "instance":
+        of, owners = "service", world.catalog.instances["service"][owners]
+    targets, places = np.unique(owners, return_inverse=True)
+    chosen = [condition.choice_for(world.topology.labels_of(of, one)) for one in world.named(of, targets)]
+    return np.array(chosen, np.int64).take(places)
 
 
 class Tables:
@@ -129,6 +143,9 @@ class Tables:
 
     def join(self, signal: str, slots: list[int]) -> None:
         self._targets[self.world.series[signal].take(slots)] = self._numbers[signal]
+        for name, table in self.by_signal[signal].items():
+            if len(table.rules) > 1:
+                table.choices[slots] = choices_of(self.world, name, slots)
 
     def leave(self, signal: str, slots: list[int]) -> None:
         self._targets[self.world.series[signal].take(slots)] = self._absent(signal)

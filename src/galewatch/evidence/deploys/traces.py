@@ -133,7 +133,8 @@ def _joined(first: Trace, then: Trace, rule: Rule) -> Trace:
     rest = [one for one in rest if one.last > first.heard]
     state = stretches[-1].state if stretches else CLEAR
     run = sum(one.count for one in takewhile(lambda one: one.leads == _away_from(state), stretches[::-1]))
-    while stretches and rest and rest[0].leads != MIXED and FORGOTTEN not in (state, rest[0].state):
+    can_replay = stretches and rule.goes_by_count
+    while can_replay and rest and rest[0].leads != MIXED and FORGOTTEN not in (state, rest[0].state):
         one = rest.pop(0)
         run = run + one.count if one.leads == _away_from(state) else 0
         if run >= rule.samples:
@@ -165,10 +166,15 @@ def unknown_until_a_run(stretches: Sequence[Stretch], rule: Rule) -> list[Stretc
     run, known = 0, len(stretches)
     for at, one in enumerate(stretches):
         run = run + one.count if one.leads == CLEAR else 0
-        if one.state == FIRING or run >= rule.samples:
+        if one.state == FIRING or _would_clear(run, one, rule):
             known = at
             break
     return [*(replace(one, state=FORGOTTEN) for one in stretches[:known]), *stretches[known:]]
+
+
+def _would_clear(run: int, last: Stretch, rule: Rule) -> bool:
+    """Whether so many healthy samples, which end with this stretch, are surely a whole run."""
+    return run >= rule.clears_samples and last.last - last.first >= rule.clears_for_s
 
 
 def _away_from(state: int) -> int:
@@ -286,7 +292,7 @@ def _word_of_samples(
 
 def _shows_recovery(stretch: Stretch, rule: Rule) -> bool:
     """For one that does not fire. A notice also clears a machine, even if a later one puts its date right."""
-    return stretch.leads != FIRING and (stretch.state == CLEAR or stretch.count >= rule.samples)
+    return stretch.leads != FIRING and (stretch.state == CLEAR or _would_clear(stretch.count, stretch, rule))
 
 
 def _word_of_alert(before: list[Stretch], end: float) -> Word:

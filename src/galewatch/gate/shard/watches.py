@@ -10,6 +10,7 @@ A symptom stays present while its target has no instances, or only new ones that
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import State
 from galewatch.evidence.conditions.silence import LONG_AGO
@@ -69,6 +70,13 @@ def _is_reporting(census: Census, found: Premises) -> bool:
     return bool((newest + seen.world.policy.unknown_after_s >= found.time).any())
 
 
+def _with_no_failing_deploy(level: Level) -> Level:
+    """For a rollback that does not select its service. Nobody is paged because it was not taken."""
+    *older, newest = level.notices
+    notices = *older, replace(newest, unready_since=NEVER, cut_short_since=NEVER)
+    return replace(level, notices=notices, failing_since=NEVER, is_stalled=False, down_since=NEVER)
+
+
 class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     told: Level
     """The level that the arbiter has."""
@@ -86,6 +94,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
 
     def read(self, found: Premises, position: int) -> Level:
         """The level, less the votes."""
+        level = self._read(found, position)
+        return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
+
+    def _read(self, found: Premises, position: int) -> Level:
         if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
             self.failing_since = NEVER
             return Level(

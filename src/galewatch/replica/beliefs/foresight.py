@@ -26,7 +26,7 @@ from galewatch.policy.schema import Premise
 from galewatch.policy.world import Need
 
 LEAD_S = 4.0
-"""A head start of this long hides nearly every call."""
+"""A head start of this long hides nearly every call. `native/table.h` has it too."""
 FALSE_STARTS_MAX = 1e-3
 """The share of samples on which noise alone may start a need's reasoning."""
 BLIPS_ALLOWED = 10
@@ -145,6 +145,8 @@ class Foresight:
 
     def forecast(self, found: Premises) -> Forecast | None:
         """None if it is too early to reason."""
+        if not found.is_selected:
+            return None
         due_s, began = 0.0, 0
         for census in found.censuses:
             witnesses = found.witnesses(census)[: (enough := census.enough)]
@@ -172,7 +174,7 @@ class Foresight:
             sampled, missing = every[counts > 0][::step].tolist(), -(-missing // step)
         coming, is_recovery = [], found.is_recovery(census)
         for series, pod in census.turning(sampled):
-            left = table.rule.samples - pod.run
+            left = pod.left
             # A slow series still gives enough warning at its last sample but one.
             is_near = pod.run >= shortest and (left * pod.interval_s <= LEAD_S or left == 1)
             if is_near and not (is_recovery and found.is_unproven(series)):

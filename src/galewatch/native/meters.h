@@ -1,0 +1,71 @@
+// Meters: they turn a counter into its rate, and texts into how many lately matched a pattern.
+//
+// Such a signal has one more table, before those of its conditions. Its rows use no machine and no buffer.
+// Each has a few marks instead, the oldest first. An empty mark is all zeros.
+
+#pragma once
+
+#include "table.h"
+
+enum { NO_MATCH = 1 };  // In place of the hash of a text. See evidence/frames/provenance.py.
+
+// Of a counter: a sample, less what the counter has lost at its resets since. Of a text: a match, and its hash.
+struct mark {
+    double ts, value;
+};
+
+static inline struct mark *marks_of(const struct table *t, struct row *row) { return (struct mark *)(BUFFER_TS(t, row) + DEPTH); }
+
+// Replaces a counter's `value` with its rate, or with NaN if it has none yet. False if the sample counts for
+// nothing. It goes by `ts` as it was sent, since only the sender's clock says how far apart two samples are.
+//
+// Two neighbouring marks are either neighbouring samples, or at most a quarter of the window apart. So the
+// newest mark that is old enough is the newest such sample, or within a quarter of the window's start. Any
+// three marks span over a quarter, so the window holds at most eight. `row->ended` dates the last reset.
+static inline bool measure_rate(const struct table *t, struct row *row, double ts, double *value) {
+    struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
+    if (ts > newest->ts) {
+        if (newest->ts && *value < newest->value) {
+            for (struct mark *one = marks; one <= newest; one++) one->value -= one->ts ? newest->value : 0;
+            row->ended = ts;
+        }
+        if (ts - newest[-1].ts > t->rule.window_s / 4) memmove(marks, marks + 1, (t->rule.marks - 1) * sizeof *marks);
+        *newest = (struct mark){ts, *value};
+    } else {
+        // A late sample is never taken for a reset. It counts only where it fits between the marks beside it.
+        const struct mark *after = newest;
+        while (after > marks && after[-1].ts >= ts) after--;
+        if (after == marks || after->ts == ts || ts < row->ended || *value > after->value || *value < after[-1].value) return false;
+    }
+    const struct mark *from = newest;
+    while (from > marks && ts - from->ts < t->rule.window_s - ROUNDING_S) from--;
+    const bool is_known = from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
+    *value = is_known ? (*value - from->value) / (ts - from->ts) : NAN;
+    return is_known || ts == newest->ts;
+}
+
+// Sets `value` to the number of matches in the window that ends at `ts`. `hash` is 0 for a text that does not
+// match. False if it is a match that has been counted before.
+//
+// A row has more marks than any threshold asks for, so a count that fills them all is high enough.
+// `row->ended` dates the newest match that found no room. While that is in the window, a lower count is not known.
+static inline bool count_text(const struct table *t, struct row *row, double ts, uint32_t hash, double *value) {
+    struct mark *marks = marks_of(t, row);
+    const int64_t room = t->rule.marks;
+    if (hash) {
+        int64_t older = 0;
+        for (int64_t at = 0; at < room; at++) {
+            if (marks[at].value == hash) return false;
+            older += marks[at].ts <= ts;
+        }
+        row->ended = larger(row->ended, older ? marks->ts : ts);
+        if (!older) return false;
+        memmove(marks, marks + 1, (older - 1) * sizeof *marks);
+        marks[older - 1] = (struct mark){ts, hash};
+    }
+    const double start = ts - t->rule.window_s;
+    int64_t count = 0;
+    for (int64_t at = room - 1; at >= 0 && marks[at].ts > start; at--) count += marks[at].ts <= ts;
+    *value = count == room || row->ended <= start ? count : NAN;
+    return !isnan(*value) || ts >= row->heard;
+}
