@@ -204,3 +204,13 @@ def test_former_names_take_no_room_once_no_frame_can_need_them(monkeypatch):
     assert world.topology.former.epochs
     world.apply(Patch(), FORMER_NAMES_S + 1)
     assert not world.topology.former.epochs
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_one_detail_is_found_in_whatever_order_they_were_stored(step):
+    world = bare_world()
+    world.apply(Patch(services=[listing("a", Instance("p1", "h1"))]))
+    rows = index_of(world).rows(EVENTS)
+    rows.details.sort(key=lambda detail: (bool(detail.key), step * detail.row))
+    entry, numbers = entry_of(rows), range(len(EVENTS))
+    assert [Frame(entry).detail(row) for row in numbers] == list(map(Frame(entry).details.get, numbers))

@@ -91,6 +91,33 @@ int64_t list_rows(const uint64_t *readers, int64_t count, int64_t next[restrict 
     return 0;
 }
 
+// Copies some rows of a column: whole, or as 32 bits less a base.
+int64_t gather_rows(
+    const int64_t *column, const int64_t *rows, int64_t count, int64_t is_narrow, int64_t base, char *restrict out
+) {
+    if (!is_narrow)
+        for (int64_t at = 0; at < count; at++) __builtin_memcpy(out + 8 * at, &column[rows[at]], 8);
+    else
+        for (int64_t at = 0; at < count; at++) {
+            const uint32_t narrow = column[rows[at]] - base;
+            __builtin_memcpy(out + 4 * at, &narrow, 4);
+        }
+    return 0;
+}
+
+// Lists those of rows `start` to `stop` whose series is not present. Returns how many, or -1 at one beyond `size`.
+int64_t list_absent(
+    const uint8_t *present, uint64_t size, const uint64_t *series, int64_t start, int64_t stop, int64_t *restrict rows
+) {
+    int64_t count = 0;
+    for (int64_t row = start; row < stop; row++) {
+        if (row + AHEAD < stop && series[row + AHEAD] < size) __builtin_prefetch(&present[series[row + AHEAD]]);
+        if (series[row] >= size) return -1;
+        if (__builtin_expect(!present[series[row]], 0)) rows[count++] = row;
+    }
+    return count;
+}
+
 // One of a signal's blocks in the catalog that is renumbered to. They lie in order of slot.
 struct target {
     int64_t stop, series_less_slot;

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right, insort
 from collections.abc import Iterable, Sequence
-from ctypes import c_int64, c_void_p
+from ctypes import PYFUNCTYPE, c_char_p, c_int64, c_ssize_t, c_void_p, py_object, pythonapi
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -51,6 +51,9 @@ _route = kernel("route_rows", *_ROWS, c_void_p, brief=True)
 _renumber = kernel("renumber_rows", *_ROWS, brief=True)
 _count = kernel("count_rows", c_void_p, c_int64, c_void_p, brief=True)
 _list = kernel("list_rows", c_void_p, c_int64, c_void_p, c_void_p, brief=True)
+_gather = kernel("gather_rows", c_void_p, c_void_p, c_int64, c_int64, c_int64, c_char_p, brief=True)
+_absent = kernel("list_absent", c_void_p, c_int64, c_void_p, c_int64, c_int64, c_void_p, brief=True)
+_unfilled_bytes = PYFUNCTYPE(py_object, c_char_p, c_ssize_t)(("PyBytes_FromStringAndSize", pythonapi))
 
 
 class _Directory:
@@ -64,9 +67,7 @@ class _Directory:
         self._arrays, self.address = (stops, coarse, native), native.ctypes.data
 
     def check(self, result: int) -> int:
-        if result < 0:
-            raise Malformed(f"a sample names a series beyond the catalog's {self.stops[-1]}")
-        return result
+        return _checked(result, self.stops[-1])
 
 
 class Route(NamedTuple):
@@ -112,6 +113,32 @@ def rows_by_reader(readers: NDArray[np.uint64]) -> tuple[Integers, dict[int, int
     rows, starts = np.empty(stops[-1], np.int64), stops - counts
     _list(at, len(readers), address(starts, np.int64, CONSUMERS_MAX), address(rows, np.int64, 0))
     return rows, {consumer: count for consumer, count in enumerate(counts.tolist()) if count}
+
+
+def gathered(
+    column: NDArray[Any], rows: Integers, counts: Sequence[int], base: int | None = None
+) -> list[bytes]:
+    """These rows, which the column must have, in pieces of so many. With a `base`, as 32 bits above it."""
+    source, at, pieces = address(column.view(np.int64), np.int64, 0), address(rows, np.int64, sum(counts)), []
+    for count in counts:
+        pieces.append(piece := _unfilled_bytes(None, count * (8 if base is None else 4)))
+        _gather(source, at, count, base is not None, base or 0, piece)
+        at += 8 * count
+    return pieces
+
+
+def absent_rows(present: NDArray[np.bool_], series: Integers, start: int, stop: int) -> Integers:
+    """Those from `start` to `stop` whose series is not present."""
+    rows = np.empty(stop - start, np.int64)
+    table = address(present, np.bool_, 0), len(present)
+    count = _absent(*table, address(series, np.int64, stop), start, stop, address(rows, np.int64, 0))
+    return rows[: _checked(count, len(present))]
+
+
+def _checked(result: int, size: int) -> int:
+    if result < 0:
+        raise Malformed(f"a sample names a series beyond the catalog's {size}")
+    return result
 
 
 class Stretch(NamedTuple):

@@ -97,8 +97,11 @@ class Dealing:
         if not counts:
             return {}
         rows = rows + start if start else rows
-        optional = (its if its is not None and its.any() else None for its in run.optional_columns)
-        pieces = run.with_rows(run.columns, *optional).select(rows).pack(list(counts.values()), compact)
+        optional = (
+            its if its is not None and np.count_nonzero(its[start : self._routed]) else None
+            for its in run.optional_columns
+        )
+        pieces = run.with_rows(run.columns, *optional).pack(list(counts.values()), compact, rows)
         dealt = {
             consumer: msgspec.structs.replace(
                 piece, versions={}, strays={}, stray_instances={}, catalog_versions=[]

@@ -6,6 +6,7 @@ rarely needs any, does not pay for text.
 """
 
 import threading
+from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import repeat
@@ -85,6 +86,9 @@ zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
 _columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
+_raw_details, _detail = msgspec.msgpack.Decoder(list[list[msgspec.Raw]]), msgspec.msgpack.Decoder(Detail)
+SEARCHES_MAX = 40
+"""After so many searches for one detail, it is quicker to decode all of a frame's."""
 
 
 def pack_frame(batches: Sequence[Rows]) -> bytes:
@@ -125,6 +129,7 @@ class Frame:
         self.entry = entry
         self._stored = _stored.decode(entry.payload)
         self.catalog_version, self.has_details = self._stored.catalog_version, bool(self._stored.details)
+        self._searches = 0
 
     @staticmethod
     def columns_of(frames: Sequence["Frame"]) -> Columns:
@@ -205,6 +210,26 @@ class Frame:
             row + detail.row: detail for number, row in self._kept_batches() for detail in batches[number]
         }
 
+    def detail(self, row: int) -> Detail | None:
+        """As `details.get`. A fold asks for few, and mostly for ones with a key, which gateways list last and
+        in order. So those are searched for, and the others decoded only if that fails."""
+        self._searches += 1
+        if self.has_details and self._searches <= SEARCHES_MAX and "details" not in self.__dict__:
+            firsts, batches = self._undecoded
+            number = bisect_right(firsts, row) - 1
+            batch, wanted = batches[number], row - firsts[number]
+            at = bisect_right(batch, wanted, key=_keyed_row)
+            if at and _keyed_row(batch[at - 1]) == wanted:
+                return _detail.decode(batch[at - 1])
+        return self.details.get(row)
+
+    @cached_property
+    def _undecoded(self) -> tuple[list[int], list[list[msgspec.Raw]]]:
+        """Each batch's first row, and its details."""
+        batches = _raw_details.decode(zstd.decompressor.decompress(self._stored.details))
+        kept = dict(self._kept_batches())
+        return list(kept.values()), [batches[number] for number in kept]
+
     def events(self, catalog: Catalog, start: int, stop: int) -> list[Event]:
         """Rows `start` to `stop`, as they were sent."""
         series, ts, value = self.columns
@@ -228,6 +253,11 @@ class Frame:
                 if detail.integer is not None:
                     event.value = int(detail.integer)
         return events
+
+
+def _keyed_row(raw: msgspec.Raw) -> int:
+    detail = _detail.decode(raw)
+    return detail.row if detail.key else -1
 
 
 def _unlabelled(source: str | None) -> int:

@@ -8,8 +8,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cache
-from itertools import accumulate, pairwise
+from functools import cache, cached_property
 from typing import Any
 
 import msgspec
@@ -22,6 +21,7 @@ from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
 from galewatch.evidence.frames.frame import Detail, Frame
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled, mark_early
 from galewatch.log.entries import Entry, Kind
+from galewatch.native.deal import absent_rows, gathered
 from galewatch.native.library import Columns, Floats, Integers, new_columns
 from galewatch.native.planes import Packed, pack, unpack
 from galewatch.policy.catalog import STRAY, Key, Names
@@ -135,7 +135,7 @@ class Samples:
 
     def _detail_at(self, position: int) -> Detail | None:
         frame = self.frames[bisect_right(self.spans, (position, math.inf)) - 1]
-        return frame.details.get(position - frame.entry.first)
+        return frame.detail(position - frame.entry.first)
 
     def variant_of_statement(self, row: int) -> int:
         """Up to 0.6.0 a plain event's labels were only among its details."""
@@ -211,22 +211,23 @@ class Samples:
         row = self.positions.searchsorted(position, "right")
         return self.select(slice(row)), self.select(slice(row, None))
 
-    def pack(self, counts: Sequence[int], compact: bool = True) -> list[PackedSamples]:
-        """As consecutive pieces of so many rows. Plain bytes are quicker than `compact` ones, and larger."""
+    def pack(
+        self, counts: Sequence[int], compact: bool = True, rows: Integers | None = None
+    ) -> list[PackedSamples]:
+        """All rows, or these, as consecutive pieces of so many. `compact` ones are smaller and slower."""
         first, pieces = self.spans[0][0], list[Sequence[Packed | bytes]]()
-        if compact and len(self.series) >= PACKED_ROWS_MIN:
-            pieces.append(
-                [Packed(piece.base - first, piece.planes) for piece in pack(self.positions, counts)]
-            )
-            pieces += [pack(column, counts) for column in self.columns[1:]]
+
+        def planes(column: NDArray[Any]) -> list[Packed]:
+            return pack(column if rows is None else column.take(rows), counts)
+
+        if compact and sum(counts) >= PACKED_ROWS_MIN:
+            pieces.append([Packed(piece.base - first, piece.planes) for piece in planes(self.positions)])
+            pieces += map(planes, self.columns[1:])
         else:
-            bounds = list(pairwise(accumulate(counts, initial=0)))
-            for column, dtype in zip((self.positions - first, *self.columns[1:]), _PLAIN_TYPES, strict=True):
-                pieces.append([column[start:stop].astype(dtype).tobytes() for start, stop in bounds])
-        optional = (
-            [None] * len(counts) if column is None else pack(column, counts)
-            for column in self.optional_columns
-        )
+            chosen = np.arange(len(self.series)) if rows is None else rows
+            for column, base in zip(self.columns, (first, 0, None, None), strict=True):
+                pieces.append(gathered(column, chosen, counts, base))
+        optional = ([None] * len(counts) if its is None else planes(its) for its in self.optional_columns)
         return [
             PackedSamples(
                 offsets,
@@ -313,23 +314,32 @@ class Resolver:
         start, self._done = self._done, bisect_left(spans, (end,), self._done)
         for span, version in enumerate(sent.catalog_versions[start : self._done], start):
             if version < catalog.version:
-                bounds = spans[span][0], spans[span + 1][0] if span + 1 < len(spans) else 2**63 - 1
-                first, stop = sent.positions.searchsorted(bounds).tolist()
-                self._put_right(first, stop, version, world)
+                self._put_right(self._first_rows[span], self._first_rows[span + 1], version, world)
+
+    @cached_property
+    def _first_rows(self) -> list[int]:
+        """Of each span, and then the number of rows."""
+        positions = self._sent.positions
+        return [*positions.searchsorted([first for first, _ in self._sent.spans]).tolist(), len(positions)]
 
     def _put_right(self, first: int, stop: int, version: int, world: World) -> None:
-        sent, series = self._sent, self._sent.series[first:stop]
-        doubtful, was_freed = ~world.present.take(series), np.zeros(len(series), np.bool_)
+        sent, series, freed = self._sent, self._sent.series, set[int]()
+        doubtful = set(absent_rows(world.present, series, first, stop).tolist())
         if version < world.catalog.epoch_start:
-            doubtful |= (was_freed := world.catalog.freed_at(series) > version)
+            freed.update(
+                (first + np.flatnonzero(world.catalog.freed_at(series[first:stop]) > version)).tolist()
+            )
         if sent.pods is not None:
-            (unnamed,) = ((sent.pods[first:stop] == NO_INSTANCE) & ~doubtful).nonzero()
-            doubtful[unnamed] = world.share_a_host(series[unnamed])
-        if not len(found := doubtful.nonzero()[0]):
-            return
-        sent.annotate((first + (was_freed | (series == STRAY)).nonzero()[0]).tolist(), world.policy.signals)
-        for at in found.tolist():
-            self._forward(first + at, version, was_freed.item(at), world)
+            unnamed = first + np.flatnonzero(sent.pods[first:stop] == NO_INSTANCE)
+            if len(unnamed) and (doubtful or freed):
+                unnamed = unnamed[~np.isin(unnamed, [*doubtful, *freed])]
+            doubtful.update(unnamed[world.share_a_host(series.take(unnamed))].tolist())
+        if rows := sorted(doubtful | freed):
+            sent.annotate(
+                [row for row in rows if row in freed or series.item(row) == STRAY], world.policy.signals
+            )
+            for row in rows:
+                self._forward(row, version, row in freed, world)
 
     def _forward(self, row: int, version: int, was_freed: bool, world: World) -> None:
         sent, position = self._sent, self._sent.positions.item(row)
