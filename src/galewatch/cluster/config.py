@@ -33,6 +33,7 @@ class Port(enum.IntEnum):
     EXECUTOR = 4
     SUPERVISOR = 5
     DISCOVERY = 6
+    FIRST_GATEWAY = 7
     WORKER_1, WORKER_2, WORKER_3, WORKER_4, WORKER_5, WORKER_6, WORKER_7, WORKER_8 = range(12, 20)
 
 

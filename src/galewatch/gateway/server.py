@@ -1,11 +1,18 @@
 """The gateway's process."""
 
 import asyncio
+import contextlib
+import dataclasses
+import functools
 import ssl
+from typing import NoReturn
 
+import msgspec
 from aiohttp import web
 
+from galewatch.cluster import sizing
 from galewatch.cluster.config import Port, Site
+from galewatch.errors import Unavailable
 from galewatch.gateway import console
 from galewatch.gateway.api import (
     configuration,
@@ -22,7 +29,8 @@ from galewatch.gateway.api import (
     telemetry,
     why,
 )
-from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.backend import Backend, next_beat
+from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
 from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
@@ -79,9 +87,36 @@ async def serve(site: Site) -> None:
     await runner.setup()
     assert runner.server
     bounded = connections.Connections(connections.connections_allowed(), garbage.note)
-    await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
+    meters, siblings = app[metrics.METERS], backend.siblings
     async with app[neighbours.SESSION], asyncio.TaskGroup() as tasks:
-        tasks.create_task(garbage.keep_collecting())
-        tasks.create_task(backend.watch_unmatched())
-        for job in backend.keep_current(), backend.found(), machines.keep_roster(backend), intake.run():
+        for job in garbage.keep_collecting(), backend.watch_unmatched(), backend.keep_current(), intake.run():
             tasks.create_task(job)
+        tasks.create_task(_follow_fleets_size(backend, intake))
+        if site.number:
+            await backend.until_ready()  # Until then, the others serve its share of the connections better.
+            tasks.create_task(siblings.keep_reporting(lambda: meters.counts(intake.events_stored)))
+        else:
+            tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
+            tasks.create_task(backend.found())
+            tasks.create_task(machines.keep_roster(backend))
+        await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
+
+
+async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
+    site = backend.site
+
+    @functools.lru_cache(1)
+    def sizes(series: int, zones_machines: int) -> tuple[int, int]:
+        """The gateways here, and a gate's shards if its member is a machine like this one."""
+        as_member = dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=True))
+        shards = sizing.processes(as_member, series, share=zones_machines == 1).shards
+        return sizing.processes(site, series, 1 / zones_machines).gateways, max(1, shards)
+
+    await backend.until_ready()
+    while True:
+        with contextlib.suppress(Unavailable):
+            in_zone = sum(machine.zone == site.machine.zone for machine in backend.settings.machines)
+            intake.pace.gateways, intake.shards = sizes(backend.names.index.catalog.size, max(1, in_zone))
+            if not site.number:
+                await backend.siblings.keep(intake.pace.gateways)
+        await next_beat(REPORT_EVERY_S)

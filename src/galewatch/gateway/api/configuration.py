@@ -203,7 +203,8 @@ async def _order_change(
 ) -> Answer:
     authorize(request, "operate")  # Again, by the copy that the basis speaks of.
     backend, resend = request.app[BACKEND], bool(change.producer or change.key)
-    with request.app[INTAKE].haste.request((change.author, request.remote, change.producer)) as is_hurried:
+    intake, sender = request.app[INTAKE], (change.author, request.remote, change.producer)
+    with intake.haste.request(sender) as is_hurried, intake.pace.patch(len(change.patch)):
         return await backend.order(
             refused(change, fault) if fault else change,
             resend=resend,

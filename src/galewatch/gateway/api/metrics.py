@@ -5,8 +5,10 @@ Decisions are counted when the page is scraped, from the gate's history, so noth
 
 import asyncio
 import contextlib
-import functools
+import itertools
+import math
 import time
+from bisect import bisect_left
 from collections.abc import Iterator
 from typing import get_args
 
@@ -14,13 +16,14 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, Histogram, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from galewatch.errors import Unavailable
 from galewatch.gate import api
 from galewatch.gateway.api.overview import Counts
 from galewatch.gateway.api.status import Status, read_status
+from galewatch.gateway.backend import siblings
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, INTAKE, authorize, check_tokens_if_able
 from galewatch.replica.models.bounds import Outcome
@@ -28,6 +31,9 @@ from galewatch.replica.models.bounds import Outcome
 DECISIONS_PER_SCRAPE_MAX = 50_000
 """Any more wait for the next scrape."""
 OUTCOMES = "act", "no_action", "merged", "blocked", "escalated"
+_STORED: tuple[str, ...] = ("events stored",)
+_REQUEST_BUCKETS_S = 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, math.inf
+_REQUEST_NUMBERS = *map(str, _REQUEST_BUCKETS_S[:-1]), "+Inf", "sum"
 
 routes = web.RouteTableDef()
 
@@ -44,14 +50,8 @@ class Meters(Collector):
 
     def __init__(self) -> None:
         self._registry = registry = CollectorRegistry()
-        requests = Histogram(
-            "galewatch_http_request_seconds",
-            "Time to answer a request.",
-            ["route", "status"],
-            buckets=(0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5),
-            registry=registry,
-        )
-        self.requests = functools.cache(requests.labels)
+        self._requests: dict[tuple[str, int], list[float]] = {}
+        """By route and status: how many fell in each bucket, and then the sum of their times."""
         self._decisions = Counter(
             "galewatch_decisions", "The whole cluster's decisions.", ["kind", "outcome"], registry=registry
         )
@@ -70,10 +70,28 @@ class Meters(Collector):
     def collect(self) -> list[Metric]:
         return self._readings
 
+    def note_request(self, route: str, status: int, took_s: float) -> None:
+        if (numbers := self._requests.get((route, status))) is None:
+            numbers = self._requests[route, status] = [0.0] * len(_REQUEST_NUMBERS)
+        numbers[bisect_left(_REQUEST_BUCKETS_S, took_s)] += 1
+        numbers[-1] += took_s
+
+    def counts(self, events_stored: int) -> siblings.Counts:
+        """This gateway's own, in a form that adds up."""
+        return {_STORED: events_stored} | {
+            ("request", route, str(status), name): number
+            for (route, status), numbers in self._requests.items()
+            for name, number in zip(_REQUEST_NUMBERS, numbers, strict=True)
+        }
+
     async def scrape(self, backend: Backend, events_stored: int) -> bytes:
+        if backend.site.number:
+            return await backend.siblings.metrics()
         async with self._scraping:
-            status = await read_status(backend)
-            self._readings = list(_of_machine(status, events_stored))
+            status, counts = await read_status(backend), self.counts(events_stored)
+            for key, count in backend.siblings.tally.counts.items():
+                counts[key] = counts.get(key, 0) + count
+            self._readings = [_of_requests(counts), *_of_machine(status, int(counts[_STORED]))]
             if status.gate:
                 with contextlib.suppress(Unavailable):
                     self._readings += _of_cluster(await backend.gates.ask(api.OVERVIEW, 0), backend.settings)
@@ -126,12 +144,23 @@ def _labelled(name: str, meaning: str, label: str, values: dict[str, float]) -> 
     return family
 
 
+def _of_requests(counts: siblings.Counts) -> Metric:
+    family = HistogramMetricFamily(
+        "galewatch_http_request_seconds", "Time to answer a request.", labels=["route", "status"]
+    )
+    for series in dict.fromkeys(key[:-1] for key in counts if key[0] == "request"):
+        *in_buckets, total_s = (counts[*series, name] for name in _REQUEST_NUMBERS)
+        buckets = zip(_REQUEST_NUMBERS, itertools.accumulate(in_buckets), strict=False)
+        family.add_metric(series[1:], list(buckets), total_s)
+    return family
+
+
 def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
     yield _gauge("ready", "Whether this machine has caught up, and holds all the history.", status.ready)
     yield _gauge("leader", "Whether this machine leads the log.", status.leader == status.node)
     yield _gauge("term", "The log's term, which rises with each election.", status.term)
     yield _gauge("head_position", "The last committed position that this machine knows.", status.head)
-    yield _counter("events_stored", "Events acknowledged by this gateway.", events_stored)
+    yield _counter("events_stored", "Events acknowledged by this machine.", events_stored)
     meaning = "Events of a declared signal whose subject is not in the inventory."
     yield _counter("unmatched_events", meaning, status.unmatched.events)
     if status.fewest_copies is not None:
@@ -211,7 +240,7 @@ async def measured(request: web.Request, handler: Handler) -> web.StreamResponse
         # The route's pattern and not the path, so that no client can add a series.
         resource = request.match_info.route.resource
         route = f"{request.method} {resource.canonical}" if resource else "other"
-        request.app[METERS].requests(route, status).observe(time.monotonic() - start)
+        request.app[METERS].note_request(route, status, time.monotonic() - start)
 
 
 @routes.get("/metrics")

@@ -18,6 +18,7 @@ from galewatch.gateway.backend.names import SLOW_S as SLOW_S
 from galewatch.gateway.backend.names import Names
 from galewatch.gateway.backend.polls import DecisionPolls
 from galewatch.gateway.backend.settings import founding
+from galewatch.gateway.backend.siblings import Siblings
 from galewatch.gateway.backend.tokens import TokenCopy
 from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.log.client import LogClient
@@ -63,6 +64,7 @@ class Backend:
         self.decision_readers = asyncio.Semaphore(LARGE_ANSWERS_AT_ONCE)
         self.tokens = TokenCopy(site, self.log)
         self.unmatched = Unmatched()
+        self.siblings = Siblings(site, self.supervisor, self.unmatched)
         self._warned_at: dict[str, float] = {}
         self._bell = Bell()
 
@@ -145,6 +147,10 @@ class Backend:
             else:
                 self._bell.ring()
                 await next_beat(REFRESH_EVERY_S if self.configured else RETRY_S)
+
+    async def until_ready(self) -> None:
+        while not await self._bell.wait(lambda: self.configured and self.tokens.is_loaded, SLOW_S):
+            pass
 
     async def found(self) -> None:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""

@@ -7,7 +7,7 @@ events, as when a label makes a new name for each. It does no IO.
 
 import heapq
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import islice, zip_longest
 
 import msgspec
@@ -143,10 +143,26 @@ class Unmatched:
         return balance.new_names > max(2 * balance.others, NAMES_TO_OUTWEIGH_MIN)
 
     def view(self, with_examples: bool) -> UnmatchedView:
-        examples = heapq.nlargest(EXAMPLES_MAX, self._recent, lambda seen: seen.last_seen - seen.first_seen)
-        return UnmatchedView(
-            self.events, min(len(self._recent), SHOWN_MAX), examples if with_examples else []
+        examples = _longest_lasting(self._recent) if with_examples else []
+        return UnmatchedView(self.events, min(len(self._recent), SHOWN_MAX), examples)
+
+
+def joined(views: list[UnmatchedView], events: int, with_examples: bool) -> UnmatchedView:
+    """Of a machine's gateways. One series may come to several, so `series` is the least that is certain."""
+    by_name: dict[str, Example] = {}
+    for one in (example for view in views for example in view.examples):
+        seen = by_name.setdefault(str(one), msgspec.structs.replace(one, events=0))
+        seen.events += one.events
+        seen.first_seen, seen.last_seen = (
+            min(seen.first_seen, one.first_seen),
+            max(seen.last_seen, one.last_seen),
         )
+    series = max(len(by_name), *(view.series for view in views))
+    return UnmatchedView(events, series, _longest_lasting(by_name.values()) if with_examples else [])
+
+
+def _longest_lasting(examples: Iterable[Example]) -> list[Example]:
+    return heapq.nlargest(EXAMPLES_MAX, examples, lambda seen: seen.last_seen - seen.first_seen)
 
 
 def _forget(followed: OrderedDict[Name, Example], heard_before: float, most: int) -> None:

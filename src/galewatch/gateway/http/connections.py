@@ -61,9 +61,12 @@ class Connections:
     async def listen(
         self, http: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None
     ) -> None:
+        """Every gateway of the machine listens on the same port."""
         loop = asyncio.get_running_loop()
         if not tls:
-            await loop.create_server(lambda: _Connection(self, http()), host, port, backlog=_BACKLOG)
+            await loop.create_server(
+                lambda: _Connection(self, http()), host, port, backlog=_BACKLOG, reuse_port=True
+            )
             return
 
         # The loop's own server would hide each connection until its handshake ended, if it ever did.
@@ -74,7 +77,7 @@ class Connections:
                     _Connection(self, http()).shake_hands(accepted, tls)
 
         for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
-            listener = socket.create_server(address, family=family, backlog=_BACKLOG)
+            listener = socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=True)
             listener.setblocking(False)
             loop.add_reader(listener, accept, listener)
 

@@ -99,15 +99,17 @@ class Intake:
         self._last_of_producer: dict[str, tuple[_Lane, _Waiting]] = {}
         self._bell = Bell()
         self._held_bytes = 0
-        self._pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
+        self.pace, self._shares, self._bulk_shares = Pace(backend, self._bell), Shares(), Shares()
         self._statements = Statements(backend)
         self.crowding, self.haste = Crowding(), Haste(time.monotonic)
         self.events_stored = 0
+        self.shards = 1
+        """Of a gate. They share its deploy notices, whereas each of them folds every fact."""
 
     def admit(self, sender: int, size: int = 0) -> None:
         """Raises if there is no room now. Asking before a body is read saves reading it in vain."""
         modest = self._shares.is_modest(sender, time.monotonic())
-        if self._pace.gate_lags and not modest:
+        if self.pace.gate_lags and not modest:
             self._refuse(sender, "the gate is more than a second behind the log")
         if self._held_bytes + size + HELD_BYTES_EACH > HELD_BYTES_MAX + modest * HELD_BYTES_RESERVED:
             self._refuse(sender, "too many events are waiting to be stored")
@@ -140,9 +142,10 @@ class Intake:
             await self._backend.warn(*no_version(service))  # First, so that none is stored in silence.
         key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
         weight = batch.count + STATEMENT_WEIGHT * count
-        async with self._statements.turn(
-            sender, estimate.work_s, self._pace.machines, key, estimate.is_release
-        ):
+        work_s = {
+            role: its / self.shards if role == "deploy" else its for role, its in estimate.work_s.items()
+        }
+        async with self._statements.turn(sender, work_s, self.pace.machines, key, estimate.is_release):
             stored = await self._store(sender, rows, batch, weight, size, basis)
         self._statements.stored(estimate)
         return stored
@@ -186,7 +189,7 @@ class Intake:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._pace.run())
+            tasks.create_task(self.pace.run())
             tasks.create_task(self._statements.run())
             for lane in self._lanes.values():
                 tasks.create_task(self._keep_sending(lane, tasks))
@@ -196,7 +199,7 @@ class Intake:
         raise Unavailable(f"overloaded: {cause}")
 
     async def _keep_sending(self, lane: _Lane, tasks: asyncio.TaskGroup) -> NoReturn:
-        pace = self._pace
+        pace = self.pace
 
         def may_send() -> object:
             return lane.flights < FRAMES_IN_FLIGHT and (lane.modest or (lane.others and pace.has_room))
@@ -246,7 +249,7 @@ class Intake:
             index, answers = appended.index, appended.verdicts
         finally:
             lane.flights -= 1
-            self._pace.sent(events, index)
+            self.pace.sent(events, index)
         for waiting, answer in zip(frame, answers, strict=True):
             if not waiting.answer.done():
                 waiting.answer.set_result(answer)

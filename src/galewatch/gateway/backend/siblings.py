@@ -1,0 +1,126 @@
+"""The gateways of one machine, which share its port. The kernel deals connections among them.
+
+The first gateway says how many there are, and speaks for the machine. The others report their counts to it,
+and ask it for the sums, so that `status` and `/metrics` say the same whichever gateway a request reaches.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+import msgspec
+
+from galewatch.cluster.config import Port, Site
+from galewatch.errors import Unavailable
+from galewatch.gateway.backend.unmatched import Unmatched, UnmatchedView, joined
+from galewatch.wire.machine import MachineClient
+from galewatch.wire.rpc import Link, Method, Server
+
+log = logging.getLogger(__name__)
+
+REPORT_EVERY_S = 0.5
+MISSED_REPORTS_MAX = 30
+"""A gateway that hangs keeps its share of new connections, so it is restarted after so many."""
+_PATIENCE_S = 0.5
+_METRICS_PATIENCE_S = 10.0
+
+Counts = dict[tuple[str, ...], float]
+"""Numbers that only rise, by a name and its labels."""
+_UNMATCHED = ("unmatched",)
+
+
+class Report(msgspec.Struct, frozen=True):
+    number: int
+    started_at: float
+    """By the machine's monotonic clock. It tells one run of a gateway from the next."""
+    counts: Counts
+    unmatched: UnmatchedView
+
+
+REPORT: Method[Report, None] = Method("gateway.report", Report, None)
+UNMATCHED: Method[bool, UnmatchedView] = Method("gateway.unmatched", bool, UnmatchedView)
+METRICS: Method[None, bytes] = Method("gateway.metrics", None, bytes)
+
+
+class Tally:
+    """What the other gateways have counted since the first one started. No restart of theirs lowers it."""
+
+    def __init__(self, started_at: float) -> None:
+        self._started_at = started_at
+        self.newest: dict[int, Report] = {}
+        self.counts: Counts = {}
+
+    def add(self, report: Report) -> None:
+        last, self.newest[report.number] = self.newest.get(report.number), report
+        if last is None and report.started_at < self._started_at:
+            return  # An earlier first gateway has shown these counts already.
+        before = last.counts if last and last.started_at == report.started_at else {}
+        for key, count in report.counts.items():
+            self.counts[key] = self.counts.get(key, 0) + (count - before.get(key, 0))
+
+
+class Siblings:
+    def __init__(self, site: Site, supervisor: MachineClient, unmatched: Unmatched) -> None:
+        self._site, self._supervisor, self._unmatched = site, supervisor, unmatched
+        self._first = Link(site, site.machine, Port.FIRST_GATEWAY)
+        self._started_at = time.monotonic()
+        self._missed_reports = Counter[int]()
+        self._are_several = asyncio.Event()
+        self._count = 0
+        """That the supervisor was last told to run."""
+        self.tally = Tally(self._started_at)
+
+    async def unmatched(self, with_examples: bool) -> UnmatchedView:
+        """The machine's. While the first gateway is down, it is only this one's."""
+        if self._site.number:
+            with contextlib.suppress(Unavailable):
+                return await self._first.call(UNMATCHED, with_examples, _PATIENCE_S)
+        own = self._unmatched.view(with_examples)
+        others = [self.tally.newest[number].unmatched for number in self._missed_reports]
+        events = own.events + int(self.tally.counts.get(_UNMATCHED, 0))
+        return joined([own, *others], events, with_examples)
+
+    # The first gateway
+
+    async def serve(self, scrape: Callable[[], Awaitable[bytes]]) -> NoReturn:
+        await self._are_several.wait()
+        server = Server(self._site)
+        server.on(REPORT, self._on_report)
+        server.on(UNMATCHED, self.unmatched)
+        server.on(METRICS, lambda _: scrape())
+        await server.serve(Port.FIRST_GATEWAY)
+
+    async def _on_report(self, report: Report) -> None:
+        self.tally.add(report)
+        self._missed_reports[report.number] = 0
+
+    async def keep(self, count: int) -> None:
+        """Has the supervisor run so many. Call it once for each report that is due."""
+        if count > 1:
+            self._are_several.set()
+        self._missed_reports = Counter({n: its + 1 for n, its in self._missed_reports.items() if n < count})
+        if silent := [number for number, its in self._missed_reports.items() if its > MISSED_REPORTS_MAX]:
+            log.warning("gateway #%d has gone silent, so it and any later ones are restarted", min(silent))
+            count = min(silent)
+        if count != self._count:
+            self._count = 0  # A call that fails may still have had its effect.
+            await self._supervisor.run("gateway", count)
+            self._count = count
+            self._missed_reports = Counter({n: its for n, its in self._missed_reports.items() if n < count})
+
+    # The others
+
+    async def keep_reporting(self, counts: Callable[[], Counts]) -> NoReturn:
+        while True:
+            view = self._unmatched.view(with_examples=True)
+            report = Report(self._site.number, self._started_at, counts() | {_UNMATCHED: view.events}, view)
+            with contextlib.suppress(Unavailable):
+                await self._first.call(REPORT, report, _PATIENCE_S)
+            await asyncio.sleep(REPORT_EVERY_S)
+
+    async def metrics(self) -> bytes:
+        return await self._first.call(METRICS, None, _METRICS_PATIENCE_S)

@@ -1,0 +1,71 @@
+"""A machine's gateways add up to one, whichever of them restarts or hangs."""
+
+import asyncio
+from types import SimpleNamespace
+
+from galewatch.bell import Bell
+from galewatch.gateway.backend import siblings
+from galewatch.gateway.backend.siblings import Report, Siblings, Tally
+from galewatch.gateway.backend.unmatched import Example, Unmatched, UnmatchedView, joined
+from galewatch.gateway.intake import pace as pacing
+from tests.wire.test_rpc import make_site
+
+
+def report(number, started_at, count):
+    return Report(number, started_at, {("n",): count}, UnmatchedView(0, 0, []))
+
+
+def test_a_sum_never_falls_and_counts_nothing_that_an_earlier_first_gateway_showed():
+    tally, sums = Tally(started_at=10), []
+    for one in (1, 5, 700), (1, 5, 703), (2, 11, 20), (1, 12, 1), (1, 12, 2):
+        tally.add(report(*one))
+        sums.append(tally.counts.get(("n",), 0))
+    assert sums == [0, 3, 23, 24, 25]
+
+
+def test_a_series_that_came_to_two_gateways_is_one_example():
+    views = [UnmatchedView(n, 1, [Example("errors", n, n, 2 * n, "api")]) for n in (3, 4)]
+    assert joined(views, 7, True) == UnmatchedView(7, 1, [Example("errors", 7, 3, 8, "api")])
+    assert joined(views, 7, False).examples == []
+
+
+def test_a_silent_gateway_is_restarted_once(tmp_path):
+    async def run(_, count):
+        counts.append(count)
+
+    async def scenario():
+        first = Siblings(make_site(tmp_path), SimpleNamespace(run=run), Unmatched())
+        await first._on_report(report(2, 0, 0))
+        for _ in range(3 * siblings.MISSED_REPORTS_MAX):
+            await first._on_report(report(1, 0, 0))
+            await first.keep(3)
+
+    counts = []
+    asyncio.run(scenario())
+    assert counts == [3, 2, 3]
+
+
+def room_of(pace):
+    taken = 0
+    while pace.has_room:
+        pace.sending(1000)
+        taken += 1000
+    pace.sent(taken, None)
+    return taken
+
+
+def test_the_window_is_shared_with_siblings_and_patches_and_follows_the_gates_speed(monkeypatch):
+    monkeypatch.setattr(pacing, "time", clock := SimpleNamespace(monotonic=lambda: 0))
+    gates = SimpleNamespace(await_majority=lambda *_: asyncio.sleep(0))
+    pace = pacing.Pace(SimpleNamespace(configured=False, gates=gates), Bell())
+    pace.gateways = 3
+    assert room_of(pace) == 100_000
+    with pace.patch(1000):
+        assert room_of(pace) == 97_000
+    with pace.patch(1 << 20):
+        assert room_of(pace) == 50_000
+    pace.sending(900_000)
+    asyncio.run(pace._reopen(900_000, 1))
+    assert room_of(pace) == 450_000
+    clock.monotonic = lambda: 2
+    assert room_of(pace) == 100_000
