@@ -1,6 +1,7 @@
 """What the other processes may ask of a gate. A request's `index` is how far it must have applied first."""
 
 import math
+from typing import NamedTuple
 
 import msgspec
 
@@ -137,6 +138,14 @@ class NewsWanted(msgspec.Struct, frozen=True):
     """The answer waits until it can give the numbers up to this entry."""
 
 
+class Reshape(NamedTuple):
+    """A patch has begun an epoch by freeing some slots, or added blank ones, or both."""
+
+    freed: dict[Subject, list[int]]
+    epoch_start: int
+    added: dict[Subject, int]
+
+
 class Renumbering(msgspec.Struct, frozen=True, array_like=True):
     """What one patch did to the catalog, whose `version` it then had."""
 
@@ -144,6 +153,21 @@ class Renumbering(msgspec.Struct, frozen=True, array_like=True):
     named: list[Naming]
     joined: dict[Subject, list[int]]
     left: dict[Subject, list[int]]
+    reshape: Reshape | None = None
+    """It comes before the rest."""
+
+
+class AllAliases(msgspec.Struct, frozen=True):
+    """What a catalog does not say of the fleet's names."""
+
+    hosts: bytes
+    services: bytes
+    """Each has a bit for each slot: whether it is in the inventory now."""
+    ranks: bytes
+    """32 bits for each instance: its order within its service, or `BLANK` if it is not there."""
+    of_hosts: dict[str, dict[str, str]]
+    of_services: dict[str | int, dict[str, str]]
+    """By a service's id, or an instance's slot."""
 
 
 class WholeCatalog(msgspec.Struct, frozen=True):
@@ -152,12 +176,13 @@ class WholeCatalog(msgspec.Struct, frozen=True):
     """A bit for each series, as `np.packbits` makes them: whether its subject is in the inventory now."""
     signals: dict[str, Signal]
     labels: Labels
+    aliases: AllAliases | None
+    """None if the gateway lacks only some."""
 
 
 class Aliases(msgspec.Struct, frozen=True):
-    """Of the hosts and services that were patched, or else of all. None is one that has left."""
+    """Of the hosts and services that were patched. None is one that has left."""
 
-    is_whole: bool
     hosts: dict[str, tuple[str, ...] | None]
     services: dict[str, dict[str, str] | None]
     instances: dict[str, dict[str, str] | None]
@@ -169,8 +194,8 @@ class Names(msgspec.Struct, frozen=True):
     cursor: Cursor
     aliases: Aliases
     numberings: list[Renumbering]
-    whole: WholeCatalog | None = None
-    """In place of the numberings."""
+    whole: bytes = b""
+    """A compressed `WholeCatalog`, in place of the numberings."""
 
 
 class News(msgspec.Struct, frozen=True):
@@ -312,5 +337,7 @@ STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
 
 # For other gates
 
-FILE: Method[str, bytes | None] = Method("file", str, bytes | None)
+FILE_PIECE_BYTES = 2 << 20
+FILE: Method[tuple[str, int], bytes | None] = Method("file", tuple[str, int], bytes | None)
+"""A piece of a stored file, from an offset. The last is short. None if the gate has no sound copy."""
 """A snapshot or a chunk of the history, by name. None if the member has no sound copy."""

@@ -171,9 +171,13 @@ class GateClient:
     async def file_of(self, gate: Machine, name: str) -> bytes | None:
         """The probes have their own connection, where they do not queue behind a large file."""
         with contextlib.closing(Link(self._site, gate, Port.GATE)) as probes:
-            return await self._ask_while_alive(
-                gate, api.FILE, name, _FILE_S, Lookout(partial(_probe, probes))
-            )
+            lookout, pieces = Lookout(partial(_probe, probes)), list[bytes]()
+            while not pieces or len(pieces[-1]) == api.FILE_PIECE_BYTES:
+                wanted = name, len(pieces) * api.FILE_PIECE_BYTES
+                if (piece := await self._ask_while_alive(gate, api.FILE, wanted, _FILE_S, lookout)) is None:
+                    return None
+                pieces.append(piece)
+        return b"".join(pieces)
 
     async def _ask_while_alive(
         self,

@@ -38,6 +38,15 @@ class Directory:
         self.changed_at: NDArray[np.int64] = np.zeros(BUCKETS, np.int64)
         """For each bucket of names, the version in which one of them last changed."""
 
+    def fill(self, services: Iterable[tuple[str, dict[str, str], dict[str, str]]]) -> None:
+        """As `update`, for a directory that has no services and no readers yet. It keeps the dictionaries."""
+        for service, placed, ids in services:
+            self.services[service] = placed
+            if ids:
+                self.instance_ids[service] = ids
+            for name in placed:
+                self._own(name, service)
+
     def update(
         self,
         hosts: Mapping[str, Sequence[str] | None],

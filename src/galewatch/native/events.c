@@ -42,6 +42,14 @@ int64_t events_number(const Python *py, Object events, int64_t count, Slot *slot
     return count;
 }
 
+// Puts those of another table's names whose numbers are kept into an empty table with the same key. Returns how many.
+int64_t events_carry(const Slot *old, uint64_t old_mask, const uint8_t *is_kept, Slot *slots, uint64_t mask) {
+    int64_t carried = 0;
+    for (uint64_t at = 0; at <= old_mask; at++)
+        if (old[at].number && is_kept[old[at].number]) *slot_for(slots, mask, old[at].hash) = old[at], carried++;
+    return carried;
+}
+
 // Fills four columns of `count` words: series, time, value and marks. Returns how many rows are marked, or -1.
 int64_t events_to_columns(const Python *py, Object events, int64_t count, Slot *slots, uint64_t mask,
                           uint64_t *columns) {

@@ -34,6 +34,7 @@ _LINE_BYTES_MIN = len('{"ts":0,"signal":""}')
 _shared = c_void_p, py_object, c_int64, c_void_p, c_int64
 _number = kernel("events_number", *_shared, c_void_p, brief=True)
 _to_columns = kernel("events_to_columns", *_shared, c_void_p, brief=True)
+_carry = kernel("events_carry", c_void_p, c_int64, c_void_p, c_void_p, c_int64)
 _count_lines = kernel("events_count_lines", c_char_p, c_int64, c_int64, brief=True)
 _all_lines = kernel("lines_count", c_char_p, c_int64, brief=True)
 _lines_to_columns = kernel(
@@ -57,12 +58,20 @@ class SeriesTable:
         self._event_type, self._python = event_type, _describe_python(event_type)
         self._slots = np.zeros(2 << (size * 4 // 3).bit_length(), np.uint64)
         self._table = address(self._slots, np.uint64, 2), len(self._slots) // 2 - 1
-        self._room = size
+        self._room, self._highest = size, 0
+
+    def resized(self, is_kept: NDArray[np.bool_]) -> "SeriesTable":
+        """A new table with the names whose numbers are kept, and room for each number. Nothing is hashed."""
+        new = SeriesTable(self._event_type, len(is_kept) - 1)
+        new._python = self._python
+        new._room -= _carry(*self._table, address(is_kept, np.bool_, self._highest + 1), *new._table)
+        return new
 
     def add(self, events: Sequence[object], numbers: NDArray[np.int64]) -> None:
         self._room -= len(events)
         if self._room < 0:
             raise OverflowError("more series than the table was made for")
+        self._highest = int(numbers.max(initial=self._highest))
         given = address(numbers, np.int64, len(events))
         if _checked(_number(self._python, events, len(events), *self._table, given)) < len(events):
             raise RuntimeError("two series share a hash: start again, which draws a new hash key")

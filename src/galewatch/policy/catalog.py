@@ -8,6 +8,7 @@ signals that the policy has dropped. Either is freed only between *epochs*. With
 one meaning, so an epoch's last catalog reads every frame of that epoch.
 """
 
+import copy
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
@@ -37,6 +38,8 @@ STRAY = 0
 BLANK = -1
 """In place of an instance's service and host. Any other subject's blank slot has an empty name."""
 SUBJECTS: tuple[Subject, ...] = get_args(Subject)
+CATALOG_BULK = "hosts", "tenants", "services", "instance_services", "instance_hosts", "instance_ids"
+"""The fields of a catalog that have an item for each slot, and are the only ones to change in place."""
 _NAMED_AT_ONCE = 4096
 
 
@@ -111,6 +114,15 @@ class Catalog(msgspec.Struct, dict=True):
         self.instance_services = list(map(shared, self.instance_services))
         self.instance_hosts = list(map(shared, self.instance_hosts))
         self.instance_ids = self.instance_ids + [""] * (len(self.instance_hosts) - len(self.instance_ids))
+
+    def copy(self) -> "Catalog":
+        """With its columns, which take longer to work out than to copy."""
+        new = copy.copy(self)
+        for name in CATALOG_BULK:
+            setattr(new, name, getattr(self, name).copy())
+        vars(new).clear()
+        new.instances = {of: column.copy() for of, column in self.instances.items()}
+        return new
 
     def names(self, of: Subject) -> list[str]:
         if of == "instance":

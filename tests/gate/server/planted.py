@@ -17,6 +17,7 @@ def plant_in_gate(name):
     import msgspec
 
     from galewatch.errors import Unavailable
+    from galewatch.gate import api
     from galewatch.gate.arbiter.slots import Slots
     from galewatch.gate.gate import Gate
     from galewatch.gate.history import cadence, rows, snapshot
@@ -26,6 +27,7 @@ def plant_in_gate(name):
 
     cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
     cadence.PERIODS_APART_MAX, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
+    api.FILE_PIECE_BYTES = 2000
     upgraded = (HERE / f"upgraded-{name}").exists()
     if upgraded:
         from galewatch.lab.simulation import later_release

@@ -4,21 +4,22 @@ import asyncio
 import contextlib
 import random
 import shutil
+import sys
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from galewatch.bell import Bell
 from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer import names
 from galewatch.gate.dealer.names import RecentNames
-from galewatch.gate.server.queries import Queries
-from galewatch.gateway.backend.names import Names
+from galewatch.gateway.backend.names import Names, read_whole
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Latest
 from galewatch.policy.catalog import STRAY, Catalog
@@ -46,7 +47,8 @@ class OneGate:
 
     async def ask_any(self, method, wanted, timeout_s):
         confirmed = max(self.gate.clock.index - self.unconfirmed, wanted.numbers)
-        told, _ = self.recent.after(wanted.cursor, confirmed)
+        told, _, whole = self.recent.after(wanted.cursor, confirmed)
+        told = replace(told, whole=whole() if whole else b"")
         self.told.append(told := replace(told, cursor=replace(told.cursor, settings=self.gate.clock.index)))
         return copy_of(api.News(told, None))
 
@@ -66,11 +68,12 @@ def test_a_copy_that_follows_the_news_stays_equal_through_growth_and_epochs(rig,
         if step % asks_every == 0:
             asyncio.run(copy.reach(gates.head(), numbers=True))
             assert copy.index.catalog == rig.gate.world.catalog
+            assert np.array_equal(copy.index.named, SeriesIndex(rig.gate.world.catalog, {}).named)
             assert copy.directory.host("10.0.0.7:9100") == f"x{step}-7"
             keys = [("hw_errors", None, name, None) for name in (f"x{step}-0", f"x{step - 1}-0")]
             assert copy.index.are_absent(keys) == [False, True]
     assert rig.gate.world.catalog.epoch_start
-    assert all(told.whole for told in gates.told) == (asks_every == 20)
+    assert {bool(told.whole) for told in gates.told[1:]} == {asks_every == 20}
 
 
 def test_a_pods_change_is_told_without_the_rest_of_its_service(rig, monkeypatch):
@@ -141,51 +144,52 @@ def test_a_copy_starts_afresh_in_a_new_generation_of_the_log_or_epoch_of_the_mar
     asyncio.run(copy.reach(replace(gates.head(), latest=Latest(generation=7))))
     gates.recent = RecentNames(rig.gate, epoch=1)
     asyncio.run(copy.keep_up_with(replace(gates.head(), latest=Latest(generation=7))))
-    assert [(bool(told.whole), told.aliases.is_whole) for told in gates.told] == [(True, True)] * 3
+    assert [bool(read_whole(told.whole).aliases) for told in gates.told] == [True] * 3
 
 
-def queries_of(rig, monkeypatch):
-    """A gate's answers, with marks that confirm everything at once."""
-    confirmer = SimpleNamespace(epoch=0, confirmed=10**9, released=10**9)
-    follower = SimpleNamespace(
-        fold=SimpleNamespace(gate=rig.gate, confirmer=confirmer), bell=Bell(), sound=True
-    )
-    queries, apply = Queries("n1", follower, None), rig.gate.apply
-    monkeypatch.setattr(rig.gate, "apply", lambda *given: follower.on_output(out := apply(*given)) or out)
-    return queries
+def test_a_name_whose_slot_an_epoch_freed_finds_nothing_and_the_old_index_still_reads_it(rig, monkeypatch):
+    gates = OneGate(rig, monkeypatch)
+    copy, key = Names(gates), ("hw_errors", None, "x0-0", None)
+    for step in range(100):
+        old, gone = copy.index, [host["id"] for host in hosts(f"x{step - 1}-", 20)] if step else []
+        rig.patch(hosts=hosts(f"x{step}-", 20), remove={"hosts": gone})
+        asyncio.run(copy.reach(gates.head(), numbers=True))
+        if copy.index.catalog.epoch_start:
+            break
+    assert copy.index.find([key]).tolist() == [STRAY]
+    assert old.catalog.keys_of(old.find([key])) == [key]
+    assert copy.index.freed_at[old.find([key])].tolist() == [copy.index.catalog.epoch_start]
 
 
-async def first_news(queries):
-    encoded = await queries.answer(api.NEWS, api.NewsWanted(api.Cursor(), 0, 0))
-    return msgspec.msgpack.decode(encoded, type=api.News).names
+def test_only_a_policy_with_other_signals_takes_a_whole_catalog(rig, monkeypatch):
+    gates = OneGate(rig, monkeypatch)
+    copy, world = Names(gates), rig.gate.world
+    asyncio.run(copy.reach(gates.head()))
+    signals = world.policy.signals | {"new": world.policy.signals["hw_errors"]}
+    for policy in replace(world.policy, resolved_for_s=77.0), replace(world.policy, signals=signals):
+        assert not rig.record(records.Configure(rig.gate.world.version, "c", policy)).error
+        asyncio.run(copy.reach(gates.head(), numbers=True))
+        assert copy.index.catalog == rig.gate.world.catalog
+    assert [bool(told.whole) for told in gates.told] == [True, False, True]
 
 
-def test_a_gate_answers_others_while_it_lists_a_large_fleet_and_lists_it_once_for_all(rig, monkeypatch):
-    assert not rig.patch(hosts=hosts("many", count := 20_000)).error
-    queries, topology = queries_of(rig, monkeypatch), type(rig.gate.world.topology)
-    listed_in_turn, host_aliases = [0], topology.host_aliases
-
-    def counted(*given):
-        listed_in_turn[-1] += 1
-        return host_aliases(*given)
-
-    async def scene():
-        asked = asyncio.gather(*(first_news(queries) for _ in range(5)))
-        while not asked.done():
-            listed_in_turn.append(0)
-            await asyncio.sleep(0)
-        return asked.result()
-
-    monkeypatch.setattr(topology, "host_aliases", counted)
-    assert all(len(told.aliases.hosts) > count for told in asyncio.run(scene()))
-    assert max(listed_in_turn) < count / 2
-    assert sum(listed_in_turn) < 2 * count
+def test_a_gate_takes_no_step_for_each_name_when_it_tells_all_of_a_large_fleet(rig):
+    assert not rig.patch(
+        hosts=[host | {"aliases": [f"a-{host['id']}"]} for host in hosts("many", 20_000)]
+    ).error
+    calls, recent = [], RecentNames(rig.gate, 0)
+    sys.setprofile(lambda *call: calls.append(call[1]))
+    try:
+        told = recent.after(api.Cursor(), 0)
+    finally:
+        sys.setprofile(None)
+    assert len(calls) < 2000
+    assert len(read_whole(told.whole()).aliases.of_hosts) == 20_000
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_a_listing_that_patches_interrupt_is_that_of_its_last_moment(rig, monkeypatch, seed):
-    monkeypatch.setattr(names, "NAMES_PER_STEP", 10)
-    rng, queries, listing = random.Random(seed), queries_of(rig, monkeypatch), {"group": "g0", "tenant": "t0"}
+def test_all_names_are_those_of_one_moment_though_patches_come_before_they_are_packed(rig, seed):
+    rng, listing = random.Random(seed), {"group": "g0", "tenant": "t0"}
 
     def change_something():
         host, service, aliases = f"x{rng.randrange(8)}", rng.choice("abcd"), [f"10.0.0.{rng.randrange(6)}"]
@@ -199,26 +203,33 @@ def test_a_listing_that_patches_interrupt_is_that_of_its_last_moment(rig, monkey
         ]
         return not rig.patch(**rng.choice(patches)).error
 
-    async def ask():
-        told = await first_news(queries)
-        assert told.cursor.aliases == rig.gate.clock.index
-        assert told.aliases == copy_of(RecentNames(rig.gate, 0).after(api.Cursor(), 0)[0].aliases)
+    async def ask_any(*_):
+        told, _, whole = RecentNames(rig.gate, 0).after(api.Cursor(), 0)
+        assert sum(change_something() for _ in range(30)) > 3
+        return api.News(replace(told, whole=whole()), None)
 
-    async def scene():
-        for _ in range(30):
-            change_something()
-        asked, changes = asyncio.gather(ask(), ask(), ask()), 0
-        while not asked.done():
-            changes += change_something()
-            await asyncio.sleep(0)
-        await asked
-        return changes
-
-    assert asyncio.run(scene()) > 3
+    for _ in range(30):
+        change_something()
+    topology, copy = rig.gate.world.topology, Names(SimpleNamespace(ask_any=ask_any))
+    expected = (
+        copy_of(topology.catalog),
+        {host: topology.host_aliases(host) for host in topology.targets["host"]},
+        {service: topology.service_aliases(service) for service in topology},
+        {service: its for service in topology if (its := topology.instance_aliases(service))},
+    )
+    asyncio.run(copy.keep_up_with(Head(0, 0)))
+    assert (
+        copy.index.catalog,
+        copy.directory.hosts,
+        copy.directory.services,
+        copy.directory.instance_ids,
+    ) == expected
 
 
 async def catalog_at(gates, index):
-    return (await gates.ask(api.NEWS, api.NewsWanted(api.Cursor(), index, index))).names.whole.catalog
+    return read_whole(
+        (await gates.ask(api.NEWS, api.NewsWanted(api.Cursor(), index, index))).names.whole
+    ).catalog
 
 
 def on_gate(cluster, name, work):

@@ -2,10 +2,12 @@
 
 import codecs
 import contextlib
+import copy
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import repeat
+from typing import Self
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,7 +30,7 @@ from galewatch.native.events import ODD, WORDED, SeriesTable, cut_out
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
 from galewatch.policy.label_names import Scrapers
-from galewatch.policy.schema import Labels, Signal, Subject
+from galewatch.policy.schema import Labels, Policy, Signal, Subject
 
 Slots = Mapping[Subject, Sequence[int]]
 
@@ -55,10 +57,39 @@ class SeriesIndex:
         self._declared = set(signals)
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
         self._facts = {name for name, signal in signals.items() if signal.role == "fact"}
-        sizes, blocks = np.diff(catalog.starts, prepend=0), catalog.blocks
+        self._signals = dict(signals)
+        self._read_blocks()
+        self._set_absent(self._superseded.copy())
+
+    def _read_blocks(self) -> None:
+        sizes, blocks = np.diff(self.catalog.starts, prepend=0), self.catalog.blocks
         self._superseded = np.repeat([True, *(b.of != self._subjects[b.signal] for b in blocks)], sizes)
         self._is_stated = np.repeat([False, *(block.signal in self._stated for block in blocks)], sizes)
-        self._set_absent(self._superseded.copy())
+
+    def reshaped(self, freed: dict[Subject, list[int]], epoch_start: int, added: dict[Subject, int]) -> Self:
+        """A new index, whose catalog has begun an epoch by freeing slots, or grown, or both.
+
+        This one is left as it is, for the requests and the frames that are still being read by it.
+        """
+        new = copy.copy(self)
+        catalog = new.catalog = self.catalog.copy()
+        if freed:
+            for of, slots in freed.items():
+                catalog.blank(of, np.array(slots, np.int64))
+            catalog.version = epoch_start
+            catalog.begin_epoch(freed)
+        if added:
+            catalog.extend(Policy(1, self._signals, {}, {}), added)
+        more = 0, catalog.size - self.catalog.size
+        new.named = np.pad(self.named, more)
+        for of, slots in freed.items():
+            new.named[catalog.series_of(of, slots)] = False
+        new._table, new._shorthands = self._table.resized(new.named), None
+        for cached in "freed_at", "_completions":
+            vars(new).pop(cached, None)
+        new._read_blocks()
+        new._set_absent(np.pad(self._absent, more, constant_values=True))
+        return new
 
     def _set_absent(self, absent: NDArray[np.bool_]) -> None:
         self._absent = absent

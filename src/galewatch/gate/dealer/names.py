@@ -5,32 +5,57 @@ Aliases are told as soon as they are folded. Numbers are told only once marks co
 was set aside would take them back, and frames that used them would then mean other series.
 """
 
-import contextlib
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable
 from itertools import takewhile
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
+import zstandard
 
+from galewatch.capture import capture
 from galewatch.gate import api
-from galewatch.gate.gate import Gate
-from galewatch.gate.output import Output
+from galewatch.gate.output import Revision
+from galewatch.gate.state.clock import Clock
+from galewatch.policy.catalog import CATALOG_BULK
 from galewatch.policy.schema import Target
-from galewatch.policy.topology import Topology
-from galewatch.policy.world import Edit
+from galewatch.policy.slots import by_subject
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import Edit, World
 
 CHANGES_KEPT = 100_000
 """Of subjects. A gateway that is further behind gets everything afresh."""
-NAMES_PER_STEP = 5000
-"""Listing so many takes the gate about 10 ms."""
+_BULK = *(f"catalog.{name}" for name in CATALOG_BULK), "aliases.of_hosts", "aliases.of_services"
+
+
+class Source(Protocol):
+    """A dealer, or a whole gate."""
+
+    @property
+    def clock(self) -> Clock: ...
+
+    @property
+    def world(self) -> World: ...
+
+
+class Edited(Protocol):
+    revisions: list[Revision]
+    edits: list[Edit]
+
+
+class Told(NamedTuple):
+    names: api.Names
+    must_be_confirmed: int
+    """The index that marks must cover before it leaves the gate."""
+    whole: Callable[[], bytes] | None = None
+    """Makes `names.whole`, on any thread."""
 
 
 class _Revision(NamedTuple):
     log_index: int
     time: float
     numbering: api.Renumbering | None
-    """None if only a whole catalog can tell it: that has grown, begun an epoch, or met a new policy."""
+    """None if only a whole catalog can tell it, as after an edit of the policy's signals."""
     subjects: list[tuple[Target, str]]
     """Those that the patch gave whole or removed, and hosts that have other aliases."""
     renamed: list[tuple[str, str]]
@@ -42,76 +67,20 @@ class _Revision(NamedTuple):
         return 1 + len(self.subjects) + len(self.renamed) + slots
 
 
-class Listing:
-    """Every alias, gathered a step at a time while the gate goes on folding.
-
-    Listing a large fleet at once would silence the gate for seconds, and its callers would take it for dead.
-    Subjects that change meanwhile are listed again at the end, so the result is that of a single moment.
-    """
-
-    def __init__(self, gate: Gate) -> None:
-        self._gate, self._aliases = gate, api.Aliases(True, {}, {}, {}, [])
-        topology = gate.world.topology
-        self._unlisted: dict[Target, Iterator[str]] = {
-            "host": iter(list(topology.targets["host"])),
-            "service": iter(list(topology)),
-        }
-        self._changed: dict[tuple[Target, str], None] = {}
-
-    def step(self) -> bool:
-        """Lists some more. Returns False once every subject has had its turn."""
-        topology, room = self._gate.world.topology, NAMES_PER_STEP
-        for of, names in self._unlisted.items():
-            for name in names:
-                if (room := room - 1 - len(_tell(self._aliases, topology, of, name) or ())) <= 0:
-                    return True
-        return False
-
-    def note(self, revision: _Revision) -> None:
-        self._changed.update(dict.fromkeys(revision.subjects))
-        self._changed.update((("service", service), None) for service, _ in revision.renamed)
-
-    def finish(self) -> api.Aliases:
-        """The aliases as they are now. A later call changes them in place."""
-        while self.step():
-            pass
-        aliases, topology = self._aliases, self._gate.world.topology
-        for of, name in self._changed:
-            if of == "host" and _tell(aliases, topology, of, name) is None:
-                del aliases.hosts[name]
-            elif of == "service" and _tell(aliases, topology, of, name) is None:
-                del aliases.services[name], aliases.instances[name]
-        self._changed.clear()
-        return aliases
-
-
-def _tell(aliases: api.Aliases, topology: Topology, of: Target, name: str) -> Collection[str] | None:
-    """Adds one subject's present names, and returns them. None means that it is not in the inventory."""
-    if of == "host":
-        aliases.hosts[name] = topology.host_aliases(name)
-        return aliases.hosts[name]
-    aliases.services[name] = topology.service_aliases(name)
-    aliases.instances[name] = topology.instance_aliases(name)
-    return aliases.services[name]
-
-
 class RecentNames:
-    def __init__(self, gate: Gate, epoch: int) -> None:
+    def __init__(self, source: Source, epoch: int) -> None:
         """`epoch` is that of the marks. What was told in an earlier one may have been set aside."""
-        self._gate, self._epoch = gate, epoch
+        self._source, self._epoch, self._policy = source, epoch, source.world.policy
         self._revisions: deque[_Revision] = deque()
         """All after the entry `_since`."""
-        self._since, self._weight = gate.clock.index, 0
-        self.changed_index = gate.clock.index
+        self._since, self._weight = source.clock.index, 0
+        self.changed_index = source.clock.index
         """There has been no revision after this entry."""
-        self._listing: Listing | None = None
-        self._listers = 0
 
-    def publish(self, output: Output) -> None:
+    def publish(self, output: Edited) -> None:
         for (index, version, touched), edit in zip(output.revisions, _edits_of(output), strict=True):
-            numbering, subjects, renamed = None, [], list(touched.renamed if touched else ())
-            if touched and not (touched.grew or touched.closed):
-                numbering = api.Renumbering(version, touched.named, touched.joined, touched.left)
+            subjects, renamed = [], list(touched.renamed if touched else ())
+            numbering = self._renumbering(version, touched, edit)
             if touched and edit.patch:
                 subjects = list(touched.realiased)
                 for of, names in edit.patch.removed().items():
@@ -120,44 +89,42 @@ class RecentNames:
                     subjects += [(of, item.id) for item in items]
             self._revisions.append(revision := _Revision(index, edit.time, numbering, subjects, renamed))
             self.changed_index, self._weight = index, self._weight + revision.weight
-            if self._listing:
-                self._listing.note(revision)
         while self._weight > CHANGES_KEPT:
             dropped = self._revisions.popleft()
             self._since, self._weight = dropped.log_index, self._weight - dropped.weight
 
-    def needs_listing(self, cursor: api.Cursor) -> bool:
-        """Whether a gateway with this cursor must be told every alias."""
-        return cursor.epoch != self._epoch or cursor.aliases < self._since
+    def _renumbering(self, version: int, touched: Touched | None, edit: Edit) -> api.Renumbering | None:
+        if touched is None:
+            old, new = self._policy, edit.policy or self._policy
+            self._policy = new
+            is_same = list(old.signals.items()) == list(new.signals.items()) and old.labels == new.labels
+            # Any policy may begin an epoch, by freeing the numbers of signals that an earlier one dropped.
+            is_same &= self._source.world.catalog.epoch_start < max(1, version - 1)
+            return api.Renumbering(version, [], {}, {}) if is_same else None
+        reshape, choices = None, touched.numbering
+        if touched.grew or touched.closed:
+            epoch_start = touched.closed.last_version + 1 if touched.closed else 0
+            reshape = api.Reshape(by_subject(choices.freed), epoch_start, choices.added)
+        return api.Renumbering(version, touched.named, touched.joined, touched.left, reshape)
 
-    @contextlib.contextmanager
-    def listing(self) -> Iterator[Listing]:
-        """Within the block, `after` uses what this has listed. Callers that overlap share one."""
-        self._listing, self._listers = self._listing or Listing(self._gate), self._listers + 1
-        try:
-            yield self._listing
-        finally:
-            self._listers -= 1
-            if not self._listers:
-                self._listing = None
-
-    def after(self, cursor: api.Cursor, confirmed: int) -> tuple[api.Names, int]:
-        """Numbers go as far as `confirmed` where they can. Also returns the index that must be, first."""
-        clock, world = self._gate.clock, self._gate.world
-        is_known = cursor.epoch == self._epoch
-        aliases = self._aliases(self._later_than(cursor.aliases) if is_known else None)
-        later = self._later_than(cursor.numbers) if is_known else None
-        now = api.Cursor(self._epoch, clock.index, clock.index, clock.time)
+    def after(self, cursor: api.Cursor, confirmed: int) -> Told:
+        """Numbers go as far as `confirmed` where they can."""
+        clock, is_known = self._source.clock, cursor.epoch == self._epoch
+        realiased = self._later_than(cursor.aliases) if is_known else None
+        later = None if realiased is None else self._later_than(cursor.numbers)
+        now, aliases = (
+            api.Cursor(self._epoch, clock.index, clock.index, clock.time),
+            self._aliases(realiased or []),
+        )
         if later is None or not all(revision.numbering for revision in later):
-            whole = api.WholeCatalog(
-                world.catalog, np.packbits(world.present).tobytes(), world.policy.signals, world.policy.labels
+            return Told(
+                api.Names(now, aliases, []), self.changed_index, _whole(self._source.world, realiased is None)
             )
-            return api.Names(now, aliases, [], whole), self.changed_index
         told = list(takewhile(lambda revision: revision.log_index <= confirmed, later))
         if untold := later[len(told) :]:
             now = api.Cursor(self._epoch, clock.index, untold[0].log_index - 1, untold[0].time)
         numberings = [revision.numbering for revision in told if revision.numbering]
-        return api.Names(now, aliases, numberings), told[-1].log_index if told else 0
+        return Told(api.Names(now, aliases, numberings), told[-1].log_index if told else 0)
 
     def _later_than(self, index: int) -> list[_Revision] | None:
         """None if some have been forgotten."""
@@ -165,19 +132,31 @@ class RecentNames:
             return None
         return list(takewhile(lambda revision: revision.log_index > index, reversed(self._revisions)))[::-1]
 
-    def _aliases(self, revisions: list[_Revision] | None) -> api.Aliases:
-        if revisions is None:
-            return (self._listing or Listing(self._gate)).finish()
-        topology, aliases = self._gate.world.topology, api.Aliases(False, {}, {}, {}, [])
+    def _aliases(self, revisions: list[_Revision]) -> api.Aliases:
+        topology, aliases = self._source.world.topology, api.Aliases({}, {}, {}, [])
         for of, name in dict.fromkeys(subject for revision in revisions for subject in revision.subjects):
-            if of != "tenant":
-                _tell(aliases, topology, of, name)
+            if of == "host":
+                aliases.hosts[name] = topology.host_aliases(name)
+            elif of == "service":
+                aliases.services[name] = topology.service_aliases(name)
+                aliases.instances[name] = topology.instance_aliases(name)
         for service, name in dict.fromkeys(one for revision in revisions for one in revision.renamed):
             if service not in aliases.services:
                 aliases.renamed.append((service, name, *topology.instance_called(service, name)))
         return aliases
 
 
-def _edits_of(output: Output) -> list[Edit]:
+def _whole(world: World, with_aliases: bool) -> Callable[[], bytes]:
+    topology, aliases = world.topology, None
+    if with_aliases:
+        hosts, services = (np.packbits(topology.are_live(of)).tobytes() for of in ("host", "service"))
+        ranks, held = topology.columns["rank"].astype("<i4").tobytes(), topology.aliases
+        aliases = api.AllAliases(hosts, services, ranks, held.of_hosts.held, held.of_services.held)
+    present, policy = np.packbits(world.present).tobytes(), world.policy
+    content = capture(api.WholeCatalog(world.catalog, present, policy.signals, policy.labels, aliases), _BULK)
+    return lambda: zstandard.compress(b"".join(content), 1)
+
+
+def _edits_of(output: Edited) -> list[Edit]:
     """One for each revision. An edit of both the policy and the inventory makes two."""
     return [edit for edit in output.edits for part in (edit.policy, edit.patch) if part]

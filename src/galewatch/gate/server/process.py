@@ -225,8 +225,8 @@ class GateProcess:
     def _why_not(self) -> str:
         return self._setback[1] if self._setback else "it is catching up with the log"
 
-    async def _file(self, name: str) -> bytes | None:
-        return await asyncio.to_thread(self._files.packed, name)
+    async def _file(self, wanted: tuple[str, int]) -> bytes | None:
+        return await asyncio.to_thread(self._files.piece, *wanted, api.FILE_PIECE_BYTES)
 
     async def _status(self, _: None) -> api.GateStatus:
         troubles, running = self._troubles(), self._fold

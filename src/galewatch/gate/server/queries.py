@@ -25,9 +25,6 @@ from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.wire.rpc import Method
 
-BETWEEN_WHOLE_ANSWERS_S = 0.01
-"""Encoding all of a fleet's names blocks the gate. Probes are answered in this pause between two of those."""
-
 
 class Queries:
     def __init__(self, name: str, follower: Follower, reader: Reader) -> None:
@@ -35,7 +32,6 @@ class Queries:
         self._fold, self._gate, self._bell = follower.fold, follower.fold.gate, follower.bell
         self._dispatcher = Dispatcher(self._gate)
         self._names = RecentNames(self._gate, self._fold.confirmer.epoch)
-        self._listing_turn = asyncio.Lock()
         self._ordered_index = self._gate.clock.index
         follower.on_output = self._publish
 
@@ -184,31 +180,20 @@ class Queries:
             return Answer(error="invalid", message=cause)
         return self._gate.memory.answers.get(lookup.number)
 
-    async def _news(self, wanted: api.NewsWanted) -> msgspec.Raw:
+    async def _news(self, wanted: api.NewsWanted) -> dict[str, object]:
         await self._reach(max(wanted.index, wanted.cursor.aliases))
-        if self._names.needs_listing(wanted.cursor):
-            with self._names.listing() as listing:
-                async with self._listing_turn:
-                    while listing.step():
-                        await asyncio.sleep(0)
-                    await asyncio.sleep(BETWEEN_WHOLE_ANSWERS_S)
-                    encoded, must_be_confirmed, must_be_released = self._present_news(wanted)
-        else:
-            encoded, must_be_confirmed, must_be_released = self._present_news(wanted)
-        self._ask_for_marks(self._names.changed_index)  # So that the next answer has those numbers.
-        await self._confirmed(must_be_confirmed)
-        await self._released(must_be_released)
-        return encoded
-
-    def _present_news(self, wanted: api.NewsWanted) -> tuple[msgspec.Raw, int, int]:
-        """Also returns the indexes that must be confirmed and released before it may leave."""
-        cursor, confirmer = wanted.cursor, self._fold.confirmer
-        names, must_be_confirmed = self._names.after(cursor, max(confirmer.confirmed, wanted.numbers))
+        cursor, confirmer, ordered = wanted.cursor, self._fold.confirmer, self._ordered_index
+        names, must_be_confirmed, whole = self._names.after(cursor, max(confirmer.confirmed, wanted.numbers))
         names = replace(names, cursor=replace(names.cursor, settings=self._gate.clock.index))
-        ordered = self._ordered_index
         has_settings = cursor.epoch == confirmer.epoch and cursor.settings >= ordered
-        news = api.News(names, None if has_settings else self._present_settings())
-        return msgspec.Raw(msgspec.msgpack.encode(news)), must_be_confirmed, 0 if has_settings else ordered
+        # Settings change in place, so they are encoded before any wait.
+        settings = msgspec.Raw(msgspec.msgpack.encode(None if has_settings else self._present_settings()))
+        self._ask_for_marks(self._names.changed_index)  # So that the next answer has those numbers.
+        if whole:
+            names = replace(names, whole=await asyncio.to_thread(whole))
+        await self._confirmed(must_be_confirmed)
+        await self._released(0 if has_settings else ordered)
+        return {"names": names, "settings": settings}
 
     async def _closed_catalog(self, version: int) -> bytes | None:
         """Any version that a frame can name has been confirmed, and later entries only add names to it."""
@@ -220,7 +205,9 @@ class Queries:
 
     async def _world(self, index: int) -> bytes:
         await self._reach(index)
-        return self._gate.world.pack()
+        pack = self._gate.world.pack_later()
+        await self._released(self._gate.clock.index)
+        return await asyncio.to_thread(pack)
 
     async def _series(self, about: api.About) -> list[int]:
         world = self._gate.world
@@ -242,7 +229,6 @@ HELD: _Table = {
     api.ACTION: Queries._action,
     api.ANSWER: Queries._answer,
     api.OVERVIEW: Queries._overview,
-    api.WORLD: Queries._world,
     api.SERIES: Queries._series,
     api.RETRACTIONS: Queries._retractions,
 }
@@ -253,6 +239,7 @@ UNHELD: _Table = {
     api.REACH: Queries._reach,
     api.PATCH_ANSWERS: Queries._patch_answers,
     api.NEWS: Queries._news,  # It holds back what it must by itself.
+    api.WORLD: Queries._world,  # So does this.
     api.CLOSED_CATALOG: Queries._closed_catalog,
     api.DECISIONS: Queries._decisions,  # It reads only those that have been released.
 }

@@ -8,10 +8,14 @@ Whatever resolves an alias, or hands out a number, must `reach` the head of the 
 
 import asyncio
 from collections import deque
+from collections.abc import Iterator
+from itertools import compress, pairwise
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.frame import Frame
@@ -20,7 +24,7 @@ from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.ingest.directory import Directory
 from galewatch.log.entries import Head, Latest
-from galewatch.policy.catalog import STRAY, SUBJECTS, Catalog, Key, Naming
+from galewatch.policy.catalog import BLANK, STRAY, SUBJECTS, Catalog, Key, Naming
 from galewatch.policy.schema import Subject
 
 SLOW_S = 60.0
@@ -109,13 +113,15 @@ class Names:
         self._wanted_numbers = 0  # If marks are stuck, later pulls for aliases alone must not wait for them.
         try:
             news = await self._gates.ask_any(api.NEWS, wanted, SLOW_S)
-            names, index = news.names, self.index
+            names, index, directory = news.names, self.index, self.directory
+            numberings = names.numberings
             if names.whole:
-                index = await asyncio.to_thread(_index_of, names.whole)
-            directory = Directory() if names.aliases.is_whole else self.directory
+                index, directory = await asyncio.to_thread(_open, names.whole, directory)
+            elif any(one.reshape for one in numberings):
+                index, numberings = await asyncio.to_thread(_through_reshapes, index, numberings), []
             if generation == self.generation:
-                if names.numberings:
-                    index.follow_changes(*_as_one(names.numberings))
+                if numberings:
+                    index.follow_changes(*_as_one(numberings))
                 told = names.aliases
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
                 self.index, self.directory, self.cursor = index, directory, names.cursor
@@ -170,9 +176,51 @@ def _as_one(numberings: list[api.Renumbering]) -> tuple[int, list[Naming], Slots
     return numberings[-1].version, [naming for one in numberings for naming in one.named], joined, left
 
 
-def _index_of(whole: api.WholeCatalog) -> SeriesIndex:
-    index = SeriesIndex(whole.catalog, whole.signals, whole.labels)
-    index.follow(
-        whole.catalog.version, [], np.unpackbits(np.frombuffer(whole.present, np.uint8)).view(np.bool_)
-    )
+def _through_reshapes(index: SeriesIndex, numberings: list[api.Renumbering]) -> SeriesIndex:
+    """A new index. The old one goes on serving meanwhile, and is not changed."""
+    starts = [at for at, one in enumerate(numberings) if one.reshape or at == 0]
+    for start, stop in pairwise([*starts, len(numberings)]):
+        index = index.reshaped(*numberings[start].reshape or api.Reshape({}, 0, {}))
+        index.follow_changes(*_as_one(numberings[start:stop]))
     return index
+
+
+def read_whole(packed: bytes) -> api.WholeCatalog:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=api.WholeCatalog)
+
+
+def _open(packed: bytes, directory: Directory) -> tuple[SeriesIndex, Directory]:
+    """The directory is a new one only if the gate has told every alias."""
+    whole = read_whole(packed)
+    index = SeriesIndex(catalog := whole.catalog, whole.signals, whole.labels)
+    index.follow(catalog.version, [], _bits(whole.present))
+    if aliases := whole.aliases:
+        directory, hosts = Directory(), compress(catalog.hosts, _bits(aliases.hosts))
+        directory.update({host: tuple(aliases.of_hosts.get(host, ())) for host in hosts}, {})
+        directory.fill(_names_by_service(catalog, aliases))
+    return index, directory
+
+
+def _names_by_service(
+    catalog: Catalog, aliases: api.AllAliases
+) -> Iterator[tuple[str, dict[str, str], dict[str, str]]]:
+    """Each service, with what a topology's `service_aliases` and `instance_aliases` say of it."""
+    ranks, services = np.frombuffer(aliases.ranks, "<i4"), catalog.instances["service"]
+    live = np.flatnonzero(ranks != BLANK)
+    live = live[np.lexsort((ranks[live], services[live]))]
+    bounds = services[live].searchsorted(np.arange(len(catalog.services) + 1)).tolist()
+    for slot in np.flatnonzero(_bits(aliases.services)).tolist():
+        service, placed, ids = catalog.services[slot], dict[str, str](), dict[str, str]()
+        for instance in live[bounds[slot] : bounds[slot + 1]].tolist():
+            if not (id_ := catalog.instance_ids[instance]):
+                break  # The service lists only hosts.
+            placed[id_], ids[id_] = catalog.hosts[catalog.instance_hosts[instance]], id_
+            if others := aliases.of_services.get(instance):
+                placed |= others
+                ids |= dict.fromkeys(others, id_)
+        placed.update(aliases.of_services.get(service, {}))
+        yield service, placed, ids
+
+
+def _bits(packed: bytes) -> NDArray[np.bool_]:
+    return np.unpackbits(np.frombuffer(packed, np.uint8)).view(np.bool_)
