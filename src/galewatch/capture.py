@@ -46,7 +46,7 @@ def capture(state: msgspec.Struct, bulk: Collection[str]) -> Captured:
 
 
 def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
-    if within := [path.partition(".")[2] for path in bulk if path.startswith(f"{name}.")]:
+    if value and (within := [path.partition(".")[2] for path in bulk if path.startswith(f"{name}.")]):
         return capture(value, within)
     if name not in bulk:
         return [_encode(value)]

@@ -12,6 +12,7 @@ from galewatch.errors import Malformed
 from galewatch.evidence.conditions.conditions import rules_of
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
+from galewatch.native.frozen import from_planes
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
 from galewatch.native.table import Table
@@ -32,12 +33,14 @@ def _columns_of(dtype: np.dtype[Any]) -> list[Column]:
     return [(name, dtype[name].base.str, sum(dtype[name].shape)) for name in dtype.names or ()]
 
 
-class StoredRecords(msgspec.Struct, frozen=True):
+class StoredRecords(msgspec.Struct, frozen=True, omit_defaults=True):
     """Where some records lie among a checkpoint's bytes. A reader takes the columns that it knows."""
 
     columns: list[Column]
     offset: int
     count: int
+    varying: bytes = b""
+    """Given if they are stored as planes. See `to_planes`."""
 
     @classmethod
     def of(cls, dtype: np.dtype[Any], offset: int, count: int) -> "StoredRecords":
@@ -45,6 +48,10 @@ class StoredRecords(msgspec.Struct, frozen=True):
 
     def read(self, data: memoryview | NDArray[np.uint8]) -> Records:
         dtype = np.dtype([(name, kind, (items,) if items else ()) for name, kind, items in self.columns])
+        if self.varying:
+            return from_planes(
+                self.varying, np.frombuffer(data, np.uint8, -1, self.offset), self.count, dtype
+            )
         return np.frombuffer(data, dtype, self.count, self.offset)
 
 

@@ -14,11 +14,13 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import COMMON, Observed
-from galewatch.native.frozen import FrozenTable
+from galewatch.native.frozen import FrozenTable, to_planes
 from galewatch.native.layouts import Records
 from galewatch.policy.catalog import SUBJECTS, Numbers
 
 T = TypeVar("T")
+
+PLANES_RECORDS_MIN = 4
 
 
 class Capture:
@@ -98,5 +100,7 @@ class _Output:
 
     def add(self, records: Records) -> StoredRecords:
         stored = StoredRecords.of(records.dtype, sum(map(len, self.pieces)), len(records))
-        self.pieces.append(records.view(np.uint8).data)
-        return stored
+        is_worth_it = len(records) >= PLANES_RECORDS_MIN
+        varying, data = to_planes(records) if is_worth_it else (b"", records.view(np.uint8))
+        self.pieces.append(data.data)
+        return replace(stored, varying=varying)
