@@ -1,5 +1,8 @@
 """Real executors against a real gate, with a target that the test plays."""
 
+import random
+from unittest.mock import Mock
+
 import pytest
 
 from galewatch.actuators.base import Outcome, Reply
@@ -424,3 +427,22 @@ def test_a_stop_on_full_disks_aborts_a_call_though_nothing_else_can_be_logged(
     is_full = True
     assert scene.run(answer, 4).calls("abort")
     assert len(scene.run(answer, 60).calls("abort")) <= 5, "one from each machine is enough"
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_resting_jobs_are_skipped_and_no_call_or_record_differs_for_it(seed, monkeypatch):
+    def story():
+        rng, scene, looks = random.Random(seed), Scene(), Mock(wraps=look)
+        outcomes = [Outcome.RUNNING, Outcome.LOST, Reply(Outcome.RUNNING, "half way"), *[None] * 30 * seed]
+        monkeypatch.setattr(Executor, "_next", lambda *given: looks(*given))
+        asked = []
+        for fault in lambda: 0, lambda: scene.executors.pop(scene.claimant), lambda: scene.rig.record(stop):
+            fault()
+            scene.run(lambda *given: asked.append(given) or rng.choice(outcomes), 20)
+        return asked, len(scene.rig.entries), looks.call_count
+
+    look, stop = Executor._next, records.Stop(True)
+    *rested, fewer = story()
+    monkeypatch.setattr(Executor, "_end_of_rest", lambda *_: 0)
+    *restless, more = story()
+    assert rested == restless and fewer < more

@@ -25,7 +25,7 @@ ANSWER_TIMEOUT_S = 10.0
 ANSWER_BYTES_MAX = 16 << 20
 QUOTED_MAX = 300
 SECRET_CHARS_MIN = 4
-CONNECTIONS_MAX = 256  # Further calls wait for a place, and count as unsent if none comes in time.
+CONNECTIONS_MAX = 2048  # Further calls wait for a place, and count as unsent if none comes in time.
 
 _BLANK_LINE = b"\r\n\r\n"
 _RUN = re.compile(r"[A-Za-z0-9]+")

@@ -10,7 +10,6 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
-from galewatch.cluster import certificates
 from galewatch.cluster.config import PORTS_PER_MACHINE, ZONES, Cluster, Machine, Port, Site
 from galewatch.errors import InvalidInput
 
@@ -92,6 +91,9 @@ def prepare_certificates(folder: Path, cluster: Cluster, renew: bool = False) ->
     If that takes the authority's key, and the folder has none, it makes a new authority and returns True.
     """
     sites = [Site(folder, cluster, machine, folder) for machine in cluster.machines if cluster.tls]
+    # Every process imports this module, and the library behind certificates would cost each of them 8 MB.
+    from galewatch.cluster import certificates
+
     wanting = [site for site in sites if renew or not certificates.is_fit(site)]
     if not wanting:
         return False

@@ -43,7 +43,8 @@ SETTLE_EVERY_S = 1.0
 UNKNOWN_SETTLE_EVERY_S = 30.0
 RETRY_BACKOFF_MAX_S = 8.0
 TARGET_WAIT_MAX_S = 60.0
-CALLS_IN_FLIGHT_MAX = 1024
+CALLS_IN_FLIGHT_MAX = 2048
+"""No more than an actuator has connections for, or calls would be claimed only to time out unsent."""
 NOTE_MAX = 500
 
 Verb = Literal["execute", "settle", "abort"]
@@ -92,6 +93,8 @@ class Job:
     forestalled: bool = False
     void_through: int = 0
     """For an action that may hide attempts: the last that the target has called void."""
+    rests_until: float = -math.inf
+    """Only news can give it anything to do before then. In a storm that is so of nearly every job."""
 
     @property
     def attempt(self) -> int:
@@ -134,12 +137,13 @@ class Executor:
         """The target has begun it, though the call that sent it is still open."""
         job = self._jobs.get(attempt.id)
         if job and job.executing_since is not None and job.act.attempt == attempt.attempt:
-            job.started = True
+            job.started, job.rests_until = True, -math.inf
 
     def hear_stop(self, reason: str, now: float) -> None:
         """Of a stop in the log that is newer than all that it has seen, and that no gate tells of."""
         for job in filter(_is_running, self._jobs.values()):
             job.act, job.due = msgspec.structs.replace(job.act, abort=reason), now
+            job.rests_until = -math.inf
 
     def turn(self, key: str, tries: int = 0) -> int:
         """How many other zones get a piece of work before this one. Each try starts with another."""
@@ -171,14 +175,14 @@ class Executor:
                     job.heard = now
                 if act.abort and (not job.act.abort or act.settling > job.act.settling):
                     job.due = now
-                job.act = act
+                job.act, job.rests_until = act, -math.inf
                 job.result = None if job.result and _has_taken_effect(job.result, act) else job.result
 
     def step(self, now: float, usable: Container[str]) -> tuple[list[Claim | Result], list[Call]]:
         """`usable` holds the actuators that this machine can reach."""
         records: list[Claim | Result] = []
         calls: list[Call] = []
-        for job in self._jobs.values():
+        for job in [job for job in self._jobs.values() if job.rests_until <= now]:
             step = self._next(job, now, self._actuator_of(job.act) in usable)
             if isinstance(step, Call):
                 if step.verb == "execute":
@@ -189,6 +193,8 @@ class Executor:
                 calls.append(step)
             elif step is not None:
                 records.append(step)
+            else:
+                job.rests_until = self._end_of_rest(job, now)
         return records, calls
 
     def still_wants(self, call: Call) -> bool:
@@ -206,6 +212,7 @@ class Executor:
         job = self._jobs.get(call.attempt.id)
         if job is None or job.ticket != call.ticket:
             return
+        job.rests_until = -math.inf
         outcome, note, was_lost = reply.outcome, shorten(reply.note, NOTE_MAX), job.answer_lost
         if call.verb == "abort":
             job.abort_due = now + max(ABORT_PATIENCE_S, min(reply.wait_s, TARGET_WAIT_MAX_S))
@@ -282,6 +289,17 @@ class Executor:
             return self._claim(job, now, to_settle=True)
         job.due = now + (UNKNOWN_SETTLE_EVERY_S if act.state == "unknown" else SETTLE_EVERY_S)
         return self._call(job, verb)
+
+    def _end_of_rest(self, job: Job, now: float) -> float:
+        """Of a job that has nothing to do now. Only the two usual waits of a claimed action count as rest."""
+        act = job.act
+        if act.state != "claimed" or act.abort or job.result or job.note:
+            return -math.inf
+        if act.claimant != self._claimant(job):
+            return job.heard + ABANDONED_AFTER_S
+        if job.executing_since is not None and job.awaits_answer(now):
+            return min(job.renewed + RENEW_S, job.executing_since + EXECUTE_PATIENCE_S)
+        return -math.inf
 
     def _may_be_unsent(self, job: Job, now: float) -> bool:
         """Its claimant has not reacted to an abort, and so may be paused with the call still in hand."""
