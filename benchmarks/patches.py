@@ -40,7 +40,7 @@ def fold(gate, record):
     payload = records.pack_record(record)
     entry = Entry(index, 1, first, 1, 1e9 + index / 100, index / 100, Kind.RECORD, [], [], payload)
     took_ms = cpu_ms(gate.apply, [entry])
-    if (answer := gate.memory.answers[first]).error:
+    if (answer := gate.view.answers[first]).error:
         raise SystemExit(answer.message)
     return took_ms
 

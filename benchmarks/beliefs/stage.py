@@ -18,9 +18,9 @@ from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
-from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.gate import Gate
+from galewatch.gate.view.feed import Feeds
 from galewatch.lab.fleet.feed import Feed as Traffic
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Workload
@@ -65,7 +65,7 @@ class Stage:
     ) -> None:
         self.script, self.gate, self.now, self._step_s = Script(workload), Gate(), 0.0, step_s
         self.log: list[Entry] = []
-        self.feeds = Feeds(self.gate)
+        self.feeds = Feeds(self.gate.view)
         self.replicas: list[Replica] = []
         self.on_decision: Callable[..., None] = lambda decision: None
         self.on_proposal: Callable[..., None] = lambda zone, proposal: None

@@ -22,11 +22,11 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api, records
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.dealer.dealer import Dealer
-from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.dealer.opening import captured, compress, opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
 from galewatch.gate.shard.shard import Layout, Shard
+from galewatch.gate.view.feed import Feeds
 from galewatch.log.entries import Entry
 
 Calls = list[tuple[type, str]]
@@ -92,7 +92,7 @@ class WorkerAlone(WholeGate):
         logged = (records.unpack_record(entry.payload) for entry in entries if entry.holds_record)
         joins = list(dict.fromkeys(record for record in logged if isinstance(record, records.Join)))
         self._join = min({join.worker: join for join in joins}.values(), key=joins.index)
-        self._number, self._of, self._feeds = number, of, Feeds(self.gate)
+        self._number, self._of, self._feeds = number, of, Feeds(self.gate.view)
         self._player: Player | None = None
         self._decode = msgspec.msgpack.Decoder(api.Update).decode
 

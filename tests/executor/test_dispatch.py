@@ -3,7 +3,7 @@
 from galewatch.cluster.config import Machine
 from galewatch.executor.core import Executor
 from galewatch.gate import records
-from galewatch.gate.server.dispatch import Dispatcher
+from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.work import PagesWanted, WorkWanted
 from tests.gate.rig import ACTUATOR, WORKERS, Rig
 
@@ -20,7 +20,7 @@ class Dispatching(Rig):
 def test_an_executor_that_hears_of_a_claim_and_its_end_together_lets_the_action_go():
     rig, executor = Dispatching(), Executor(Machine("n2", "localhost", 1, 1, True), "x")
     rig.wait(2)
-    rig.dispatcher = Dispatcher(rig.gate)
+    rig.dispatcher = Dispatcher(rig.gate.view)
     rig.request("drain_host", "h5")
     act = rig.last_act()
     executor.see(first := rig.dispatcher.work(WorkWanted("n2", 0, [])), 0)
@@ -43,7 +43,7 @@ def with_a_worker_in_each_zone():
             rig.report(machine.name)
         rig.wait(1)
     assert not any(workers[member].groups for member in WORKERS)
-    rig.dispatcher = Dispatcher(rig.gate)
+    rig.dispatcher = Dispatcher(rig.gate.view)
     return rig
 
 

@@ -14,7 +14,7 @@ from galewatch.executor import view as viewing
 from galewatch.executor.tending import Tending
 from galewatch.executor.view import View
 from galewatch.gate import api, records, work
-from galewatch.gate.overview import overview
+from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Entry, Head, Kind, Latest
 from galewatch.log.ledger.basis import latest_after
 from galewatch.log.ledger.orders import pack_record
@@ -240,7 +240,7 @@ class Tended:
     async def ask(self, method, _):
         gate = self.rig.gate
         if method is api.OVERVIEW:
-            return overview(gate)
+            return overview(gate.view)
         return api.Settings(0, gate.memory.controls, [], 0, gate.world.policy, "")
 
     async def confirm(self, target, action, objection):

@@ -9,6 +9,9 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
+from galewatch.gate.api import Question
+from galewatch.gate.arbiter.cases import Blocked
+from galewatch.gate.arbiter.commons.holdings import Holdings
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Inventory, Patch, parse_patch
@@ -38,6 +41,21 @@ def refolded(entries, restarts_after):
         gate.apply(entries[:count])
         gate, entries = gate if gate.has_waiting else Gate(gate.checkpoint()), entries[count:]
     return gate.checkpoint()
+
+
+def assert_view_is_true(gate):
+    """At a round's end, the history's copy must say what the arbiter and the shard hold."""
+    view, arbiter, cases = gate.view, gate.arbiter, gate.arbiter.cases
+    assert (view.targets, view.live) == (arbiter.state.targets, arbiter.targets.live)
+    for name, copied in msgspec.structs.asdict(view.memory).items():
+        assert copied == getattr(gate.memory, name)
+    assert view.counts.blocked == sum(isinstance(case.state, Blocked) for case in cases.by_need.values())
+    recounted = Holdings(arbiter.outline, arbiter.targets, arbiter.state.silent_hosts).take_budget_uses()
+    assert view.budgets == {rack: uses for rack, uses in recounted.items() if uses}
+    for need in {*view.questions, *cases.by_need, *gate.shard.watches}:
+        poll = gate.shard.poll(need)
+        question = Question(need, cases[need].slot is not None, poll.round, poll.mood, cases[need].parked)
+        assert view.questions.get(need, Question(need)) == question
 
 
 class Followed:
@@ -104,6 +122,8 @@ class Rig:
         if self.gate.has_waiting:
             self.take(self.gate.apply([self.entry(Kind.TICK)]))
         assert b"".join(captured) == before, "the fold changed what a capture holds"
+        if self.gate.round_index == self.gate.clock.index:
+            assert_view_is_true(self.gate)
 
     def take(self, output):
         self.decisions += [decision for decision, _, _ in output.decisions]
@@ -112,7 +132,7 @@ class Rig:
     def record(self, record):
         position = self.head + 1
         self.append(Kind.RECORD, records.pack_record(record))
-        return self.gate.memory.answers.get(position)
+        return self.gate.view.answers.get(position)
 
     def wait(self, seconds):
         self.time, self.steady = self.time + seconds, self.steady + seconds

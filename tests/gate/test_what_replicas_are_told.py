@@ -2,7 +2,7 @@
 
 from galewatch.evidence.premises import Standing
 from galewatch.gate import records
-from galewatch.gate.dealer.feed import Feeds
+from galewatch.gate.view.feed import Feeds
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 
@@ -22,7 +22,7 @@ class Fed(Rig):
 def test_a_worker_that_lags_is_not_left_with_the_standing_of_a_target_that_left():
     rig = Fed()
     rig.patch(hosts=[SPARE])
-    rig.feeds = Feeds(rig.gate)
+    rig.feeds = Feeds(rig.gate.view)
     feed = (feeds := rig.feeds).open("n1", "s")
     rig.request("drain_host", "spare")
     rig.finish()
@@ -48,5 +48,5 @@ def test_a_new_session_hears_of_an_undo_that_has_no_votes_yet(rig):
     rig.wait(70)
     rig.heal("h5")
     rig.wait(1)
-    questions = Feeds(rig.gate).open("n1", "s").collect().questions
+    questions = Feeds(rig.gate.view).open("n1", "s").collect().questions
     assert [one.need for one in questions if one.open] == [("undrain_host", "h5")]

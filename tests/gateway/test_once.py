@@ -31,7 +31,7 @@ def fold_quickly(rig, orders):
         rig.gate.apply([rig.entry(Kind.RECORD, records.pack_record(order))])
     position = rig.head
     rig.gate.apply([rig.entry(Kind.TICK)])
-    return rig.gate.memory.answers[position]
+    return rig.gate.view.answers[position]
 
 
 ON_A_NEW_HOST = {"services": [{"id": "late", "group": "g0", "tenant": "t0", "hosts": ["x"], "version": "v1"}]}

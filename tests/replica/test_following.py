@@ -9,8 +9,8 @@ import pytest
 from galewatch.evidence.deploys.releases import changes
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.dealer.opening import captured, compress, opening, read_opening
+from galewatch.gate.view.feed import Feeds
 from galewatch.policy import slots
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
@@ -29,7 +29,7 @@ class Followed(Rig):
     def __init__(self):
         self.feeds = None
         super().__init__(inventory=small_inventory(8))
-        self.feeds = Feeds(self.gate)
+        self.feeds = Feeds(self.gate.view)
 
     def take(self, output):
         super().take(output)

@@ -5,8 +5,8 @@ import pytest
 from galewatch.cluster.config import Machine
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records, work
-from galewatch.gate.dealer.feed import Feeds
-from galewatch.gate.server.dispatch import Dispatcher
+from galewatch.gate.view.dispatch import Dispatcher
+from galewatch.gate.view.feed import Feeds
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
 
@@ -19,7 +19,7 @@ class Zone(Rig):
 
     def __init__(self):
         super().__init__()
-        self.feeds, self.errands, apply = Feeds(self.gate), Dispatcher(self.gate), self.gate.apply
+        self.feeds, self.errands, apply = Feeds(self.gate.view), Dispatcher(self.gate.view), self.gate.apply
 
         def published(entries):
             output = apply(entries)
@@ -59,17 +59,14 @@ def positions(update):
     return [at for piece in update.samples for at in Samples.unpack(piece).positions]
 
 
-def test_a_remote_feed_holds_its_groups_questions_and_no_events(zone):
-    feeds, world = {name: zone.feeds.open(name, "s", remote=True) for name in PAIR}, zone.gate.world
+def test_a_remote_feed_holds_every_question_and_no_events(zone):
+    feeds = [zone.feeds.open(name, "s", remote=True) for name in PAIR]
     zone.fail(*HOSTS)
     zone.wait(0.1)
-    needs = [Need("drain_host", host) for host in HOSTS]
-    for name, feed in feeds.items():
+    for feed in feeds:
         update = feed.take()
-        own = {need for need in needs if set(world.deciders(need)) & set(zone.groups(name))}
-        asked = {question.need for question in update.questions}
-        assert {need for need in asked if need.kind == "drain_host"} == own != set()
-        assert all(set(world.deciders(need)) & set(zone.groups(name)) for need in asked)
+        asked = {question.need for question in update.questions if question.need.kind == "drain_host"}
+        assert asked == {Need("drain_host", host) for host in HOSTS}
         assert (update.position, update.samples) == (zone.head, [])
 
 
@@ -96,7 +93,7 @@ def test_a_feed_opened_between_rounds_gets_only_what_follows(zone):
 
 
 def test_a_worker_that_stops_collecting_loses_its_feed_and_no_other_does(zone, monkeypatch):
-    monkeypatch.setattr("galewatch.gate.dealer.feed.QUEUED_EVENTS_MAX", 100)
+    monkeypatch.setattr("galewatch.gate.view.feed.QUEUED_EVENTS_MAX", 100)
     idle, busy = (zone.feeds.open(name, "s") for name in ("n1", "n2"))
     for _ in range(40):
         zone.fail(*HOSTS)

@@ -11,6 +11,7 @@ from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
 from galewatch.evidence.premises import Standing
+from galewatch.gate.output import BudgetUse as BudgetUse
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import Answer, Retracted
@@ -295,13 +296,6 @@ class Departed(msgspec.Struct, frozen=True):
     target: str
     action: str
     holds_budget: bool
-
-
-class BudgetUse(msgspec.Struct, frozen=True):
-    rule: str
-    scope: str
-    used: int
-    limit: int
 
 
 class Overview(msgspec.Struct, frozen=True):

@@ -21,10 +21,11 @@ from galewatch.gate.dealer.editor import Dealt
 from galewatch.gate.dealer.hands import Hands
 from galewatch.gate.dealer.outlining import outline_of
 from galewatch.gate.news import News
-from galewatch.gate.output import Output
+from galewatch.gate.output import Outcome, Output
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.shard import Layout
 from galewatch.gate.state.memory import DealerState, Memory
+from galewatch.gate.view.view import View
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
 from galewatch.policy.world import World
@@ -57,16 +58,18 @@ class Gate:
             for its, box in zip(layouts, mail, strict=True)
         ]
         self._shards, self.shard = [end.shard for end in ends], ends[0].shard
+        self._outcomes: list[Outcome] = []
         self._arbiter = ArbiterEnd(
             outline_of(world),
             self.memory,
             state,
             checkpoints.watch(self.memory, state),
             lambda: [box.popleft() for box in mail],
+            self._outcomes.append,
             lambda: Gate().checkpoint(),
         )
         self.dealer = Dealer(world, dealers, Hands(ends), self._arbiter)
-        self.clock = self.dealer.clock
+        self.clock, self.view = self.dealer.clock, View(self._outcomes.pop())
 
     @property
     def world(self) -> World:
@@ -133,18 +136,13 @@ class Gate:
 
     def set_aside(self, entry: Entry) -> Output:
         """Passes an entry that gates have failed to fold, and assumes the worst of it."""
-        self.dealer.set_aside(entry)
-        return self._output(Dealt())
+        return self._output(self.dealer.set_aside(entry))
 
     def take_over(self) -> Output:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
-        self.dealer.take_over()
-        return self._output(Dealt())
+        return self._output(self.dealer.take_over())
 
     def _output(self, dealt: Dealt) -> Output:
-        output = self._arbiter.take_output()
-        vars(output).update(vars(dealt))
-        for shard in self._shards:
-            output.needs |= shard.asked
-            shard.asked.clear()
+        output = self.view.take(self._outcomes.pop())
+        output.samples, output.revisions = dealt.samples, dealt.revisions
         return output

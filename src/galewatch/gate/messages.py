@@ -18,13 +18,15 @@ from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.lasting import Rows
+from galewatch.gate.state import memory
 from galewatch.gate.state.clock import Lapse, Moment
 from galewatch.gate.state.controls import EndedVeto
 from galewatch.gate.state.memory import Answer
 from galewatch.gate.state.roster import Roster, Worker
 from galewatch.log.entries import Entry
 from galewatch.policy.schema import Policy, Target
-from galewatch.policy.world import Need
+from galewatch.policy.topology import ClosedEpoch
+from galewatch.policy.world import Edit, Need
 
 C = TypeVar("C", contravariant=True)
 A = TypeVar("A", covariant=True)
@@ -342,6 +344,24 @@ class Close(Cue, frozen=True):
     """Of the dealer's lasting state."""
 
 
+class Bulletin(Cue, frozen=True):
+    """A pass is over. The arbiter sends the history its `Outcome`, which holds this."""
+
+    log_index: int
+    position: int
+    now: Moment
+    round_index: int
+    has_waiting: bool
+    """These two are as in `Dealer`."""
+    version: int
+    """Of the world."""
+    groups: list[str] | None
+    """None if they are as before."""
+    edits: list[Edit]
+    retractions: list[memory.Retracted]
+    closed_catalogs: list[ClosedEpoch]
+
+
 class Settle(Cue, frozen=True):
     decides: bool
     """If not, whatever is due is left to the next round."""
@@ -372,7 +392,7 @@ class Inquire(Cue, frozen=True):
     """Limits `awaited` to these targets."""
 
 
-_EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close
+_EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close | Bulletin
 _Rare = Seating | Absence | NewEra | Judge | Adopt | BeginGeneration | Hindsight | Inquire
 ArbiterCue = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
 

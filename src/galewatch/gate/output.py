@@ -1,12 +1,17 @@
-"""What the gate hands to its process after folding some entries."""
+"""What comes of a pass: the arbiter's `Outcome`, and the `Output` that the history makes of it."""
 
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
+
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.decisions import Decision
+from galewatch.gate.messages import Attendance, Bulletin, Seating
 from galewatch.gate.state.actions import Act
-from galewatch.gate.state.memory import Retracted
+from galewatch.gate.state.memory import Answer, Retracted
+from galewatch.gate.support import Mood
+from galewatch.policy.schema import Policy
 from galewatch.policy.topology import ClosedEpoch, Touched
 from galewatch.policy.world import Edit, Need
 
@@ -22,6 +27,44 @@ class Step(NamedTuple):
     """It decided something or changed an action, so it is marked at once and held back until then."""
 
 
+class BudgetUse(msgspec.Struct, frozen=True, order=True):
+    rule: str
+    scope: str
+    used: int
+    limit: int
+
+
+class Counts(NamedTuple):
+    open_slots: int
+    blocked: int
+    silent_series: int
+
+
+class Outcome(msgspec.Struct, omit_defaults=True, gc=False):
+    """All that the history hears of one pass. Decisions, actions, pages and controls are in its steps."""
+
+    bulletin: Bulletin
+    digest: str
+    counts: Counts
+    steps: list[Step] = []
+    retitled: list[str] = []
+    """The targets whose standings the replicas must hear again."""
+    slots: dict[Need, tuple[bool, bool]] = {}
+    """Whether each is open, and whether it is parked. This and the next three hold only changes."""
+    polls: dict[Need, tuple[int, Mood]] = {}
+    answers: dict[int, Answer] = {}
+    """By position."""
+    budgets: dict[str, list[BudgetUse]] = {}
+    """All that are in use in a rack, or under the empty name in the fleet."""
+    seats: list[Seating | Attendance] = []
+    policy: Policy | None = None
+    paged: bool = False
+    ordered: bool = False
+    """As in `Output`."""
+    whole: bytes = b""
+    """In an arbiter's first outcome: its memory and its targets' states, to which later steps apply."""
+
+
 class Revision(NamedTuple):
     """A patch or a new policy, as those who name and number series must hear of it."""
 
@@ -35,16 +78,18 @@ class Revision(NamedTuple):
 class Output:
     """What applying some entries changed."""
 
-    samples: list[Samples] = field(default_factory=list)
-    decisions: list[tuple[Decision, bytes, str]] = field(default_factory=list)
+    decisions: list[tuple[Decision, bytes, int]] = field(default_factory=list)
+    """Each with its JSON, and the index of the entry at which it was made."""
     acts: dict[str, Act] = field(default_factory=dict)
     targets: set[str] = field(default_factory=set)
     needs: set[Need] = field(default_factory=set)
     steps: list[Step] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
     retractions: list[Retracted] = field(default_factory=list)
-    revisions: list[Revision] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False
     ordered: bool = False
     """Whether the controls, the machines or the policy may have changed. A patch does not set it."""
+    samples: list[Samples] = field(default_factory=list)
+    revisions: list[Revision] = field(default_factory=list)
+    """These two never leave the dealer's process."""

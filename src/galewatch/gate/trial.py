@@ -37,4 +37,4 @@ def _fold(configure: records.Configure, world: World) -> Answer:
     except Exception as error:
         log.exception("a gate could not build this configuration")
         raise InvalidInput(f"a gate could not build this, so nothing was applied: {error!r}") from None
-    return gate.memory.answers[1]
+    return gate.view.answers[1]

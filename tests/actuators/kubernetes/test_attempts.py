@@ -10,7 +10,7 @@ import xxhash
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.kubernetes import api
 from galewatch.actuators.kubernetes.api import Api
-from galewatch.gate.overview import overview
+from galewatch.gate.view.overview import overview
 from tests.actuators.kubernetes.scene import (
     abort,
     action,

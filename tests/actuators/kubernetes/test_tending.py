@@ -9,7 +9,7 @@ import pytest
 from galewatch.actuators.base import Outcome
 from galewatch.executor.tending import Tending
 from galewatch.gate import records
-from galewatch.gate.overview import overview
+from galewatch.gate.view.overview import overview
 from galewatch.log.entries import Head
 from tests.actuators.kubernetes.scene import abort, action, ask, execute, settle, tend
 from tests.gate.rig import ACTUATOR, Rig
@@ -33,7 +33,7 @@ def news_of_a_reopened_node(plane, actuator, is_marked):
     machine = SimpleNamespace(
         actuator_for=lambda _: actuator,
         barrier=lambda: answer(Head(0, 0)),
-        ask=lambda *_: answer(overview(rig.gate)),
+        ask=lambda *_: answer(overview(rig.gate.view)),
         append=lambda record: answer(logged.append(record.note)),
         tend=lambda _, *arguments: ask(plane, "tend", *arguments),
     )
@@ -85,8 +85,8 @@ def test_the_agents_own_undo_is_not_taken_for_a_persons(stage):
     if stage == "drained again":
         rig.request("drain_host", "h5", override_hold_down=True)
         rig.finish()
-    before = overview(rig.gate).in_force, dict(rig.gate.memory.controls.holds)
+    before = overview(rig.gate.view).in_force, dict(rig.gate.memory.controls.holds)
 
     rig.record(records.Reverted(drain.id, "drain_host", "h5", "someone reopened the node"))
-    is_unchanged = before == (overview(rig.gate).in_force, rig.gate.memory.controls.holds)
+    is_unchanged = before == (overview(rig.gate.view).in_force, rig.gate.memory.controls.holds)
     assert is_unchanged == (stage != "lost from the log")

@@ -5,8 +5,8 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.overview import overview
 from galewatch.gate.upgrade.steps import name_actuators
+from galewatch.gate.view.overview import overview
 from tests.gate.rig import ACTUATOR, Rig
 
 
@@ -24,4 +24,6 @@ def test_it_went_to_the_present_actuator_unless_there_was_another(founded_with, 
     state["memory"]["controls"]["founded_with"] = {"actuator": founded_with} if founded_with else {}
 
     name_actuators(state)
-    assert [force.actuator for force in overview(Gate(msgspec.msgpack.encode(state))).in_force] == [named]
+    assert [force.actuator for force in overview(Gate(msgspec.msgpack.encode(state)).view).in_force] == [
+        named
+    ]

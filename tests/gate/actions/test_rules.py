@@ -6,7 +6,7 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.overview import overview
+from galewatch.gate.view.overview import overview
 from galewatch.policy.parse import default_policy_text
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig, policy_with
@@ -181,7 +181,7 @@ def test_a_drained_host_that_leaves_keeps_its_place_in_the_fleets_budget(freed_b
     rig.gate = Gate(rig.gate.checkpoint())
     rig.fail("h33")
     assert rig.vote("drain_host", "h33")[-1] == "fleet_budget"
-    (departed,) = overview(rig.gate).departed
+    (departed,) = overview(rig.gate.view).departed
     assert departed.target == "h44"
     if freed_by == "time":
         rig.wait(11)

@@ -4,7 +4,7 @@ import pytest
 
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.gate.overview import overview
+from galewatch.gate.view.overview import overview
 from galewatch.policy.parse import default_policy_text
 from tests.gate.rig import Rig
 
@@ -37,7 +37,7 @@ def half_undrained():
 
 
 def half_done(rig):
-    return [force.half_done for force in overview(rig.gate).in_force]
+    return [force.half_done for force in overview(rig.gate.view).in_force]
 
 
 def test_a_host_that_fails_after_half_an_undrain_is_drained_again_once():
@@ -78,7 +78,7 @@ def test_a_person_who_overrules_a_second_drain_has_undone_the_first(second, left
     rig.request(second, "h5", override_hold_down=True)
     rig.claim(act := rig.last_act())
     rig.result(act, "overruled")
-    assert (half_done(rig), bool(overview(rig.gate).budgets)) == (left, bool(left))
+    assert (half_done(rig), bool(overview(rig.gate.view).budgets)) == (left, bool(left))
 
 
 def test_a_persons_drain_is_not_undone_after_they_cancelled_its_undrain():

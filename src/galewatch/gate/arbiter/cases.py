@@ -132,8 +132,10 @@ class Cases:
     def __init__(self, cases: dict[Need, Case], commons: Commons) -> None:
         self.by_need, self.timers, self._commons = cases, Timers(cases), commons
         self.due: set[Need] = set()
-        self.asked: set[Need] = set()
-        """Needs whose slot or parking the replicas have yet to hear of."""
+        self.asked: dict[Need, tuple[bool, bool]] = {}
+        """Whether each has a slot and whether it is parked, if the replicas have yet to hear of that."""
+        self.blocked = 0
+        """How many are."""
         self.open = {need for need, case in cases.items() if case.slot}
         self._awaiting = defaultdict[str, dict[Need, int]](dict)
         for need, case in cases.items():
@@ -157,7 +159,7 @@ class Cases:
         if new.state != old.state:
             self._follow(need, old, new)
             if (new.slot is None, new.parked) != (old.slot is None, old.parked):
-                self.asked.add(need)
+                self.asked[need] = new.slot is not None, new.parked
                 (self.open.add if new.slot else self.open.discard)(need)
         elif case == old and old is not NO_CASE:
             return
@@ -169,6 +171,7 @@ class Cases:
 
     def _follow(self, need: Need, old: Case, new: Case) -> None:
         """Keeps up whose reports it awaits, and its places in the queues."""
+        self.blocked += isinstance(new.state, Blocked) - isinstance(old.state, Blocked)
         for worker in old.state.awaits if isinstance(old.state, Open) else ():
             del self._awaiting[worker][need]
         for worker, prefix in new.state.awaits.items() if isinstance(new.state, Open) else ():

@@ -13,15 +13,14 @@ from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.outline import Outline
-from galewatch.gate.decisions import Decision
 from galewatch.gate.levels import Batch
 from galewatch.gate.messages import ArbiterCue, Findings, Ruling, Terms
 from galewatch.gate.news import News
-from galewatch.gate.output import Output, Step
-from galewatch.gate.state.actions import Act
-from galewatch.gate.state.answers import ANSWERS_MAX, Answers
+from galewatch.gate.output import Counts, Outcome, Step
+from galewatch.gate.state.answers import Answers
 from galewatch.gate.state.memory import Answer, Memory, remember
 from galewatch.gate.state.pages import Cause
+from galewatch.gate.support import Mood
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import Need
 
@@ -32,6 +31,20 @@ FAILURES_TO_HALT, FAILURES_WITHIN_S = 3, 3600.0
 _DISMISSALS = "partition.dismissals"
 
 
+class _Unsent(msgspec.Struct):
+    """What has been gathered for the next `Outcome`."""
+
+    steps: list[Step] = []
+    retitled: list[str] = []
+    slots: dict[Need, tuple[bool, bool]] = {}
+    polls: dict[Need, tuple[int, Mood]] = {}
+    answers: dict[int, Answer] = {}
+    seats: list[cues.Seating | cues.Attendance] = []
+    policy: Policy | None = None
+    paged: bool = False
+    ordered: bool = False
+
+
 class ArbiterEnd:
     def __init__(
         self,
@@ -40,6 +53,7 @@ class ArbiterEnd:
         state: ArbiterState,
         watch: lasting.Watch,
         news: Callable[[], list[News]],
+        send: Callable[[Outcome], None],
         origin: Callable[[], bytes],
     ) -> None:
         """`watch` is over the memory and the state. `news` gives the next from each shard, and `origin` the
@@ -50,11 +64,7 @@ class ArbiterEnd:
         self._answers = Answers(memory.clock, memory.receipts)
         self._dismissals: dict[Need, Any] = {}
         self._in_play: list[Need] = []
-        self._output = Output()
-
-    def take_output(self) -> Output:
-        output, self._output = self._output, Output()
-        return output
+        self._send, self._unsent, self._has_sent = send, _Unsent(policy=outline.policy), False
 
     def ask(self, cue: ArbiterCue) -> Ruling:
         self._answers.has_obeyed, self._in_play = False, []
@@ -87,19 +97,22 @@ class ArbiterEnd:
             case cues.Advance(lapse):
                 self._clock.follow(lapse)
             case cues.Answered(position, answer):
-                remember(self.memory.answers, position, answer, ANSWERS_MAX)
+                self._unsent.answers[position] = answer
             case cues.OutlineChange():
                 self.arbiter.follow(cue)
             case cues.Chores():
                 self._do_chores(cue)
             case cues.Attendance() | cues.Seating():
                 cue.copy_to(self.memory.roster)
+                self._unsent.seats.append(cue)
             case cues.Hear(waiting):
                 self._hear(waiting)
             case cues.Settle(decides):
                 (self.arbiter.settle if decides else self.arbiter.postpone)()
             case cues.Close(changes):
                 self._collect(changes)
+            case cues.Bulletin():
+                self._send(self._outcome(cue))
             case _:
                 self._follow_rare(cue)
 
@@ -155,6 +168,7 @@ class ArbiterEnd:
         for news in self._news():
             batches += news.batches
             self._dismissals |= news.dismissals
+            self._unsent.polls |= news.polls
         return batches
 
     def _hear(self, waiting: list[records.Record]) -> None:
@@ -194,27 +208,37 @@ class ArbiterEnd:
                 self._once(record, lambda: arbiter.orders.obey(record))
 
     def _once(self, order: records.Order, obey: Callable[[], Answer | None]) -> None:
-        remember(self.memory.answers, self._clock.position, self._answers.once(order, obey), ANSWERS_MAX)
-        self._output.ordered = True
+        self._unsent.answers[self._clock.position] = self._answers.once(order, obey)
+        self._unsent.ordered = True
+
+    def _outcome(self, bulletin: cues.Bulletin) -> Outcome:
+        arbiter, cases, unsent, self._unsent = self.arbiter, self.arbiter.cases, self._unsent, _Unsent()
+        outcome = Outcome(
+            bulletin,
+            self.memory.digest,
+            Counts(len(cases.open), cases.blocked, arbiter.state.silent_series),
+            budgets=arbiter.commons.holdings.take_budget_uses(),
+            **msgspec.structs.asdict(unsent),
+        )
+        if not self._has_sent:
+            self._has_sent, outcome.whole = True, msgspec.msgpack.encode((self.memory, arbiter.state.targets))
+            outcome.slots = {need: (bool(case.slot), case.parked) for need, case in cases.by_need.items()}
+        return outcome
 
     def _collect(self, dealers: cues.Changes | None) -> None:
-        output, arbiter = self._output, self.arbiter
-        decided, acts, asked = arbiter.sequence.decided, arbiter.targets.acts, arbiter.cases.asked
-        self._extend_digest(decided, acts, dealers)
-        if decided or acts or arbiter.retitled or asked:
-            output.decisions += decided
-            output.acts.update((act.id, act) for act in acts)
-            output.targets |= arbiter.retitled
-            output.needs |= asked
-            for taken in decided, acts, arbiter.retitled, asked:
-                taken.clear()
-        output.paged |= arbiter.pages.changed
-        output.ordered |= arbiter.vetoes.changed
+        unsent, arbiter, cases = self._unsent, self.arbiter, self.arbiter.cases
+        self._extend_digest(dealers)
+        if arbiter.retitled or cases.asked:
+            unsent.retitled += arbiter.retitled
+            unsent.slots |= cases.asked
+            arbiter.retitled.clear()
+            cases.asked.clear()
+        unsent.paged |= arbiter.pages.changed
+        unsent.ordered |= arbiter.vetoes.changed
         arbiter.pages.changed = arbiter.vetoes.changed = False
 
-    def _extend_digest(
-        self, decided: list[tuple[Decision, bytes, str]], acts: list[Act], dealers: cues.Changes | None
-    ) -> None:
+    def _extend_digest(self, dealers: cues.Changes | None) -> None:
+        decided, acts = self.arbiter.sequence.decided, self.arbiter.targets.acts
         memory, index, rows = self.memory, self._clock.index, self._lasting.take()
         if dealers:
             dealers.add_to(rows)
@@ -222,13 +246,15 @@ class ArbiterEnd:
             dismissal = self._dismissals.pop(need)
             (rows.put if dismissal else rows.removed).setdefault(_DISMISSALS, {})[need] = dismissal
         if decided or acts:
-            rows.decisions = [line for _, line, _ in decided]
+            rows.decisions = decided
             rows.ended = sorted([act for act in acts if act.finished is not None], key=attrgetter("number"))
         if rows != lasting.NO_ROWS:
             rows.origin = b"" if memory.digest else self._origin()
             encoded = msgspec.msgpack.encode(rows)
             memory.digest = lasting.digest_after(memory.digest, index, encoded)
-            self._output.steps.append(Step(index, memory.digest, encoded, bool(decided or acts)))
+            self._unsent.steps.append(Step(index, memory.digest, encoded, bool(decided or acts)))
+        decided.clear()
+        acts.clear()
 
     # Edits
 
@@ -262,7 +288,7 @@ class ArbiterEnd:
         if not is_founding:
             states, expiry = self.arbiter.state.targets, self.arbiter.expiry
             edits.follow_policy(old, policy, states, memory.controls, expiry, self._clock.position)
-        self.arbiter = self.arbiter.successor(policy, memory)
+        self.arbiter, self._unsent.policy = self.arbiter.successor(policy, memory), policy
         self.arbiter.review_all()
         self.arbiter.orders.follow_actuators()
 
@@ -312,7 +338,7 @@ class ArbiterEnd:
             self.arbiter.orders.stop_unasked(key, cause)
             controls.unseen_stop = self._clock.index
             self.arbiter.wind_down("the gates failed on an entry, and stopped all actions")
-        self._output.ordered = True
+        self._unsent.ordered = True
 
 
 def _refuse_while_halted() -> None:

@@ -11,13 +11,12 @@ from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.histories import rollback_standards
 from galewatch.evidence.deploys.releases import Rollback, Standard
 from galewatch.evidence.premises import AGENT, Standing
-from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.schema import Params
-from galewatch.policy.world import Need, split_key
+from galewatch.policy.world import Need, Needs, split_key
 
 ROLLBACKS_KEPT = 8
 
@@ -164,21 +163,96 @@ UNTOUCHED = TargetState()
 _NO_STANDING = Standing()
 
 
-class Targets:
-    def __init__(self, states: dict[str, TargetState], outline: Outline, controls: Controls) -> None:
-        self.states, self._outline, self._controls = states, outline, controls
+class Standings:
+    """What the targets' states mean for a replica or a plan. It changes nothing."""
+
+    def __init__(self, states: dict[str, TargetState], kinds: Needs, controls: Controls) -> None:
+        self.states, self._kinds, self._controls = states, kinds, controls
         """By `target_key`."""
+        self._rollback_kinds = {k for k, one in kinds.policy.actions.items() if one.reverts_deploy_within_s}
+
+    def __getitem__(self, key: str) -> TargetState:
+        return self.states.get(key, UNTOUCHED)
+
+    def is_shadow(self, need: Need) -> bool:
+        """Whether it would only be pretended. So is the undo of an action that was."""
+        undoes = self._kinds.policy.actions[need.kind].undoes
+        undone = self[self._kinds.key_of(need)].in_force.get(undoes) if undoes else None
+        return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
+
+    def is_pretended(self, excuse: Excuse) -> bool:
+        return self._controls.mode(excuse.kind) == "shadow"
+
+    def standing_for(self, need: Need) -> Standing:
+        key = self._kinds.key_of(need)
+        standing = self.standing(key, self.is_shadow(need)) if key in self.states else _NO_STANDING
+        unheeded = self.unheeded(need.kind)
+        return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
+
+    def unheeded(self, kind: str) -> tuple[Standard, ...]:
+        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
+        if len(self._rollback_kinds) < 2 or kind not in self._rollback_kinds:
+            return ()
+        standards, mode = rollback_standards(self._kinds.policy), self._controls.mode
+        own = {name for its, name, _ in standards if its == kind}
+        heeded = {
+            (name, one)
+            for its, name, share in standards
+            if its == kind or (name not in own and (mode(kind) == "shadow" or mode(its) != "shadow"))
+            for one in (share, None)
+        }
+        every = dict.fromkeys((name, one) for _, name, share in standards for one in (share, None))
+        return tuple(one for one in every if one not in heeded)
+
+    def standing(self, key: str, with_shadows: bool = False) -> Standing:
+        """Without shadows, it is as if none had ever been decided."""
+        state, undos = self.states.get(key), self._kinds.undos
+        if state is None:
+            return _NO_STANDING
+        unfinished = state.unfinished.kind if state.unfinished else None
+        settled_at = max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at
+        if not (state.has_aftermath or state.excuse):
+            return Standing(unfinished=unfinished, settled_at=settled_at)
+        forces = {kind: force for kind, force in state.in_force.items() if with_shadows or not force.shadow}
+        finished = {kind: force.finished for kind, force in forces.items()}
+        finished |= {
+            p.kind: p.finished.time for p in state.past if p.finished and (with_shadows or not p.shadow)
+        }
+        excuse = state.excuse
+        return Standing(
+            {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
+            unfinished,
+            settled_at,
+            max(finished.values()) + self._kinds.hold_down_s if finished else 0,
+            finished,
+            tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
+            excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
+            # A shadow cannot make it whole, and so would be decided again and again. A person's stays theirs.
+            half_undone=tuple(
+                k for k, f in forces.items() if f.half_undone and f.by == AGENT and not with_shadows
+            ),
+        )
+
+    def shadow_standings(self, key: str) -> dict[str, Standing]:
+        """For each kind that would be pretended on a target that has shadows."""
+        if not self[key].may_have_shadows:
+            return {}
+        standing = self.standing(key, with_shadows=True)
+        return {
+            need.kind: standing for need in self._kinds.needs_on_all([split_key(key)]) if self.is_shadow(need)
+        }
+
+
+class Targets(Standings):
+    def __init__(self, states: dict[str, TargetState], kinds: Needs, controls: Controls) -> None:
+        super().__init__(states, kinds, controls)
         self.live = {act.id: act for state in states.values() if (act := state.unfinished)}
         """The unfinished actions, by id."""
-        self._rollback_kinds = {k for k, one in outline.policy.actions.items() if one.reverts_deploy_within_s}
         self.timers = Timers(states)
         self.changed: set[str] = set()
         """Targets whose needs must be looked at again, and whose replicas must be told."""
         self.acts: list[Act] = []
         """Each new state of an action, until the gate takes them."""
-
-    def __getitem__(self, key: str) -> TargetState:
-        return self.states.get(key, UNTOUCHED)
 
     def put(self, key: str, state: TargetState) -> None:
         self.states[key] = state
@@ -192,16 +266,16 @@ class Targets:
 
     def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
-        state, outline, is_host = self[key], self._outline, split_key(key)[0] == "host"
+        state, kinds, is_host = self[key], self._kinds, split_key(key)[0] == "host"
         held = {kind: (f.action, f.half_done) for kind, f in state.in_force.items() if not f.shadow}
         earlier = {*held, *(one.kind for one in state.departures)}
-        if (act := state.unfinished) and act.state != "pending" and act.kind not in outline.undos.values():
+        if (act := state.unfinished) and act.state != "pending" and act.kind not in kinds.undos.values():
             held[act.kind] = act.id, False
         departures = {one.kind: one for one in state.departures}
         for kind, (action, half_done) in held.items():
-            declared = outline.policy.actions.get(kind)
+            declared = kinds.policy.actions.get(kind)
             is_out = is_host and not (declared and declared.stays_in_service)
-            if (needs_undoing := half_done or kind in outline.undos) or is_out:
+            if (needs_undoing := half_done or kind in kinds.undos) or is_out:
                 departures[kind] = Departure(
                     kind, action, now, needs_undoing, is_out, is_tentative=kind not in earlier
                 )
@@ -226,71 +300,3 @@ class Targets:
         elif wake_at != state.wake_at:
             self.states[key] = msgspec.structs.replace(state, wake_at=wake_at)
             self.timers.changed(key, state.wake_at)
-
-    def is_shadow(self, need: Need) -> bool:
-        """Whether it would only be pretended. So is the undo of an action that was."""
-        undoes = self._outline.policy.actions[need.kind].undoes
-        undone = self[self._outline.key_of(need)].in_force.get(undoes) if undoes else None
-        return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
-
-    def is_pretended(self, excuse: Excuse) -> bool:
-        return self._controls.mode(excuse.kind) == "shadow"
-
-    def standing_for(self, need: Need) -> Standing:
-        key = self._outline.key_of(need)
-        standing = self.standing(key, self.is_shadow(need)) if key in self.states else _NO_STANDING
-        unheeded = self.unheeded(need.kind)
-        return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
-
-    def unheeded(self, kind: str) -> tuple[Standard, ...]:
-        """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
-        if len(self._rollback_kinds) < 2 or kind not in self._rollback_kinds:
-            return ()
-        standards, mode = rollback_standards(self._outline.policy), self._controls.mode
-        own = {name for its, name, _ in standards if its == kind}
-        heeded = {
-            (name, one)
-            for its, name, share in standards
-            if its == kind or (name not in own and (mode(kind) == "shadow" or mode(its) != "shadow"))
-            for one in (share, None)
-        }
-        every = dict.fromkeys((name, one) for _, name, share in standards for one in (share, None))
-        return tuple(one for one in every if one not in heeded)
-
-    def standing(self, key: str, with_shadows: bool = False) -> Standing:
-        """Without shadows, it is as if none had ever been decided."""
-        state, undos = self.states.get(key), self._outline.undos
-        if state is None:
-            return _NO_STANDING
-        unfinished = state.unfinished.kind if state.unfinished else None
-        settled_at = max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at
-        if not (state.has_aftermath or state.excuse):
-            return Standing(unfinished=unfinished, settled_at=settled_at)
-        forces = {kind: force for kind, force in state.in_force.items() if with_shadows or not force.shadow}
-        finished = {kind: force.finished for kind, force in forces.items()}
-        finished |= {
-            p.kind: p.finished.time for p in state.past if p.finished and (with_shadows or not p.shadow)
-        }
-        excuse = state.excuse
-        return Standing(
-            {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
-            unfinished,
-            settled_at,
-            max(finished.values()) + self._outline.hold_down_s if finished else 0,
-            finished,
-            tuple(rollback for rollback, pretended in state.rollbacks if with_shadows or not pretended),
-            excuse if excuse and (with_shadows or not self.is_pretended(excuse)) else None,
-            # A shadow cannot make it whole, and so would be decided again and again. A person's stays theirs.
-            half_undone=tuple(
-                k for k, f in forces.items() if f.half_undone and f.by == AGENT and not with_shadows
-            ),
-        )
-
-    def shadow_standings(self, key: str) -> dict[str, Standing]:
-        """For each kind that would be pretended on a target that has shadows."""
-        if not self[key].may_have_shadows:
-            return {}
-        standing = self.standing(key, with_shadows=True)
-        return {
-            need.kind: standing for need in self._outline.needs_on(*split_key(key)) if self.is_shadow(need)
-        }

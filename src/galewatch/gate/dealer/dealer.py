@@ -71,6 +71,9 @@ class Dealer:
         shards.reach(self.clock)
         self._share_seats()
         self._ask(cues.Inquire())
+        self._groups: list[str] = []
+        """As the history last heard them."""
+        self._end_pass()
 
     @property
     def world(self) -> World:
@@ -90,9 +93,9 @@ class Dealer:
                 self._read_mark(entry)
             if not entry.count and self.round_index == entry.index - 1:
                 self.round_index = entry.index
-        return self._editor.take_dealt()
+        return self._end_pass()
 
-    def set_aside(self, entry: Entry) -> None:
+    def set_aside(self, entry: Entry) -> Dealt:
         """Passes an entry that gates have failed to fold, and assumes the worst of it."""
         if self._editor.salvage(entry):
             self.roster.end_sessions()  # Workers are fed nothing of it, so they fetch the evidence.
@@ -105,13 +108,24 @@ class Dealer:
             if self._terms.is_halted:
                 self._shards.tell(cues.ForgetLevels())
         self._close()
+        return self._end_pass()
 
-    def take_over(self) -> None:
+    def take_over(self) -> Dealt:
         """For a gate that was rebuilt with no levels, at a change of rules. It decides nothing."""
         if not self._terms.is_halted:
             self._begin_afresh()
             self._tell(cues.Settle(decides=False))
         self._close()
+        return self._end_pass()
+
+    def _end_pass(self) -> Dealt:
+        clock, world, dealt, groups = self.clock, self.world, self._editor.take_dealt(), None
+        if world.groups != self._groups:
+            groups = self._groups = world.groups.copy()
+        place = clock.index, clock.position, clock.now, self.round_index, self.has_waiting
+        news = dealt.edits, dealt.retractions, dealt.closed_catalogs
+        self._arbiter.tell(cues.Bulletin(*place, world.version, groups, *news))
+        return dealt
 
     # The other parts
 

@@ -6,8 +6,8 @@ import zstandard
 from galewatch.capture import Parts, capture
 from galewatch.evidence.observations import OBSERVED_BULK
 from galewatch.gate.api import Opening
-from galewatch.gate.dealer.feed import Feed
 from galewatch.gate.gate import Gate
+from galewatch.gate.view.feed import Feed
 
 
 def opening(gate: Gate, feed: Feed) -> Opening:

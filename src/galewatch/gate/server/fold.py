@@ -128,12 +128,7 @@ class Fold:
             self.history.record(output)
         except Exception as error:
             raise Failed(one.indexes, f"{type(error).__name__}: {error}", has_waiting) from error
-        later = iter(entries)
-        made_at = next(later)
-        for made in output.decisions:
-            while made_at.last < made[0].position:
-                made_at = next(later)
-            self._unreleased.append(made_at.index)
+        self._unreleased += [index for _, _, index in output.decisions]
         self.confirmer.folded(gate.round_index, output.steps)
         # A patch's answer waits for marks. Only one gate is asked for it, and it may not be one that marks.
         self._has_patch |= any(type_of(entry) == b"change" for entry in entries)

@@ -12,13 +12,13 @@ from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api
-from galewatch.gate.dealer.feed import Feeds
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.output import Output
 from galewatch.gate.server.fold import Failed, Fold, Pass, heavy_entries
 from galewatch.gate.server.sealer import Sealer
 from galewatch.gate.server.suspects import Suspects
+from galewatch.gate.view.feed import Feeds
 from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
@@ -50,7 +50,7 @@ class Follower:
         self.fold, self._gate, self._log, self._suspects = fold, fold.gate, log, suspects
         self.bell, self.fed = Bell(), Bell()
         """The first rings when the gate has folded or released something, and the second after a round."""
-        self.feeds = Feeds(fold.gate)
+        self.feeds = Feeds(fold.gate.view)
         self.on_output: Callable[[Output], None] = lambda _: None
         self.sound = True
         """False from the moment at which the gate's state may be wrong."""
@@ -98,7 +98,7 @@ class Follower:
         feeds = self.feeds
         await self.fed.wait(lambda: feeds.delivered_index >= entry.index - 1, FORETELLING_S)
         try:
-            told = feeds.foretell(entry)
+            told = feeds.foretell(entry, self._gate.world)
         except Exception:
             return  # The gate then fails on it in its turn.
         self.fed.ring()

@@ -23,6 +23,8 @@ class ShardEnd:
     ) -> None:
         self._clock, self._roster, self._send = Clock(), Roster(), send
         self.shard = shard = Shard(world, self._clock, self._roster, saved, layout)
+        shard.asked.update(shard.watches)
+        self._polled: dict[Need, tuple[int, str]] = {}
         self._lasting = Watch({}, (), {})
         shard.dismissals = self._lasting.table("dismissals", shard.dismissals)
         self._vetoed: dict[Need, float | None] = {}
@@ -102,4 +104,8 @@ class ShardEnd:
         else:
             batches = shard.step()
         rows = self._lasting.take()
-        self._send(News(batches, rows.removed.get("dismissals", {}) | rows.put.get("dismissals", {})))
+        polls = {need: ((one := shard.poll(need)).round, one.mood) for need in {*shard.asked, *self._polled}}
+        polls = {need: its for need, its in polls.items() if need in shard.asked or its != self._polled[need]}
+        shard.asked.clear()
+        self._polled = {need: its for need, its in (self._polled | polls).items() if its != (0, "waiting")}
+        self._send(News(batches, rows.removed.get("dismissals", {}) | rows.put.get("dismissals", {}), polls))

@@ -1,6 +1,5 @@
 """What the whole gate remembers, beside its partition's and its arbiter's own state."""
 
-from functools import cached_property
 from typing import TypeVar
 
 import msgspec
@@ -54,7 +53,7 @@ class Retracted(msgspec.Struct, frozen=True):
     retraction: Retraction
 
 
-class Memory(msgspec.Struct, dict=True):
+class Memory(msgspec.Struct):
     cluster: str = ""
     digest: str = ""
     """A rolling hash of every change to the lasting state. Gates compare it in their marks."""
@@ -77,11 +76,6 @@ class Memory(msgspec.Struct, dict=True):
     """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
     follows_unlabelled: bool = False
     """The last upgrade was from 0.6.0 or earlier, whose frames tell no series apart by labels or scopes."""
-
-    @cached_property
-    def answers(self) -> dict[int, Answer]:
-        """The latest, by position, for the gateways that are waiting. No checkpoint holds them."""
-        return {}
 
 
 class DealerState(msgspec.Struct):

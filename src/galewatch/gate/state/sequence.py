@@ -35,8 +35,8 @@ class Totals(msgspec.Struct):
 class DecisionSequence:
     def __init__(self, totals: Totals, clock: Clock) -> None:
         self._totals, self._clock = totals, clock
-        self.decided: list[tuple[Decision, bytes, str]] = []
-        """Each new decision with its JSON and the digest after it, until the gate takes them."""
+        self.decided: list[bytes] = []
+        """The JSON of each new decision, until the round's end."""
 
     def open_slot(self, group: str) -> Slot:
         self._totals.slots += 1
@@ -95,5 +95,5 @@ class DecisionSequence:
         line = msgspec.json.encode(decision)
         self._totals.decisions += 1
         self._totals.digest = xxhash.xxh3_64_hexdigest(self._totals.digest.encode() + line)
-        self.decided.append((decision, line, self._totals.digest))
+        self.decided.append(line)
         return decision

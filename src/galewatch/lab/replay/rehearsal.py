@@ -17,13 +17,13 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Rows, pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
-from galewatch.gate.dealer.feed import Feed, Feeds
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.decisions import Decision
 from galewatch.gate.gate import Gate
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Answer
 from galewatch.gate.state.pages import Page
+from galewatch.gate.view.feed import Feed, Feeds
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger.rounds import ends_round
 from galewatch.policy.catalog import Catalog
@@ -54,7 +54,7 @@ class Rehearsal:
         self.pages: list[Page] = []
         self._reasoner = SeededReasoner(reasoner)
         self._gate = Gate(world=World.of(policy, inventory, catalog))
-        self._feeds = Feeds(self._gate)
+        self._feeds = Feeds(self._gate.view)
         self._replicas: dict[str, tuple[Feed, Stances]] = {}
         self._unapplied: list[Entry] = []
         self._index = self._position = self._reports = 0
@@ -105,7 +105,7 @@ class Rehearsal:
         self._record(order)
         position = self._position
         self._apply()
-        return self._gate.memory.answers[position]
+        return self._gate.view.answers[position]
 
     def run_until(self, time: float) -> None:
         while self._step_at <= time:

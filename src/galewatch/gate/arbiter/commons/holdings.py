@@ -6,7 +6,7 @@ nothing here is stored, and a restored gate has the same counts.
 Each count is kept twice, with shadows and without, because a real action never waits for a pretended one.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from functools import lru_cache
 from itertools import product
 from typing import Literal, TypeVar
@@ -16,8 +16,9 @@ import msgspec
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.messages import OutlineChange
+from galewatch.gate.output import BudgetUse
 from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, share_of
-from galewatch.policy.world import split_key, target_key
+from galewatch.policy.world import Needs, split_key, target_key
 
 FLEET = "the fleet"
 
@@ -102,6 +103,18 @@ def keep_queue(service: str) -> str:
     return f"keep {service}"
 
 
+def _taking_out(kinds: Needs) -> set[str]:
+    actions = kinds.policy.actions.items()
+    return {kind for kind, a in actions if a.target == "host" and not (a.undoes or a.stays_in_service)}
+
+
+def kinds_that_count(kinds: Needs) -> set[str]:
+    """Those that take a budget, or a host out of service, for as long as they are in force."""
+    rules = kinds.rules.values()
+    budgets = [rule for rule in rules if isinstance(rule, Budget) and not rule.within_s]
+    return _taking_out(kinds).union(*(counted_kinds(rule, rules) for rule in budgets))
+
+
 class Holdings:
     def __init__(self, outline: Outline, targets: Targets, silent_hosts: dict[str, None]) -> None:
         self._fleet, self._targets, self._silent_hosts = outline.fleet, targets, silent_hosts
@@ -114,9 +127,7 @@ class Holdings:
         for name, rule in self._budgets.items():
             for kind in () if rule.within_s else counted_kinds(rule, rules.values()):
                 self._budgets_of.setdefault(kind, []).append(name)
-        self._takes_out = {
-            kind for kind, a in actions.items() if a.target == "host" and not (a.undoes or a.stays_in_service)
-        }
+        self._takes_out = _taking_out(outline)
         exclusive = {kind for rule in rules.values() if isinstance(rule, Exclusive) for kind in rule.actions}
         self._unfinished = {kind: dict[int, int]() for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""
@@ -125,6 +136,7 @@ class Holdings:
         self._used = dict[Pool, int]()
         """How many targets are in each of the other pools."""
         self._shares: dict[str, Share] = {}
+        self._stirred_racks: set[str] = set()
         hosts = *silent_hosts, *outline.fleet.unready_hosts, *outline.fleet.unlisted["host"]
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
@@ -169,6 +181,7 @@ class Holdings:
                 _add(self._unfinished[pool.name], share.services, change)
             else:
                 _add(self._used, (pool,), change)
+                self._stirred_racks.add(pool.rack)
 
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
@@ -188,13 +201,18 @@ class Holdings:
         queues = []
         for target in change.targets:
             of, name = target.of, target.name
-            if of == "host" and target.slot is None:
-                self._silent_hosts.pop(name, None)
+            if target.slot is None:
+                self._stirred_racks.add("")
+                if of == "host":
+                    self._silent_hosts.pop(name, None)
             key = target_key(of, name)
             if key in self._shares or key in self._targets.states or self._is_absent(of, name):
                 queues += self.update(key)
             if of == "service":
                 queues.append(keep_queue(name))
+        if not (change.racks or change.resized):
+            return queues
+        self._stirred_racks.update(change.racks, [""])
         for name, rule in self._budgets.items():
             of = self._sorts[name]
             if rule.per == "rack":
@@ -325,19 +343,15 @@ class Holdings:
         names, redundant = self._fleet.service_names, self._fleet.redundant
         return next((names[one] for one in services if names[one] not in redundant), None)
 
-    def budgets_in_use(self) -> Iterator[tuple[str, str, int, int]]:
-        """Each rule and scope, with what is taken and its limit."""
-        seen = set()
-        for key in sorted(self._shares):
-            pools = self._shares[key].pools
-            for pool in sorted(pool for pool in pools if pool.sort == "budget" and pool.with_shadows):
-                if pool not in seen:
-                    seen.add(pool)
-                    others, limit = self._use(pool, split_key(key)[1])
-                    yield pool.name, _scope(self._budgets[pool.name], pool.rack), others + 1, limit
+    def take_budget_uses(self) -> dict[str, list[BudgetUse]]:
+        """Of each rack where they may have changed since the last call. The fleet has the empty name."""
+        uses: dict[str, list[BudgetUse]] = {rack: [] for rack in self._stirred_racks}
+        for rack in self._stirred_racks:
+            for name, rule in self._budgets.items():
+                if (pool := Pool("budget", name, True, rack)) in self._used:
+                    uses[rack].append(BudgetUse(name, _scope(rule, rack), *self._use(pool, "")))
+        self._stirred_racks.clear()
+        return uses
 
     def takes_out(self, kind: str) -> bool:
         return kind in self._takes_out
-
-    def is_counted(self, kind: str) -> bool:
-        return bool(self._budgets_of.get(kind)) or kind in self._takes_out

@@ -1,4 +1,4 @@
-"""What each worker hears from the gate: what was decided about its groups' targets, and how far that is.
+"""What each worker hears from the gate: what was decided, and how far that is.
 
 A worker on the gate's own machine reasons for all groups or none, so it gets the gate's events too. Any other
 takes its share of them from a feeder (`replica/server/feeder.py`). Feeds advance together, in rounds:
@@ -15,7 +15,7 @@ Invariants:
 - Packing touches nothing that changes. One round is delivered before the next is cut.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from operator import attrgetter
 
 import numpy as np
@@ -25,24 +25,23 @@ from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.evidence.premises import Standing
 from galewatch.gate.api import Question, Update
-from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
 from galewatch.gate.state.memory import Retracted
+from galewatch.gate.view.view import View
 from galewatch.log.entries import Entry
 from galewatch.policy.catalog import STRAY
-from galewatch.policy.world import Edit, Need, World, split_key
+from galewatch.policy.world import Edit, Need, World
 
 QUEUED_EVENTS_MAX = 2_000_000
 """A worker with more than this many waiting loses its feed, and starts a new session."""
 QUEUED_PIECES_MAX = 5_000
 """The same, for the packed pieces that hold them, and edits."""
-ROUTES_KEPT = 100_000
 
 
 class Feed:
-    def __init__(self, feeds: "Feeds", gate: Gate, worker: str, session: str, remote: bool) -> None:
-        self._feeds, self._gate, self._worker, self.session = feeds, gate, worker, session
-        self.groups, self.remote = gate.memory.roster.workers[worker].groups, remote
+    def __init__(self, feeds: "Feeds", view: View, worker: str, session: str, remote: bool) -> None:
+        self._feeds, self._view, self._worker, self.session = feeds, view, worker, session
+        self.groups, self.remote = view.roster.workers[worker].groups, remote
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
         self._samples: list[PackedSamples] = []
@@ -55,7 +54,7 @@ class Feed:
 
     @property
     def closed(self) -> bool:
-        ended = self._gate.memory.roster.in_session(self._worker, self.session) is None
+        ended = self._view.roster.in_session(self._worker, self.session) is None
         return (
             ended
             or self._events > QUEUED_EVENTS_MAX
@@ -111,42 +110,16 @@ class Feed:
 Round = dict[Feed, Update]
 
 
-class _Audience:
-    """One fixed set of feeds."""
-
-    def __init__(self, feeds: Iterable[Feed], world: World) -> None:
-        self.feeds = [feed for feed in feeds if feed.groups]
-        self.readers = [feed for feed in self.feeds if not feed.remote]
-        self.world = world
-        self._hearers: dict[Need | str, tuple[Feed, ...]] = {}
-
-    def hearers(self, about: Need | str) -> tuple[Feed, ...]:
-        """Of a need or a target. One incident is routed many times, so the answer is kept."""
-        hearers = self._hearers.get(about)
-        if hearers is None:
-            world = self.world
-            needs = (
-                world.needs_on(*split_key(about)) if isinstance(about, str) else filter(world.knows, [about])
-            )
-            groups = [group for need in needs for group in world.deciders(need)]
-            if len(self._hearers) >= ROUTES_KEPT:
-                self._hearers.clear()
-            hearers = tuple(feed for feed in self.feeds if not feed.groups.keys().isdisjoint(groups))
-            self._hearers[about] = hearers
-        return hearers
-
-
 class Feeds:
     """All of one gate's feeds."""
 
-    def __init__(self, gate: Gate) -> None:
-        self._gate = gate
+    def __init__(self, view: View) -> None:
+        self._view = view
         self._feeds: dict[str, Feed] = {}
-        self._audience = _Audience([], gate.world)
-        self._cut_index = gate.clock.index
+        self._cut_index = view.clock.index
         self._runs: list[tuple[list[Feed], Samples]] = []
         self._edits: list[tuple[list[Feed], list[Edit | Retracted]]] = []
-        self._placements = gate.memory.roster.placements
+        self._placements = view.roster.placements
         self._targets: set[str] = set()
         self._needs: set[Need] = set()
         self.unpacked = 0
@@ -157,43 +130,45 @@ class Feeds:
 
     @property
     def have_news(self) -> bool:
-        return self._gate.clock.index > self._cut_index
+        return self._view.clock.index > self._cut_index
 
     @property
     def delivered_index(self) -> int:
-        return min((feed.index for feed in self._audience.feeds), default=self._gate.clock.index)
+        return min((feed.index for feed in self._hearers()), default=self._view.clock.index)
 
     def open(self, worker: str, session: str, remote: bool = False) -> Feed:
-        gate, feed = self._gate, Feed(self, self._gate, worker, session, remote)
-        self._seat({**self._feeds, worker: feed})
-        needs = gate.shard.watches.keys() | gate.arbiter.state.cases.keys()
-        everything = (gate.arbiter.state.targets, needs) if feed.groups else ((), ())
-        feed.add(self._updates([feed], _Audience([feed], gate.world), *everything)[feed])
+        view, feed = self._view, Feed(self, self._view, worker, session, remote)
+        self._feeds[worker] = feed
+        feed.add(self._updates([feed], view.targets, view.questions)[feed])
         return feed
+
+    def _hearers(self) -> list[Feed]:
+        return [feed for feed in self._feeds.values() if feed.groups]
 
     def get(self, worker: str) -> Feed | None:
         return self._feeds.get(worker)
 
     def publish(self, output: Output) -> None:
-        # An edit may give a target other deciders, and a worker other groups.
-        if output.edits or any(feed.closed for feed in self._feeds.values()):
-            self._seat({name: feed for name, feed in self._feeds.items() if not feed.closed})
+        if any(feed.closed for feed in self._feeds.values()):
+            self._feeds = {name: feed for name, feed in self._feeds.items() if not feed.closed}
         edits: list[Edit | Retracted] = [*output.edits, *output.retractions]
         if edits and self._feeds:
             self._edits.append((list(self._feeds.values()), sorted(edits, key=attrgetter("position"))))
-        if self._audience.feeds:
+        if self._hearers():
             self._targets |= output.targets
             self._needs |= output.needs
-        if readers := [feed for feed in self._audience.readers if feed.index < self._gate.clock.index]:
+        if readers := [
+            one for one in self._hearers() if not one.remote and one.index < self._view.clock.index
+        ]:
             self._runs += [(readers, run) for run in output.samples if len(run.series)]
             self.unpacked += sum(len(run.series) for run in output.samples)
 
-    def foretell(self, entry: Entry) -> list[Feed]:
+    def foretell(self, entry: Entry, world: World) -> list[Feed]:
         """The gate must fold this entry next, and by itself. Returns the feeds that now have it."""
-        world, run = self._gate.world, Samples.read([entry])
+        run = Samples.read([entry])
         resolved = run.resolved(world)
         run.annotate(np.flatnonzero(resolved.series == STRAY).tolist(), world.policy.signals)
-        packed, feeds = run.pack([len(run.series)]), self._audience.feeds
+        packed, feeds = run.pack([len(run.series)]), self._hearers()
         for feed in (told := [feed for feed in feeds if feed.index == entry.index - 1]):
             feed.add(Update(entry.index, entry.last, entry.time, [] if feed.remote else packed, {}, [], []))
         return told
@@ -201,13 +176,13 @@ class Feeds:
     def cut(self) -> Callable[[], Round]:
         """The function that completes the updates may be called on any thread."""
         runs = self._runs
-        updates = self._updates(self._feeds.values(), self._audience, self._targets, self._needs)
+        updates = self._updates(self._feeds.values(), self._targets, self._needs)
         for feeds, edits in self._edits:
             for feed in updates.keys() & feeds:
                 updates[feed].edits.extend(edits)
-        if self._placements != (placements := self._gate.memory.roster.placements):
+        if self._placements != (placements := self._view.roster.placements):
             updates = {feed: replace(update, groups=list(feed.groups)) for feed, update in updates.items()}
-        self._cut_index, self._placements, self._edits = self._gate.clock.index, placements, []
+        self._cut_index, self._placements, self._edits = self._view.clock.index, placements, []
         self._runs, self._targets, self._needs, self.unpacked = [], set(), set(), 0
 
         def complete() -> Round:
@@ -223,32 +198,19 @@ class Feeds:
         for feed, update in done.items():
             feed.add(update)
 
-    def _seat(self, feeds: dict[str, Feed]) -> None:
-        self._feeds, self._audience = feeds, _Audience(feeds.values(), self._gate.world)
-
-    def _updates(
-        self, feeds: Iterable[Feed], audience: _Audience, targets: Iterable[str], needs: Iterable[Need]
-    ) -> dict[Feed, Update]:
-        """Without their samples."""
-        gate, clock = self._gate, self._gate.clock
-        unheeded = {
-            kind: its for kind in gate.world.policy.actions if (its := gate.arbiter.targets.unheeded(kind))
-        }
-        updates = {
-            feed: Update(clock.index, clock.position, clock.time, [], {}, [], [], unheeded=unheeded)
+    def _updates(self, feeds: Collection[Feed], targets: Iterable[str], needs: Iterable[Need]) -> Round:
+        """Without their samples. A worker with no groups hears of no target."""
+        view, clock, of = self._view, self._view.clock, self._view.standings
+        if not any(feed.groups for feed in feeds):
+            targets = needs = ()
+        standings = {key: of.standing(key) for key in sorted(targets)}
+        shadows = {key: its for key in standings if (its := of.shadow_standings(key))}
+        questions = [view.questions.get(need) or Question(need) for need in sorted(needs)]
+        unheeded = {kind: some for kind in view.kinds.policy.actions if (some := of.unheeded(kind))}
+        place = clock.index, clock.position, clock.time
+        return {
+            feed: Update(*place, [], standings, questions, [], None, shadows, unheeded)
+            if feed.groups
+            else Update(*place, [], {}, [], unheeded=unheeded)
             for feed in feeds
         }
-        for key in sorted(targets):
-            standing, shadows = gate.arbiter.targets.standing(key), gate.arbiter.targets.shadow_standings(key)
-            of, target = split_key(key)
-            # A target that has left has no group, and any feed may still hold an earlier standing of it.
-            for feed in audience.hearers(key) if target in gate.world.targets[of] else audience.feeds:
-                updates[feed].standings[key] = standing
-                if shadows:
-                    updates[feed].shadow_standings[key] = shadows
-        for need in sorted(needs):
-            case, poll = gate.arbiter.cases[need], gate.shard.poll(need)
-            question = Question(need, case.slot is not None, poll.round, poll.mood, case.parked)
-            for feed in audience.hearers(need):
-                updates[feed].questions.append(question)
-        return updates

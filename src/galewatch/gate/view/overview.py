@@ -1,10 +1,10 @@
 """The gate's state, arranged for a person."""
 
-from galewatch.gate.api import BudgetUse, Departed, InForce, Overview, WorkerView
-from galewatch.gate.arbiter.cases import Blocked
-from galewatch.gate.gate import Gate
+from galewatch.gate.api import Departed, InForce, Overview, WorkerView
+from galewatch.gate.arbiter.commons.holdings import kinds_that_count
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Worker
+from galewatch.gate.view.view import View
 from galewatch.policy.world import split_key
 
 
@@ -15,14 +15,14 @@ def _crew_view(crew: list[Worker], clock: Clock) -> WorkerView:
     return WorkerView(machine.name, machine.zone, groups, is_voting, min(worker.prefix for worker in busy))
 
 
-def overview(gate: Gate) -> Overview:
-    memory, arbiter = gate.memory, gate.arbiter
+def overview(view: View) -> Overview:
+    lasting = kinds_that_count(view.kinds).union(view.kinds.undos)
     return Overview(
-        workers=[_crew_view(memory.roster.crew(one.name), gate.clock) for one in memory.roster.machines],
-        open_slots=len(arbiter.cases.open),
-        blocked=sum(isinstance(case.state, Blocked) for case in arbiter.state.cases.values()),
-        silent_series=arbiter.state.silent_series,
-        unfinished=list(arbiter.targets.live.values()),
+        workers=[_crew_view(view.roster.crew(one.name), view.clock) for one in view.roster.machines],
+        open_slots=view.counts.open_slots,
+        blocked=view.counts.blocked,
+        silent_series=view.counts.silent_series,
+        unfinished=list(view.live.values()),
         in_force=[
             InForce(
                 kind,
@@ -33,16 +33,16 @@ def overview(gate: Gate) -> Overview:
                 force.half_done or bool(force.half_undone),
                 force.actuator,
             )
-            for key, state in arbiter.state.targets.items()
+            for key, state in view.targets.items()
             for kind, force in state.in_force.items()
-            if kind in gate.world.undos or arbiter.commons.holdings.is_counted(kind)
+            if kind in lasting
         ],
-        budgets=[BudgetUse(*use) for use in arbiter.commons.holdings.budgets_in_use()],
+        budgets=sorted(use for uses in view.budgets.values() for use in uses),
         departed=[
             Departed(one.kind, split_key(key)[1], one.action, one.holds_budget)
-            for key, state in arbiter.state.targets.items()
+            for key, state in view.targets.items()
             for one in state.departures
             if one.holds_budget or one.returned
         ],
-        pages=list(memory.pages.listed.values()),
+        pages=list(view.memory.pages.listed.values()),
     )

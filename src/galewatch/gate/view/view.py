@@ -1,0 +1,121 @@
+"""The history's own copy of all that is read from a gate. It does no IO.
+
+It is kept from the arbiter's outcomes alone, so no read reaches into the arbiter, a shard or the world.
+Decisions, actions, pages and controls come from the very rows that the marks vouch for.
+
+Nothing here is stored. A gate that starts takes it from its arbiter's first outcome.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.evidence.retraction import Retraction
+from galewatch.gate.api import Question
+from galewatch.gate.arbiter.targets import Standings, TargetState
+from galewatch.gate.decisions import Decision
+from galewatch.gate.output import BudgetUse, Outcome, Output, Step
+from galewatch.gate.state.answers import ANSWERS_MAX
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.memory import Answer, remember
+from galewatch.gate.state.pages import PageState
+from galewatch.gate.state.roster import Roster
+from galewatch.gate.view.mirror import Mirror, decode_rows
+from galewatch.policy.topology import TARGETS
+from galewatch.policy.world import Need, Needs
+
+_decode_decision = msgspec.json.Decoder(Decision).decode
+
+
+class _Memory(msgspec.Struct):
+    """The fields of the arbiter's `Memory` that are read."""
+
+    policy_text: str
+    controls: Controls
+    pages: PageState
+    retractions: dict[int, Retraction]
+
+
+class _State(msgspec.Struct):
+    """Likewise of `ArbiterState`."""
+
+    targets: dict[str, TargetState]
+
+
+class View:
+    def __init__(self, first: Outcome) -> None:
+        memory, targets = msgspec.msgpack.decode(first.whole, type=tuple[_Memory, dict[str, TargetState]])
+        self.memory: _Memory = memory
+        self.targets: dict[str, TargetState] = targets
+        self._mirror = Mirror({"memory": memory, "arbiter": _State(targets)})
+        self.clock, self.roster = Clock(), Roster()
+        """The clock knows no recent entries, and the roster no loads."""
+        self.live = {act.id: act for state in self.targets.values() if (act := state.unfinished)}
+        """The unfinished actions, by id."""
+        self.questions: dict[Need, Question] = {}
+        """Those that say anything."""
+        self.answers: dict[int, Answer] = {}
+        """The latest, by position, for the gateways that are waiting."""
+        self.budgets: dict[str, list[BudgetUse]] = {}
+        """By rack, or under the empty name for the fleet."""
+        self.groups: list[str] = []
+        self.take(first)
+
+    def take(self, outcome: Outcome) -> Output:
+        bulletin, clock = outcome.bulletin, self.clock
+        clock.index, clock.position, (clock.time, clock.steady) = (
+            bulletin.log_index,
+            bulletin.position,
+            bulletin.now,
+        )
+        self.round_index, self.has_waiting = bulletin.round_index, bulletin.has_waiting
+        self.version = bulletin.version
+        self.digest, self.counts = outcome.digest, outcome.counts
+        if bulletin.groups is not None:
+            self.groups = bulletin.groups
+        if outcome.policy:
+            self.kinds = Needs(outcome.policy, {of: {} for of in TARGETS})
+            self.standings = Standings(self.targets, self.kinds, self.memory.controls)
+            self.budgets.clear()  # The arbiter has counted them all again.
+        for seats in outcome.seats:
+            seats.copy_to(self.roster)
+        for position, answer in outcome.answers.items():
+            remember(self.answers, position, answer, ANSWERS_MAX)
+        for rack, uses in outcome.budgets.items():
+            self.budgets[rack] = uses
+            if not uses:
+                del self.budgets[rack]
+        output = Output(
+            targets=set(outcome.retitled),
+            needs=outcome.slots.keys() | outcome.polls.keys(),
+            steps=outcome.steps,
+            edits=bulletin.edits,
+            retractions=bulletin.retractions,
+            closed_catalogs=bulletin.closed_catalogs,
+            paged=outcome.paged,
+            ordered=outcome.ordered,
+        )
+        for step in outcome.steps:
+            self._follow(step, output)
+        for need in output.needs:
+            self._pose(need, outcome)
+        return output
+
+    def _follow(self, step: Step, output: Output) -> None:
+        rows = decode_rows(step.rows)
+        for state in self._mirror.follow(rows).get("arbiter.targets", {}).values():
+            if (act := state.unfinished) and act != self.live.get(act.id):
+                self.live[act.id] = output.acts[act.id] = act
+        for act in rows.ended:
+            self.live.pop(act.id, None)
+            output.acts[act.id] = act
+        output.decisions += [(_decode_decision(line), line, step.index) for line in rows.decisions]
+
+    def _pose(self, need: Need, outcome: Outcome) -> None:
+        question = self.questions.pop(need, blank := Question(need))
+        if slot := outcome.slots.get(need):
+            question = replace(question, open=slot[0], parked=slot[1])
+        if poll := outcome.polls.get(need):
+            question = replace(question, round=poll[0], mood=poll[1])
+        if question != blank:
+            self.questions[need] = question
