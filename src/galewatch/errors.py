@@ -27,3 +27,6 @@ class Refusal(InvalidInput):
         """`prefix` is the one with which the order would lift what is in force now."""
         super().__init__(message)
         self.code, self.prefix = code, prefix
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.code, str(self), self.prefix)

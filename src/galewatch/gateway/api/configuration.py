@@ -18,7 +18,7 @@ from galewatch.discovery import api as discovery
 from galewatch.errors import InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.memory import Answer
-from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
+from galewatch.gate.trial import SMALL_PATCH_BYTES
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.orders import (
     IDEMPOTENCY_KEY,
@@ -30,6 +30,7 @@ from galewatch.gateway.api.orders import (
     refused,
 )
 from galewatch.gateway.api.replacement import Replacement
+from galewatch.gateway.backend import fleet_jobs
 from galewatch.gateway.backend.backend import SLOW_S, Backend
 from galewatch.gateway.backend.settings import check_kinds
 from galewatch.gateway.http.http import (
@@ -49,14 +50,9 @@ from galewatch.gateway.http.transfers import Room
 from galewatch.log.ledger.basis import Basis, Outdated
 from galewatch.policy.inventory import (
     INVENTORY_BYTES_MAX,
-    REPLACEMENT_TIMES_MAX,
-    Inventory,
-    Patch,
-    parse_inventory,
     parse_patch,
 )
 from galewatch.policy.parse import POLICY_BYTES_MAX, check_new_names
-from galewatch.policy.world import World
 from galewatch.wire.rpc import Link
 
 WORLD = "application/vnd.galewatch.world.v1"
@@ -126,7 +122,7 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
     try:
         check_new_names(configure.policy, settings.policy)
         check_kinds(settings.controls.setting, configure.policy)
-        await asyncio.to_thread(try_out, configure, await _world(backend))
+        await fleet_jobs.run(fleet_jobs.try_edit, await _packed_world(backend), configure)
     except InvalidInput as error:
         return await _refuse(request, backend.configure(replaces, author), key, error)
     return await _apply(request, configure, key)
@@ -136,8 +132,8 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
 async def get_inventory(request: web.Request) -> web.Response:
     authorize(request, "read")
     async with request.app[ONE_INVENTORY]:
-        world = await _world(request.app[BACKEND])
-        return await asyncio.to_thread(lambda: json_response(world.topology.inventory()))
+        listed = await fleet_jobs.run(fleet_jobs.list_inventory, await _packed_world(request.app[BACKEND]))
+        return web.Response(body=listed, content_type="application/json")
 
 
 @routes.put("/v1/inventory")
@@ -147,26 +143,21 @@ async def put_inventory(request: web.Request) -> web.Response:
     _turn(request)  # Saves reading it in vain. The turn is not held while its sender may stall.
     text = await read_body(request, INVENTORY_BYTES_MAX)
     async with _turn(request):
-        inventory, key = await asyncio.to_thread(parse_inventory, text), key_with_content(request, text)
-        del text
-        return await _replace(request, backend.configure(replaces, author), inventory, f"{key} {replaces}")
+        key = key_with_content(request, text)
+        return await _replace(request, backend.configure(replaces, author), text, f"{key} {replaces}")
 
 
-async def _replace(
-    request: web.Request, configure: records.Configure, inventory: Inventory, key: str
-) -> web.Response:
+async def _replace(request: web.Request, configure: records.Configure, text: bytes, key: str) -> web.Response:
     backend = request.app[BACKEND]
-    head, world = await backend.log.barrier(), await _world(backend)
-    difference = await asyncio.to_thread(lambda: Patch.between(world.topology.inventory(), inventory))
-    if difference == Patch():
-        return await _leave_as_it_is(request, configure, key, world.version)
-    try:
-        difference.check_size(REPLACEMENT_TIMES_MAX)
-        packed = await asyncio.to_thread(records.pack_patch, difference)
-        await asyncio.to_thread(try_out, replace(configure, patch=packed), world)
-    except InvalidInput as error:
-        return await _refuse(request, configure, key, error)
-    replacement = Replacement(inventory, difference, head)
+    head = await backend.log.barrier()
+    found = await fleet_jobs.run(fleet_jobs.compare, await _packed_world(backend), configure, text)
+    if found.fault:
+        return await _refuse(request, configure, key, found.fault)
+    if not found.difference:
+        return await _leave_as_it_is(request, configure, key, found.version)
+    replacement = Replacement(
+        found.wanted, await asyncio.to_thread(records.unpack_patch, found.difference), head
+    )
     await replacement.catch_up(backend.log)  # The first stretch of the log is the long one.
     for _ in range(REPLACEMENTS_TRIED):
         basis = await replacement.catch_up(backend.log)
@@ -242,7 +233,8 @@ async def _tried(backend: Backend, text: bytes) -> tuple[bytes, InvalidInput | N
     """The packed patch, and why no gate may be given it, if a scratch one could not take it."""
     packed = await asyncio.to_thread(lambda: records.pack_patch(parse_patch(text)))
     try:
-        await asyncio.to_thread(try_out, records.Configure(0, "", patch=packed), await _world(backend))
+        edit = records.Configure(0, "", patch=packed)
+        await fleet_jobs.run(fleet_jobs.try_edit, await _packed_world(backend), edit)
     except Refusal:
         pass  # The real gate has the last word on conflicts.
     except InvalidInput as error:
@@ -294,10 +286,6 @@ def _applied(configure: records.Configure, answer: Answer) -> web.Response:
 
 async def _packed_world(backend: Backend) -> bytes:
     return await backend.gates.ask_any(api.WORLD, await backend.head_index(), SLOW_S)
-
-
-async def _world(backend: Backend) -> World:
-    return await asyncio.to_thread(World.unpack, await _packed_world(backend))
 
 
 # For `galewatch policy test`, which reads the stored form: JSON Lines would be fifty times the size.

@@ -5,23 +5,25 @@ inventory has it, and the leader takes the result only if no patch has come sinc
 So at the record's position the inventory becomes exactly the given one.
 """
 
-from collections.abc import Sequence
 from typing import TypeVar
+
+import msgspec
 
 from galewatch.errors import Unavailable
 from galewatch.gate import records
+from galewatch.gateway.backend.fleet_jobs import Items
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.orders import type_of
-from galewatch.policy.inventory import Host, Inventory, Patch, Removed, Service, Tenant
+from galewatch.policy.inventory import Host, Patch, Removed, Service, Tenant
 from galewatch.policy.schema import Target
 
 Item = TypeVar("Item", Host, Tenant, Service)
 
 
 class Replacement:
-    def __init__(self, wanted: Inventory, difference: Patch, head: Head) -> None:
+    def __init__(self, wanted: Items, difference: Patch, head: Head) -> None:
         """`difference` is from an inventory that was in force at or after `head`."""
         self._wanted, self._head = wanted, head
         self._named: dict[Target, set[str]] = {"host": set(), "tenant": set(), "service": set()}
@@ -36,9 +38,9 @@ class Replacement:
         self._named["service"].update(update.service for update in patch.updates)
 
     def patch(self) -> Patch:
-        hosts, no_hosts = _chosen(self._wanted.hosts, self._named["host"])
-        tenants, no_tenants = _chosen(self._wanted.tenants, self._named["tenant"])
-        services, no_services = _chosen(self._wanted.services, self._named["service"])
+        hosts, no_hosts = _chosen(Host, self._wanted["host"], self._named["host"])
+        tenants, no_tenants = _chosen(Tenant, self._wanted["tenant"], self._named["tenant"])
+        services, no_services = _chosen(Service, self._wanted["service"], self._named["service"])
         return Patch(hosts, tenants, services, Removed(no_hosts, no_tenants, no_services))
 
     async def catch_up(self, log: LogClient) -> Basis:
@@ -59,7 +61,8 @@ class Replacement:
         return Basis(head.latest.generation, head.index, head.index)
 
 
-def _chosen(items: Sequence[Item], names: set[str]) -> tuple[list[Item], list[str]]:
+def _chosen(sort: type[Item], items: dict[str, bytes], names: set[str]) -> tuple[list[Item], list[str]]:
     """Those with these names, and the names that none has."""
-    chosen = [item for item in items if item.id in names]
+    decode = msgspec.msgpack.Decoder(sort).decode
+    chosen = [decode(item) for name, item in items.items() if name in names]
     return chosen, sorted(names.difference(item.id for item in chosen))
