@@ -71,14 +71,14 @@ def test_writes_wait_for_the_round_and_leave_in_order_with_its_tick_in_one_messa
     assert leader.take_work().rest_s == math.inf
 
 
-def test_a_steady_load_makes_forty_rounds_a_second():
+def test_a_steady_load_makes_twenty_five_rounds_a_second():
     stage = Stage.running(rounds_saved_max=8, segment_entries=10_000, beat_s=0.001)
     leader = stage.members[stage.leader]
     start = leader.store.commit_index
     for _ in range(1000):
         stage.submit(*EVENTS)
         stage.run(0.002)
-    assert 80 <= kinds_after(leader, start).count(Kind.TICK) <= 80 + 9
+    assert 50 <= kinds_after(leader, start).count(Kind.TICK) <= 50 + 9
 
 
 def test_a_quiet_cluster_makes_a_short_chain_of_writes_wait_for_nothing():
@@ -200,7 +200,7 @@ def test_a_busy_leader_sends_a_round_to_a_majority_first_and_to_the_rest_once_it
 
 def test_a_record_in_a_lull_is_synced_by_all_at_once():
     stage, _, _ = flowing()
-    stage.run(0.06)
+    stage.run(stage.settings.lull_s + 0.01)
     index = stage.answers[stage.submit(REPORT)].index + 1
     stores = [member.store for member in stage.members.values()]
     assert {(store.commit_index, store.durable_index) for store in stores} == {(index, index)}

@@ -13,7 +13,7 @@ class Settings:
     """How often the driver calls `Member.tick`."""
     calm_beat_s: float = 0.1
     """The same, for a follower that has just heard its leader, and so has no election to be punctual for."""
-    round_s: float = 0.025
+    round_s: float = 0.04
     """Writes are let in, and a round ends, this often under a steady load. See `door.py`."""
     hurried_gap_s: float = 0.004
     """Writes that cannot wait for a round are let in at most this often, on average."""
@@ -21,7 +21,7 @@ class Settings:
     """Eager writes start rounds while they are this far apart, on average."""
     rounds_saved_max: int = 8
     """Rounds that went unused can be taken later without a wait, up to this many."""
-    lull_s: float = 0.05
+    lull_s: float = 0.08
     """The leader is busy until it has let nothing in for this long. It then spares the slower followers."""
     hedge_s: float = 0.015
     """If nothing commits for this long, those followers are needed after all."""

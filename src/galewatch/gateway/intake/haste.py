@@ -1,6 +1,6 @@
 """Tells which senders wait for each answer before they send again.
 
-Writes wait for the log's next round, which would hold such a sender to 40 requests a second. So its requests
+Writes wait for the log's next round, which would hold such a sender to 25 requests a second. So its requests
 are hurried. That costs a sync each, so a sender that only happens to be prompt must not pass for one.
 """
 
