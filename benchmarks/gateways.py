@@ -74,7 +74,7 @@ class Sender:
         method, path, headers = ("POST", *FORMATS[name][1:]) if name else ("PATCH", "/v1/inventory", {})
         body, query = bodies[turn % len(bodies)] if name else a_patch(self._rng), {}
         if path in ("/v1/events", "/v1/inventory"):
-            self._seqs[producer := f"{self._url} {load} {turn % 16}"] += 1
+            self._seqs[producer := f"{self._url.rpartition(':')[2]}-{load}-{turn % 16}"] += 1
             query = {"producer": producer, "seq": self._seqs[producer]}
         async with self._session.request(
             method, self._url + path, data=body, headers=headers, params=query

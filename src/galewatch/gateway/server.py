@@ -5,10 +5,12 @@ import contextlib
 import dataclasses
 import functools
 import ssl
+import time
 from typing import NoReturn
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from galewatch.cluster import sizing
 from galewatch.cluster.config import Port, Site
@@ -32,6 +34,7 @@ from galewatch.gateway.api import (
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
+from galewatch.gateway.http.express import ExpressConnection, Route
 from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.http.transfers import Room, Transfers
@@ -52,6 +55,7 @@ ROUTES = [
     telemetry.routes,
     why.routes,
 ]
+EXPRESS = "POST /v1/events", "PATCH /v1/inventory", "POST /api/v1/write", "POST /v1/metrics", "POST /v1/logs"
 
 
 async def serve(site: Site) -> None:
@@ -86,7 +90,8 @@ async def serve(site: Site) -> None:
     )
     await runner.setup()
     assert runner.server
-    bounded = connections.Connections(connections.connections_allowed(), garbage.note)
+    express = functools.partial(ExpressConnection, app, _express_routes(app))
+    bounded = connections.Connections(connections.connections_allowed(), garbage.note, kind=express)
     meters, siblings = app[metrics.METERS], backend.siblings
     async with app[neighbours.SESSION], asyncio.TaskGroup() as tasks:
         for job in garbage.keep_collecting(), backend.watch_unmatched(), backend.keep_current(), intake.run():
@@ -100,6 +105,25 @@ async def serve(site: Site) -> None:
             tasks.create_task(backend.found())
             tasks.create_task(machines.keep_roster(backend))
         await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
+
+
+def _express_routes(app: web.Application) -> dict[str, Route]:
+    """Each with the middlewares' work that the express path does not do itself."""
+
+    async def handle(name: str, handler: Handler, request: web.Request) -> web.StreamResponse:
+        start = time.monotonic()
+        response = await as_json_errors(request, functools.partial(with_current_tokens, handler=handler))
+        await name_generation(request, response)
+        app[metrics.METERS].note_request(name, response.status, time.monotonic() - start)
+        return response
+
+    handlers = {
+        f"{one.method} {one.resource.canonical}": one.handler for one in app.router.routes() if one.resource
+    }
+    return {
+        name: Route(functools.partial(handle, name, handlers[name]), "seq" in openapi.OPERATIONS[name].query)
+        for name in EXPRESS
+    }
 
 
 async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:

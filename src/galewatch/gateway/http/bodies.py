@@ -19,6 +19,8 @@ from galewatch.gateway.http.transfers import STEP_BYTES, Room, Transfers
 UPLOADS = web.AppKey("uploads", Transfers)
 DOWNLOADS = web.AppKey("downloads", Transfers)
 GARBAGE = web.AppKey("garbage", Garbage)
+WHOLE = web.RequestKey("whole", bytes)
+"""The body, if it had all arrived before its route was called."""
 
 UPLOAD_ROOM_BYTES = 64 << 20
 DOWNLOAD_ROOM_BYTES = 128 << 20
@@ -84,7 +86,7 @@ async def read_body(request: web.Request, limit: int) -> bytes:
     if (request.content_length or 0) > limit:
         raise _too_large(limit)
     try:
-        body = await _receive(request, limit)
+        body = request[WHOLE] if WHOLE in request else await _receive(request, limit)
     except TimeoutError:
         raise web.HTTPRequestTimeout(text=f"the body did not arrive within {UPLOAD_PATIENCE_S:g} s") from None
     except (HttpProcessingError, web.RequestPayloadError, ConnectionError) as error:

@@ -1,0 +1,196 @@
+"""Serves the plainest requests of the busiest routes without the HTTP server, which costs more than they do.
+
+It refuses nothing. It takes a request only if the head is in one strict form and a small body follows at
+once. Anything else goes to the server byte for byte, so there is still one judge of what is valid HTTP. The
+routes' own handlers run either way.
+
+Invariant: this and the server never disagree about where a request begins. After a head that is not plain, or
+a request that does not wait for the server's last answer, the connection is the server's for good.
+"""
+
+import asyncio
+import functools
+import math
+import re
+import time
+from collections.abc import Mapping
+from email.utils import formatdate
+from typing import NamedTuple, cast
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from multidict import CIMultiDict
+
+from galewatch.gateway.http.bodies import WHOLE
+from galewatch.gateway.http.connections import Connection, Connections
+
+HEAD_BYTES_MAX, BODY_BYTES_MAX = 4096, 512 << 10
+UNSENT_BYTES_MAX = 16 << 10
+BODY_PATIENCE_S = 0.02
+"""A slower body is left to the server, which shares out room and may send its producer elsewhere."""
+
+_HEAD = re.compile(
+    r"((?:GET|POST|PUT|PATCH) /[\w/.-]*)(?:\?producer=([\w.~-]+)&seq=(\d+)|(\?[!-~]*))? HTTP/1\.1\r\n"
+    r"((?:[A-Za-z0-9-]+: [!-~][ -~]*+(?<! )\r\n){1,32})",
+    re.ASCII,
+)
+_HEADER = re.compile(r"([^:]+): (.+)\r\n")
+_FRAMING = re.compile(
+    r"\n(?:transfer-encoding|upgrade|expect|(?:proxy-)?connection(?!: keep-alive\r)):", re.I
+)
+
+
+class Route(NamedTuple):
+    handler: Handler
+    """It raises nothing, and its answer is small."""
+    is_numbered: bool
+    """Whether it takes `producer` and `seq`."""
+
+
+class _Request(dict[object, object]):
+    """As much of the server's request as these routes use."""
+
+    app: web.Application
+    method: str
+    path: str
+    query: dict[str, str]
+    headers: CIMultiDict[str]
+    content_length: int
+    remote: str | None
+
+
+class _Arriving(NamedTuple):
+    request: _Request
+    handler: Handler
+    body_starts: int
+    ends: int
+
+
+class ExpressConnection(Connection):
+    def __init__(
+        self, app: web.Application, routes: Mapping[str, Route], held: Connections, http: asyncio.Protocol
+    ) -> None:
+        super().__init__(held, http)
+        self._app, self._routes, self._remote = app, routes, None
+        self._arriving: _Arriving | None = None
+        self._answering: asyncio.Task[None] | None = None
+        self._body_timer: asyncio.TimerHandle | None = None
+        self._kept = bytearray()
+        """Of the request that is arriving, or those behind the one being answered. Charged as unread."""
+        self._servers_bytes: float = 0
+        """What has yet to come of the request that the server has."""
+        self._server_is_busy = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._remote = (transport.get_extra_info("peername") or [None])[0]
+
+    def data_received(self, data: bytes) -> None:
+        if self._servers_bytes or self._server_is_busy:
+            self._pass_on(data)
+            return
+        if not (self._arriving or self._answering):
+            self._arriving = self._read_head(data)
+            if self._arriving is None:
+                self._server_is_busy = True
+                self._pass_on(data)
+                return
+        if self._arriving and len(self._kept) + len(data) == self._arriving.ends:
+            self._begin(self._arriving, self._take_kept() + data)
+            return
+        self._kept += data
+        self._connections.charge(self, len(data))
+        if self._arriving is None:
+            cast(asyncio.Transport, self._transport).pause_reading()
+        elif len(self._kept) > self._arriving.ends:
+            self._give_up(self._arriving)
+        elif self._body_timer is None:
+            loop = asyncio.get_running_loop()
+            self._body_timer = loop.call_later(BODY_PATIENCE_S, self._give_up, self._arriving)
+
+    def end(self, request: web.Request) -> None:
+        super().end(request)
+        self._server_is_busy = False
+
+    def _read_head(self, data: bytes) -> _Arriving | None:
+        """None if the request is for the server, and then `_servers_bytes` is its size."""
+        self._servers_bytes, body_starts = math.inf, data.find(b"\r\n\r\n", 0, HEAD_BYTES_MAX) + 4
+        head = data[: body_starts - 2].decode("latin-1")
+        if not (match := _HEAD.fullmatch(head)) or _FRAMING.search(head):
+            return None
+        name, producer, seq, other_query, lines = match.groups()
+        headers = CIMultiDict[str](_HEADER.findall(lines))
+        length, names = headers.get("Content-Length", "0"), set(map(str.lower, headers))
+        if len(names) < len(headers) or "host" not in names or not length.isdecimal() or len(length) > 10:
+            return None
+        self._servers_bytes = ends = body_starts + int(length)
+        route = self._routes.get(name)
+        if not route or other_query or (producer and not route.is_numbered) or ends > BODY_BYTES_MAX:
+            return None
+        if cast(asyncio.Transport, self._transport).get_write_buffer_size() > UNSENT_BYTES_MAX:
+            return None  # Its sender is not reading the answers, and the server holds such a one back.
+        request, self._servers_bytes = _Request(), 0
+        request.method, request.path = name.split()
+        request.query = {"producer": producer, "seq": seq} if producer else {}
+        request.app, request.remote = self._app, self._remote
+        request.headers, request.content_length = headers, ends - body_starts
+        return _Arriving(request, route.handler, body_starts, ends)
+
+    def _pass_on(self, data: bytes) -> None:
+        self._servers_bytes = (
+            self._servers_bytes - len(data) if len(data) <= self._servers_bytes else math.inf
+        )
+        super().data_received(data)
+
+    def _give_up(self, arriving: _Arriving) -> None:
+        self._arriving, self._servers_bytes, self._server_is_busy = None, arriving.ends, True
+        if (kept := self._take_kept()) and not self._is_lost:
+            self._pass_on(kept)
+
+    def _take_kept(self) -> bytes:
+        if self._body_timer is not None:
+            self._body_timer.cancel()
+            self._body_timer = None
+        if kept := bytes(self._kept):
+            self._kept.clear()
+            self._connections.charge(self, -len(kept))
+        return kept
+
+    def _begin(self, arriving: _Arriving, data: bytes) -> None:
+        self._arriving, arriving.request[WHOLE] = None, data[arriving.body_starts :]
+        self._connections.on_bytes(len(data))
+        self._connections.mark(self, busy=True, storing=True)
+        self.buffered(len(data))
+        self._end_deadline()
+        # This ends the server's timer, which would close a connection that seems to it to be idle.
+        cast(web.RequestHandler, self._http).keep_alive(True)
+        self._answering = asyncio.create_task(self._answer(arriving))
+
+    async def _answer(self, arriving: _Arriving) -> None:
+        try:
+            response = await arriving.handler(cast(web.Request, arriving.request))
+            encoded = _encode(cast(web.Response, response))
+        except BaseException:
+            self.cut_off()
+            raise
+        finally:
+            self._answering = None
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.write(encoded)
+            self._connections.mark(self, busy=False)
+            if self._kept:
+                self._transport.resume_reading()
+                self.data_received(self._take_kept())
+
+
+def _encode(response: web.Response) -> bytes:
+    body = cast(bytes, response.body or b"")
+    lines = [f"HTTP/1.1 {response.status} {response.reason}", *map(": ".join, response.headers.items())]
+    if response.status != 204:
+        lines.append(f"Content-Length: {len(body)}")
+    return "\r\n".join([*lines, _date(int(time.time())), "\r\n"]).encode() + body
+
+
+@functools.lru_cache(1)
+def _date(second: int) -> str:
+    return f"Date: {formatdate(second, usegmt=True)}"
