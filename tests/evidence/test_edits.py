@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from galewatch.evidence.facts import absent, early
+from galewatch.evidence.facts import early
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
+from tests.evidence.rationing import limit, neighbours
 from tests.evidence.stage import Stage, edited, fleet
 
 
@@ -188,7 +189,7 @@ def test_a_fact_or_a_deploy_counts_if_its_subject_joins_within_15_minutes(wait_s
 
 
 def test_subjects_that_never_join_take_bounded_room(monkeypatch):
-    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    limit(monkeypatch, "awaited", 5)
     stage = Stage()
     for number in range(20):
         stage.send("burn_in", *range(9), host=f"nowhere-{number}")
@@ -199,11 +200,11 @@ def test_subjects_that_never_join_take_bounded_room(monkeypatch):
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_notices_of_unknown_services_push_out_no_fact_of_a_host_that_is_about_to_join(monkeypatch, restarts):
-    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    limit(monkeypatch, "awaited", 5)
     stage = Stage()
     stage.send("burn_in", 1, host="h4")
-    for number in range(20):
-        stage.deploy("v2", f"elsewhere-{number}")
+    for service in neighbours("cart", 20):
+        stage.deploy("v2", service)
         if restarts:
             stage.restart()
     stage.edit(inventory=fleet(hosts=5))
@@ -253,7 +254,7 @@ def test_a_slot_that_has_been_reused_gets_none_of_its_old_subjects_events(monkey
 
 def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 30))
-    monkeypatch.setattr(absent, "SUBJECTS_MAX", 30)
+    limit(monkeypatch, "absent", 30)
     stage, sizes = Stage(), []
     for turn in range(20):
         for host in replace_every_instance(stage, turn):

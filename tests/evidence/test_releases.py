@@ -5,10 +5,10 @@ import math
 
 import pytest
 
-from galewatch.evidence.deploys import deploys
 from galewatch.evidence.deploys.releases import Notice, Release, Rollback, Verdict, current_release
 from galewatch.evidence.deploys.timeline import STINTS_MAX as NOTICES_MAX
 from galewatch.evidence.event import Event
+from tests.evidence.rationing import limit, neighbours
 from tests.evidence.stage import Stage, fleet
 
 FAILING = ("service_errors",)
@@ -197,13 +197,13 @@ def test_a_version_that_was_rolled_back_is_no_good_though_another_was_deployed_m
 
 
 def test_a_step_judges_only_so_many_services_and_first_those_that_fail(monkeypatch):
-    monkeypatch.setattr(deploys, "REVIEWS_MAX", 2)
-    services = "a", "b", "c", "d", "cart"
+    limit(monkeypatch, "reviews", 2)
+    a, b, c, *_ = services = *neighbours("cart", 4), "cart"
     stage = Stage(inventory=fleet(services=services))
     stage.expire(1)
     for service in services:
         stage.deploy("v2", service)
     stage.errors(0.5, 0.5, 0.5)
-    for judged in ["a", "cart"], ["a", "b", "c", "cart"], list(services):
+    for judged in [a, "cart"], [a, b, c, "cart"], list(services):
         stage.expire()
         assert [one for one in services if stage.seen.notices(one)[-1].before] == judged

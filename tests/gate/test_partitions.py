@@ -8,7 +8,7 @@ import pytest
 from galewatch.gate import records
 from galewatch.gate.checkpoint import decode
 from galewatch.gate.gate import Gate
-from galewatch.gate.shard.shard import Layout, ShardState
+from galewatch.gate.shard.state import ShardState
 from galewatch.lab.replay.split import fold_split
 from galewatch.policy.world import Need
 from tests.gate.orders.test_random_orders import Walk
@@ -31,7 +31,7 @@ def test_a_checkpoint_can_be_restored_with_another_number_of_partitions(rig):
     rig.fail("h1", "h2", "h3")
     for host in "h1", "h2", "h3":
         rig.vote("drain_host", host, "y")
-    rig.gate = Gate(rig.gate.checkpoint(), layout=Layout(64))
+    rig.gate = Gate(rig.gate.checkpoint())
     assert rig.vote("drain_host", "h2", ".y") == ["act"]
 
 

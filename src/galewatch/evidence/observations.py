@@ -7,7 +7,6 @@ Invariants:
 """
 
 import contextlib
-import copy
 import heapq
 import math
 import weakref
@@ -19,6 +18,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.evidence import fleet
 from galewatch.evidence.conditions import edits, forerunners, silence
 from galewatch.evidence.conditions.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.conditions.tables import Tables
@@ -30,22 +30,22 @@ from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.ledger import BLANK
 from galewatch.evidence.deploys.releases import UNKNOWN, Notice
 from galewatch.evidence.deploys.rollouts import Rollouts
-from galewatch.evidence.deploys.unlisted import Rations, Unlisted
 from galewatch.evidence.facts import facts, renames
 from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.doubles import Doubles
-from galewatch.evidence.facts.early import EARLY_S_MAX, Early, WaitingRoom, spellings
+from galewatch.evidence.facts.early import EARLY_S_MAX, Early, WaitingRoom, partition_of_key, spellings
 from galewatch.evidence.facts.facts import Facts
+from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import Resolver, Samples
 from galewatch.evidence.frames.variants import EARLY, UNLABELLED, Origin, family_of, origin_of
+from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.capture import Capture
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
-from galewatch.log.entries import Entry
 from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Key, needed_names
-from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
@@ -73,23 +73,32 @@ def _count_unsure(its: Facts) -> int:
 
 class Observations:
     def __init__(
-        self, world: World, watcher: Watcher, gives_hints: bool = False, numbers: FleetNumbers = SAME
+        self,
+        world: World,
+        watcher: Watcher,
+        gives_hints: bool = False,
+        numbers: FleetNumbers = SAME,
+        stands_alone: bool = True,
     ) -> None:
-        """`numbers` is for a world that is only a slice of the fleet."""
+        """`numbers` is for a world that is only a slice of the fleet. A fold that `stands_alone` goes by its
+        own surveys, and any other is given the whole fleet's."""
+        self.rations, self.stands_alone = Rations(), stands_alone
+        self._partitions = np.zeros(0, np.int8)
+        """By the slot of a service. -1 until a survey has worked it out."""
         self._watcher, self.numbers = watcher, numbers
         self.facts: dict[int, Facts] = {}
         self._reviews: list[tuple[float, int]] = []
         """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
-        self._waiting, self._absent = WaitingRoom(), Absentees()
+        self._waiting, self._absent = WaitingRoom(self.rations), Absentees(self.rations)
         self.time = 0.0
         """The log time of the last `expire`, at which series are read unless another is given."""
-        self.verdict_turns = backlog.new_turns()
         self._changed = np.zeros(0, np.int64)
         self._take(Tables(world, gives_hints))
+        self._go_by(FleetView())
 
     def _take(self, tables: Tables) -> None:
         world, actions = tables.world, tables.world.policy.actions.values()
-        self.world, self.tables, self.histories = world, tables, Histories(world)
+        self.world, self.tables, self.histories = world, tables, Histories(world, self.rations)
         itself = weakref.proxy(self)  # A cycle would keep replaced tables until a full collection.
         self.deploys, self.censuses = Deploys(itself), Censuses(itself)
         self._wanted_clear = {
@@ -121,6 +130,8 @@ class Observations:
     def _follow_growth(self) -> None:
         if more := self.world.catalog.size - len(self._changed):
             self._changed = np.pad(self._changed, (0, more))
+        if more := self.world.catalog.subjects("service") - len(self._partitions):
+            self._partitions = np.pad(self._partitions, (0, more), constant_values=-1)
 
     # Conditions
 
@@ -156,7 +167,7 @@ class Observations:
     def recovery_is_unproven(self, series: int, time: float) -> bool:
         """Whether it has a resolved alert that cannot support an undo yet. Alertmanager also says "resolved"
         when the subject has died, so it must stay resolved, and the subject must have sent samples since."""
-        return silence.recovery_is_unproven(self.tables, series, self._any_reading(series, time), time)
+        return self._signs.recovery_is_unproven(self.tables, series, self._any_reading(series, time), time)
 
     def firing(self, series: Iterable[int]) -> list[int]:
         """Those with a variant that was firing when it was last heard. All must be of one signal."""
@@ -185,7 +196,9 @@ class Observations:
 
     def expire(self, time: float, position: int) -> None:
         """Moves `time` on, and tells the watcher of the series which that changes."""
-        self.time = max(time, self.time)
+        if self.stands_alone and fleet.is_due(self.world.policy, self.time, max(time, self.time)):
+            self.share(self.survey(), time)
+        self.time = max(float(time), self.time)
         changed: set[int] = set()
         while self._reviews and self._reviews[0][0] <= self.time:
             if self._review(series := heapq.heappop(self._reviews)[1]):
@@ -202,7 +215,7 @@ class Observations:
         """Returns whether one of the series' resolved alerts is believed from now on."""
         if not (old := self.facts.get(series)):
             return False
-        is_in_touch = partial(silence.is_in_touch, self.tables, series, time=self.time)
+        is_in_touch = partial(self._signs.is_in_touch, self.tables, series, time=self.time)
         again_at = self.time + max(self.world.policy.resolved_for_s / LOOKS_PER_WAIT, 1.0)
         self._keep_facts(series, new := facts.reviewed(old, self.time, is_in_touch, again_at))
         return _count_unsure(new) != _count_unsure(old)
@@ -213,7 +226,7 @@ class Observations:
         return min(table.next_change(slot, time) for table in self.tables.of_series(series).values())
 
     def silent_hosts(self, time: float) -> set[str]:
-        return silence.silent_hosts(self.tables, time)
+        return set(self.world.named("host", np.flatnonzero(silence.hosts_heard(self.tables, time)[1])))
 
     def silence(self, time: float) -> dict[str, tuple[int, int]]:
         return silence.silent_series(self.tables, time)
@@ -225,6 +238,54 @@ class Observations:
     def crowded(self, time: float) -> list[int]:
         """The series whose bad samples can make no run: a label differs on each, or there is no room."""
         return silence.crowded(self.tables, time)
+
+    # The whole fleet
+
+    def survey(self) -> FleetView:
+        """Of its own slice. It changes nothing."""
+        topology, by_signal = self.world.topology, self.tables.by_signal.items()
+        services = topology.live("service")
+        for slot in services[self._partitions.take(services) < 0].tolist():
+            self._partitions[slot] = partition_of("service", self.world.catalog.services[slot])
+        partitions, widths = (
+            self._partitions.take(services),
+            topology.instances["service"].counts.take(services),
+        )
+        counts = self.rations.wanted() | {
+            "services": dict(enumerate(np.bincount(partitions).tolist())),
+            "instances": dict(enumerate(np.bincount(partitions, widths).astype(np.int64).tolist())),
+            "newcomers": self.histories.unlisted.counts(),
+            "awaited": self._waiting.counts(),
+            "absent": self._absent.counts(),
+        }
+        return FleetView(
+            {
+                name: {one: count for one, count in sorted(its.items()) if count and one != COMMON}
+                for name, its in counts.items()
+            },
+            {signal: sum(one.native.further for one in its.values()) for signal, its in by_signal},
+            {
+                signal: sorted({family for one in its.values() for family in one.doubled_families()})
+                for signal, its in by_signal
+            },
+            {} if self.stands_alone else silence.signs_of_life(self.tables),
+        )
+
+    def share(self, view: FleetView, time: float) -> None:
+        """Takes the surveys of all shards, merged."""
+        self.rations.settle(time)
+        self._waiting.expire(time)
+        self.histories.unlisted.expire(time)
+        self._go_by(view)
+
+    def _go_by(self, view: FleetView) -> None:
+        surveyed = {} if self.stands_alone else view.signs_of_life or {"host": b"", "tenant": b""}
+        self._view, self._signs = view, silence.SignsOfLife(surveyed)
+        self.rations.resize(view.counts)
+        for signal, its in self.tables.by_signal.items():
+            is_full = view.further_rows.get(signal, 0) >= len(its) * self.rations.most(COMMON, "variants")
+            for table in its.values():
+                table.follow_fleet(view.doubled.get(signal, []), is_full)
 
     # Facts and deploys
 
@@ -306,7 +367,7 @@ class Observations:
         """The watcher may take a census at each note, and a kept one must then say the same as a new one."""
         for series in changed:
             self.censuses.moved(series)
-        for series in sorted(changed):
+        for series in sorted(changed, key=self.numbers.fleet_number):
             self.note(series, position)
 
     # The fold
@@ -345,51 +406,54 @@ class Observations:
 
         return fold_before
 
-    def salvage(self, entry: Entry) -> bool:
+    def salvage(self, resolver: Resolver | None, position: int, time: float) -> bool:
         """Takes the facts and deploy notices of an entry that is set aside, since they may never be stated
-        again. Returns whether the evidence may have changed.
+        again. Returns whether the evidence may have changed. `resolver` is None if it could not be read.
 
         What the gates failed on may fail again here, and must not keep them from passing the entry.
         """
-        try:
-            resolver = Resolver(Samples.read([entry]))
-            resolver.resolve_before(_BEYOND_ALL, self.world)
-            samples = resolver.samples
-            rows = samples.statements_among(self.world)
-        except Exception:
+        rows = None
+        with contextlib.suppress(Exception):
+            if resolver:
+                resolver.resolve_before(_BEYOND_ALL, self.world)
+                rows = (samples := resolver.samples).statements_among(self.world)
+        if rows is None:
             with contextlib.suppress(Exception):
-                self._lose_notice(None, Hole(entry.time, entry.first))
+                self._lose_notice(None, COMMON, Hole(time, position))
             return True
         for at in rows:
             try:
-                self._hear(samples, at, entry.time)
+                self._hear(samples, at, time)
             except Exception:
                 with contextlib.suppress(Exception):
-                    self._doubt(samples, at, entry.time)
+                    self._doubt(samples, at, time)
         return bool(rows)
 
-    def _lose_notice(self, series: int | None, hole: Hole) -> None:
+    def _lose_notice(self, series: int | None, partition: int, hole: Hole) -> None:
         """Of one series of deploys, or with None of any."""
         if not (signal := self.world.deploy_signal):
             return
         if series is None or not self.world.present[series]:
-            self._waiting.lose_notice(signal, hole.position, hole.ts)
+            self._waiting.lose_notice(partition, signal, hole.position, hole.ts)
         numbers = self.world.series[signal] if series is None else np.array([series])
         self.deploys.append_hole(numbers[self.world.present[numbers]].tolist(), hole)
 
     def _doubt(self, samples: Samples, at: int, time: float) -> None:
         series, value, position = samples.series.item(at), samples.value.item(at), samples.positions.item(at)
-        signal = samples.strays[position][0] if series == STRAY else self.world.signal_of(series)
-        if signal == self.world.deploy_signal:
-            self._lose_notice(series, Hole(time, position, samples.ts.item(at)))
+        key = samples.strays[position] if series == STRAY else self._key_of(series)
+        if key and key[0] == self.world.deploy_signal:
+            self._lose_notice(series, partition_of_key(key), Hole(time, position, samples.ts.item(at)))
         elif self.world.present[series] and value in self._holding.get(self.world.signal_of(series), ()):
             self.set_facts(series, facts.unkept(self.facts.get(series, ()), position), position)
 
     def _awaits_its_turn(self, series: int) -> bool:
         """Whether the verdict that its samples bear on is put off, and so will take them in anyway."""
-        if self.verdict_turns.paid_at <= self.time:
+        if not (
+            self.histories.by_series
+            and backlog.is_put_off(deploys := self.world.deploy_series_of(series), self)
+        ):
             return False
-        return backlog.is_put_off(self.world.deploy_series_of(series), self)
+        return not self.rations.is_untouched(self.histories.partition_of(deploys), "verdicts", self.time)
 
     def _hear_latecomer(self, samples: Samples, at: int, time: float) -> None:
         position, series = samples.positions.item(at), samples.series.item(at)
@@ -481,6 +545,7 @@ class Observations:
         self._take(edits.carry_tables(self.tables, world, position))
         self.tables.set_time(self.time)
         self.histories.carry(histories)
+        self._go_by(self.survey() if self.stands_alone else self._saved_view())
         for series, its in doubts.items():
             self._keep_facts(series, its)
             self._changed[series] = position
@@ -491,6 +556,9 @@ class Observations:
         if touched.grew:
             self._follow_growth()
             tables.route()
+        if services := touched.joined["service"]:
+            self._partitions[services] = -1
+        self._signs.follow(touched)
         if freed := touched.numbering.freed:  # The next subject in a slot inherits nothing.
             by_sort = {of: [slot for its, slot in freed if its == of] for of in touched.left}
             for signal, slots in self._by_signal(by_sort):
@@ -516,17 +584,11 @@ class Observations:
         if not (self._waiting or self._absent):
             return
         for signal, slots in self._by_signal(touched.joined):
-            numbers = world.series[signal][slots]
-            if signal in self._rules:
-                self._admit(numbers, self._waiting.doubts(signal, time), position, time)
-            elif signal not in tables.by_signal:
-                if hole := self._waiting.lost_notice(signal, time):
-                    for series in numbers.tolist():
-                        self.deploys.hole(series, hole, position)
-                self._admit(numbers, (), position, time)
+            if signal not in tables.by_signal:
+                self._admit(world.series[signal][slots], True, position, time)
         hosts = sorted(renames.realiased_hosts(touched, world))
         for signal in (name for name, rules in self._rules.items() if hosts and rules.of_host):
-            self._admit(world.series[signal][hosts], (), position, time)
+            self._admit(world.series[signal][hosts], False, position, time)
 
     def _named(self, numbers: Integers) -> Iterator[tuple[int, Key, str | None]]:
         """Each series with its key, and the id of its instance."""
@@ -537,16 +599,23 @@ class Observations:
     def _keep_for_return(self, signal: str, leavers: list[int], time: float) -> None:
         holding = self._holding[signal]
         held = [one for one in leavers if facts.holders(self.facts.get(one, ()), holding)]
+        partitions = set[int]()
         for series, key, instance in self._named(np.array(held, np.int64)) if held else ():
             its = facts.out_of_touch(self.facts[series])
             self._absent.put(Absent(key, instance, its, time, time + ABSENT_S_MAX))
-        for gone in self._absent.trim(signal, time):
-            if time <= gone.since + EARLY_S_MAX:  # Its source may well have lacked it only for a moment.
-                self._waiting.doubt_all(signal, facts.holders(gone.facts, holding), time)
+            partitions.add(partition_of_key(key))
+        for partition in partitions:
+            for gone in self._absent.trim(partition, signal, time):
+                if time <= gone.since + EARLY_S_MAX:  # Its source may well have lacked it only for a moment.
+                    self._waiting.doubt_all(partition, signal, facts.holders(gone.facts, holding), time)
 
-    def _admit(self, numbers: Integers, doubts: Facts, position: int, time: float) -> None:
-        """Gives these series what was kept for their subjects. `doubts` are for those that have no facts."""
+    def _admit(self, numbers: Integers, are_new: bool, position: int, time: float) -> None:
+        """Gives these series what was kept for their subjects. What was lost may have been of new ones."""
         for series, key, instance in self._named(numbers):
+            is_fact = key[0] in self._rules
+            doubts = self._waiting.doubts(key, time) if are_new and is_fact else ()
+            if are_new and not is_fact and (hole := self._waiting.lost_notice(key, time)):
+                self.deploys.hole(series, hole, position)
             names, own = spellings(key, self.world), self.facts.get(series, ())
             kept = self._absent.take(names, instance, time) + self._absent.take(names, None, time)
             unkept, events = self._waiting.admit(key, self.world, time)
@@ -591,10 +660,10 @@ class Observations:
             ledgers=histories.ledgers.copy(),
             time=self.time,
             awaited=self._waiting.save(),
-            newcomers=list(histories.unlisted.newcomers.values()),
-            verdict_turns=copy.copy(self.verdict_turns),
-            gaps=list(histories.unlisted.gaps.values()),
-            rations=copy.deepcopy(histories.unlisted.rations),
+            newcomers=histories.unlisted.newcomers,
+            gaps=histories.unlisted.gaps,
+            accounts=self.rations.save(),
+            view=self._saved_view(),
             dropped=self._waiting.save_dropped(),
             absent=list(self._absent),
         )
@@ -628,14 +697,16 @@ class Observations:
         return (pair for pair in zip(own, by_fleet_series.values(), strict=True) if pair[0] != STRAY)
 
     def _restore_rooms(self, saved: Observed) -> None:
-        if saved.verdict_turns != backlog.new_turns():
-            self.verdict_turns = copy.copy(saved.verdict_turns)
-        if saved.absent:
-            self._absent = Absentees(saved.absent)
-        if saved.newcomers or saved.gaps or saved.rations != Rations():
-            self.histories.unlisted = Unlisted(saved.newcomers, saved.gaps, saved.rations)
-        if saved.awaited or saved.dropped:
-            self._waiting.load(saved.awaited, saved.dropped)
+        for one in saved.absent:
+            self._absent.put(one)
+        self.histories.unlisted.load(saved.newcomers, saved.gaps)
+        self._waiting.load(saved.awaited, saved.dropped)
+        self.rations.load(saved.accounts)
+        if saved.view:
+            self._go_by(saved.view)
+
+    def _saved_view(self) -> FleetView:
+        return msgspec.structs.replace(self._view, signs_of_life=self._signs.save())
 
     def drop(self, series: Integers) -> None:
         """Forgets their evidence, so that `restore` can replace it. The watcher is not told."""

@@ -25,7 +25,7 @@ from galewatch.evidence.stored.split import partitioner
 from galewatch.gate.arbiter.arbiter import ArbiterState
 from galewatch.gate.arbiter.cases import Case, Escalated
 from galewatch.gate.lasting import Watch
-from galewatch.gate.shard.shard import ShardState
+from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.memory import DealerState, Memory
 from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.slots import Numbering

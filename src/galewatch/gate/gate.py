@@ -23,14 +23,13 @@ from galewatch.gate.dealer.outlining import outline_of
 from galewatch.gate.news import News
 from galewatch.gate.output import Outcome, Output
 from galewatch.gate.shard.end import ShardEnd
-from galewatch.gate.shard.shard import Layout
 from galewatch.gate.state.memory import DealerState, Memory
 from galewatch.gate.view.view import View
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
+from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import World
-
-WHOLE = Layout()
 
 
 class Gate:
@@ -39,7 +38,6 @@ class Gate:
         checkpoint: bytes | None = None,
         *,
         world: World | None = None,
-        layout: Layout = WHOLE,
         shards: int = 1,
     ) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`."""
@@ -48,13 +46,12 @@ class Gate:
         self.memory, state = (saved.memory, saved.arbiter) if saved else (Memory(), ArbiterState())
         """The arbiter's. Its clock and its roster are copies of the dealer's."""
         dealers = DealerState.taken_from(self.memory)
-        count = layout.partitions
-        layouts = (
-            [Layout(count, range(one, count, shards)) for one in range(shards)] if shards > 1 else [layout]
-        )
+        layouts = [
+            range(PARTITIONS * one // shards, PARTITIONS * (one + 1) // shards) for one in range(shards)
+        ]
         mail = [deque[News]() for _ in layouts]
         ends = [
-            ShardEnd(world, saved.partition if saved else None, its, box.append)
+            ShardEnd(Slice.whole(world), [saved.partition] if saved else [], its, box.append)
             for its, box in zip(layouts, mail, strict=True)
         ]
         self._shards, self.shard = [end.shard for end in ends], ends[0].shard

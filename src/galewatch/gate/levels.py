@@ -1,4 +1,4 @@
-"""What a partition tells the arbiter: what is true, and never what to do. Nothing flows the other way."""
+"""What a shard tells the arbiter of one need: what is true, and never what to do."""
 
 import enum
 from collections.abc import Collection, Iterator
@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from galewatch.evidence.deploys.losses import Loss
 from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.evidence.deploys.releases import Notice
 from galewatch.evidence.premises import Symptoms
@@ -15,6 +14,9 @@ from galewatch.gate.timers import NEVER
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
+
+AWAY_S_MAX = 30 * 86_400.0
+"""A veto is forgotten once its target has been out of the inventory for so long."""
 
 
 class Persistence(enum.IntEnum):
@@ -87,26 +89,6 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 QUIET = Level()
-
-
-class Silence(msgspec.Struct, frozen=True):
-    by_signal: dict[str, tuple[int, int]]
-    """How many series have fallen silent, and how many were ever heard."""
-    while_firing: list[Loss]
-    crowded: list[tuple[str, str]]
-    """The signal and subject of each series whose labels keep its bad samples from making a run."""
-    outlived: list[tuple[str, str]] = []
-    """Likewise of each fact that seems to be over, and still holds an action back."""
-
-
-class Batch(msgspec.Struct):
-    """What has changed in one partition since the last step. No two partitions speak of the same need."""
-
-    partition: int
-    position: int
-    levels: dict[Need, Level] = {}
-    silent_hosts: dict[str, bool] = {}
-    silence: Silence | None = None
 
 
 def joined_targets(world: World, touched: Touched) -> Iterator[tuple[Target, str]]:

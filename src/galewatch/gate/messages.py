@@ -14,6 +14,7 @@ from typing import Any, Literal, Protocol, TypeVar, cast
 
 import msgspec
 
+from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
@@ -127,6 +128,14 @@ class AwaitScopes(Cue, frozen=True):
     """This was the last entry of a release whose frames had no scopes."""
 
 
+class Survey(Cue, frozen=True):
+    """What does the slice add to the view of the whole fleet? See `evidence/fleet.py`."""
+
+
+class Share(Cue, frozen=True):
+    view: FleetView
+
+
 class SendNews(Cue, frozen=True):
     """Tell the arbiter what has changed. It expects that at a `Hear`, `HearAfresh` or `Skip`."""
 
@@ -184,6 +193,7 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
     undermined: list[Need] = []
     recovered: list[Need] = []
     still_ailing: list[Need] = []
+    surveys: list[FleetView] = []
 
     def __add__(self, other: "Findings") -> "Findings":
         """The result does not show how the needs were shared out."""
@@ -192,12 +202,13 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
             sorted(self.undermined + other.undermined),
             sorted(self.recovered + other.recovered),
             sorted(self.still_ailing + other.still_ailing),
+            self.surveys + other.surveys,
         )
 
 
 NOTHING_FOUND = Findings()
 
-_Routine = Reach | Votes | Attendance | SendNews | Patched | Seating | Examine
+_Routine = Reach | Votes | Attendance | SendNews | Patched | Seating | Examine | Survey | Share
 _Edits = NewPolicy | Retell | AwaitRecoveries | Retracted | Undermined | AwaitScopes
 ShardCue = (
     _Routine | _Edits | Salvage | Halt | LookForRecoveries | Idle | ForgetLevels | Unwatched | ExamineAll
@@ -388,8 +399,6 @@ class Inquire(Cue, frozen=True):
     in_play: bool = False
     awaited: bool = False
     ended: bool = False
-    on: list[tuple[Target, str]] | None = None
-    """Limits `awaited` to these targets."""
 
 
 _EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close | Bulletin

@@ -1,17 +1,94 @@
-"""What one shard tells the arbiter in a round."""
+"""What each shard tells the arbiter in a round, and how that adds up to what one whole shard would tell."""
 
-from typing import Any
+from collections.abc import Iterable, Sequence
+from itertools import chain
+from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 
-from galewatch.gate.levels import Batch
+from galewatch.evidence.deploys.losses import Loss
+from galewatch.gate.levels import Level
 from galewatch.gate.support import Mood
 from galewatch.policy.world import Need
 
+T = TypeVar("T")
 
-class News(msgspec.Struct, frozen=True, array_like=True):
-    batches: list[Batch]
-    dismissals: dict[Need, Any]
-    """Those that have changed, with None for one that has ended. They are only for the marks."""
-    polls: dict[Need, tuple[int, Mood]]
-    """The round and the mood of those that have changed. A shard's first news has them all."""
+
+class HostsHeard(msgspec.Struct, frozen=True, array_like=True):
+    """A host's instances may be in any shard. It is silent if some shard says so, and none hears it."""
+
+    heard: bytes
+    """A bit for each slot."""
+    silent: dict[int, str]
+    """By slot."""
+
+
+class Silence(msgspec.Struct, frozen=True):
+    """The lists are sorted."""
+
+    by_signal: dict[str, tuple[int, int]]
+    """How many series have fallen silent, and how many were ever heard."""
+    while_firing: list[Loss]
+    crowded: list[tuple[str, str]]
+    """The signal and subject of each series whose labels keep its bad samples from making a run."""
+    outlived: list[tuple[str, str]]
+    """Likewise of each fact that seems to be over, and still holds an action back."""
+
+
+class News(msgspec.Struct, array_like=True):
+    """What has changed since the last news. Needs come in order, and no two shards speak of the same one."""
+
+    position: int
+    levels: dict[Need, Level] = {}
+    dismissals: dict[Need, Any] = {}
+    """With None for one that has ended. They are only for the marks."""
+    polls: dict[Need, tuple[int, Mood]] = {}
+    """Each one's round and mood. A shard's first news has them all."""
+    hosts: HostsHeard | None = None
+    silence: Silence | None = None
+    """These two come from all shards in the same rounds."""
+
+
+def merged(news: Sequence[News]) -> News:
+    """Of one from every shard, in any order."""
+    if len(news) == 1:
+        return news[0]
+    if len(positions := {one.position for one in news}) > 1:
+        raise AssertionError(f"shards have sent news of different positions: {sorted(positions)}")
+    return News(
+        news[0].position,
+        _in_order(one.levels for one in news),
+        _in_order(one.dismissals for one in news),
+        _in_order(one.polls for one in news),
+        news[0].hosts and _merged_hosts([one.hosts for one in news if one.hosts]),
+        news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
+    )
+
+
+def _in_order(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:
+    whole: dict[Need, T] = {}
+    for part in parts:
+        whole |= part
+    return {need: whole[need] for need in sorted(whole)}
+
+
+def _merged_hosts(parts: list[HostsHeard]) -> HostsHeard:
+    heard = np.bitwise_or.reduce([np.frombuffer(one.heard, np.uint8) for one in parts]).tobytes()
+    silent = {slot: name for one in parts for slot, name in one.silent.items()}
+    return HostsHeard(
+        heard, {slot: silent[slot] for slot in sorted(silent) if not heard[slot // 8] >> slot % 8 & 1}
+    )
+
+
+def _merged_silence(parts: list[Silence]) -> Silence:
+    counts = {signal: [one.by_signal[signal] for one in parts] for signal in parts[0].by_signal}
+    return Silence(
+        {
+            signal: (sum(silent for silent, _ in its), sum(heard for _, heard in its))
+            for signal, its in counts.items()
+        },
+        sorted(set(chain.from_iterable(one.while_firing for one in parts))),
+        sorted(set(chain.from_iterable(one.crowded for one in parts))),
+        sorted(set(chain.from_iterable(one.outlived for one in parts))),
+    )

@@ -193,7 +193,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     } else {
         const bool is_bad = leads_by(t->overrides ? t->overrides + t->choices[slot] : &t->rule, s->value) == FIRING;
         if (is_bad && t->rule.samples > 1 && (s->variant || s->pod)) count_stranger(t, series, s->time);
-        if (count >= VARIANTS_MAX || (count && t->further >= FURTHER_ROWS_MAX)) {
+        if (count >= VARIANTS_MAX || (count && t->is_full)) {
             if (overflows_until(t, slot) < s->time) *news |= CHANGED;
             series->overflowed = s->time;
             uint32_t *link = is_bad ? least_wanted(t, slot) : NULL;
@@ -618,7 +618,7 @@ static struct row *meter_row(struct table *const *tables, int64_t slot, const st
     if (drop_silent_rows(t, slot, s->time)) *news |= CHANGED;
     int count = 0;
     FOR_ROWS(other, t, slot) count++;
-    if (count >= VARIANTS_MAX || (count && t->further >= FURTHER_ROWS_MAX)) {
+    if (count >= VARIANTS_MAX || (count && t->is_full)) {
         for (; *tables; tables++) {
             if (overflows_until(*tables, slot) < s->time) *news |= CHANGED;
             (*tables)->series[slot].overflowed = s->time;

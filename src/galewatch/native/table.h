@@ -16,7 +16,7 @@
 #include "machine.h"
 #include "trace.h"
 
-enum { VARIANTS_MAX = 256, FURTHER_ROWS_MAX = 1 << 20, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
+enum { VARIANTS_MAX = 256, SLOTS_PER_BLOCK = 64, RUNS_COUNTED = 4 };
 
 // For so long a pod that fell silent while firing is remembered, so that a person can be told.
 #define LOST_POD_KEPT_S 900.0
@@ -92,6 +92,7 @@ struct table {
     char *rows;
     int64_t stride, used, capacity, free;
     int64_t further;  // Rows in use that are not the first of their series.
+    int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
     int64_t last_found;
 
     // By the slot of the series' subject.
@@ -102,6 +103,7 @@ struct table {
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
     uint32_t *doubled;  // By family, and not by slot: how many rows are DOUBLED.
+    const uint8_t *is_doubled;  // By family: whether any were in the whole fleet, at its last survey.
     const uint8_t *choices;  // Which of `overrides` a new row gets. Both are null if the condition has none.
     const struct rule *overrides;  // By choice, with `rule` first. They differ only in `fires` and in `clears`.
     double time;  // Of the last `expire`.
@@ -282,7 +284,10 @@ static inline bool stood_beside_a_debtor(const struct table *t, const struct row
 // Whether a row's debt may go to another address at all. A second exporter that starts as the first stops sends
 // just what a moved one does. So no move is followed in a family that has two exporters on any host.
 static inline bool may_pass_on(const struct table *t, const struct row *row) {
-    return t->rule.debts_move == ALWAYS || (t->rule.debts_move == UNLESS_DOUBLED && !t->doubled[FAMILY(row->variant)]);
+    if (t->rule.debts_move != UNLESS_DOUBLED) return t->rule.debts_move == ALWAYS;
+    FOR_ROWS(other, t, row->slot)
+        if (other->flags & DOUBLED && FAMILY(other->variant) == FAMILY(row->variant)) return false;
+    return !t->is_doubled[FAMILY(row->variant)];
 }
 
 // Whether a row may leave its debt to one of its family that began at `ts`. One that merely fell silent may be

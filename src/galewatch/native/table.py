@@ -83,11 +83,11 @@ class _Table(ctypes.Structure):
         ("rows", c_void_p),
         *(
             (name, c_int64)
-            for name in ("stride", "used", "capacity", "free", "further", "last_found", "slots")
+            for name in ("stride", "used", "capacity", "free", "further", "is_full", "last_found", "slots")
         ),
         *(
             (name, c_void_p)
-            for name in ("first", "series", "firing", "owing", "due", "blocks_due", "doubled")
+            for name in ("first", "series", "firing", "owing", "due", "blocks_due", "doubled", "is_doubled")
         ),
         *((name, c_void_p) for name in ("choices", "overrides")),
         ("time", c_double),
@@ -165,7 +165,8 @@ class Table:
         self.firing, self.owing, self._due = np.zeros(0, np.uint16), np.zeros(0, np.uint16), np.zeros(0)
         self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
         self._doubled = np.zeros(FAMILIES, np.uint32)
-        self.native.doubled = self._doubled.ctypes.data
+        self._is_doubled = np.zeros(FAMILIES, np.uint8)
+        self.native.doubled, self.native.is_doubled = self._doubled.ctypes.data, self._is_doubled.ctypes.data
         self.choices = np.zeros(0, np.uint8)
         """By slot: which of `rules` it follows. A row takes its slot's when it is added or loaded."""
         self.rules = rule, *overrides
@@ -183,6 +184,18 @@ class Table:
 
     def _look_at_all(self) -> None:
         self._due[self.first != 0] = self._due[self.remembered()] = self._blocks_due[:] = 0
+
+    # The whole fleet
+
+    def doubled_families(self) -> list[int]:
+        """Those that have two exporters for one of its own subjects."""
+        families: list[int] = np.flatnonzero(self._doubled).tolist()
+        return families
+
+    def follow_fleet(self, doubled_families: list[int], is_full: bool) -> None:
+        """While it `is_full`, no series gains a variant without losing one."""
+        self._is_doubled[:], self.native.is_full = 0, is_full
+        self._is_doubled[doubled_families] = 1
 
     # Captures
 

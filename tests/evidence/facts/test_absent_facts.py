@@ -10,6 +10,7 @@ from galewatch.policy.inventory import Host
 from tests.evidence.facts.test_early_facts import is_held, say
 from tests.evidence.facts.test_fact_successors import SECOND_FACT, SWITCH
 from tests.evidence.facts.test_facts import under
+from tests.evidence.rationing import limit
 from tests.evidence.stage import Stage, edited, fleet
 
 
@@ -90,7 +91,7 @@ def test_the_new_fact_of_a_host_that_has_yet_to_join_ends_the_old_one_only_if_it
 @pytest.mark.parametrize("seed", range(30))
 def test_no_host_is_free_while_its_test_runs_however_the_inventory_blinks(seed, monkeypatch):
     draw, said, signal = random.Random(seed), {}, "burn_in"
-    monkeypatch.setattr(absent, "SUBJECTS_MAX", room := draw.choice([2, 100]))
+    limit(monkeypatch, "absent", room := draw.choice([2, 100]))
     stage, unbroken = stages = Stage(), Stage()
     for turn in range(80):
         host, value, hosts = f"h{draw.randrange(4, 12)}", draw.randrange(2), draw.randint(4, 12)

@@ -9,12 +9,13 @@ from galewatch.evidence.facts.facts import VARIANTS_MAX
 from galewatch.evidence.premises import explaining_fact
 from galewatch.policy.world import Need
 from tests.evidence.facts.test_facts import under
+from tests.evidence.rationing import limit
 from tests.evidence.stage import Stage, fleet
 
 
 @pytest.fixture
 def stage(monkeypatch):
-    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    limit(monkeypatch, "awaited", 5)
     return Stage()
 
 

@@ -13,6 +13,7 @@ from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.log.entries import Kind
+from tests.evidence.rationing import limit, neighbours
 from tests.evidence.stage import Stage, edited, fleet
 from tests.gate.deploys.test_version_cohorts import deploy, on_v1, once_settled, swap
 from tests.gate.deploys.test_versions import ENTRIES, V1, V2, V3, hold, inventory_says, on_hosts
@@ -188,7 +189,7 @@ def joining_after(versions, others=0):
     web.patch(remove={"services": ["web"]})
     for version in versions:
         web.deploy(version)
-    send(web, *(notice(web, "v2", service=f"elsewhere-{number}") for number in range(others + 1)))
+    send(web, *(notice(web, "v2", service=one) for one in neighbours("web", others + 1)))
     web.gate = Gate(web.gate.checkpoint())
     assert web.patch(services=[WEB]).error is None
     return web
@@ -196,7 +197,7 @@ def joining_after(versions, others=0):
 
 @pytest.mark.parametrize(("others", "expected"), [(3, ("v3", "v2")), (5, None)])
 def test_a_notice_that_others_push_out_of_the_waiting_room_leaves_a_hole(monkeypatch, others, expected):
-    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    limit(monkeypatch, "awaited", 5)
     web = joining_after(["v2"], others)
     assert after_bad_v3(web) == expected
     assert expected or cannot_tell(web)
@@ -204,9 +205,9 @@ def test_a_notice_that_others_push_out_of_the_waiting_room_leaves_a_hole(monkeyp
 
 @pytest.mark.parametrize(("others", "expected"), [(0, "v2"), (5, UNKNOWN)])
 def test_what_waits_outlasts_a_new_name_for_the_signal_of_deploys(monkeypatch, others, expected):
-    monkeypatch.setattr(early, "SUBJECTS_MAX", 5)
+    limit(monkeypatch, "awaited", 5)
     stage = Stage()
-    for service in "web", *(f"elsewhere-{number}" for number in range(others)):
+    for service in "web", *neighbours("web", others):
         stage.deploy("v2", service)
     stage.edit(edited(("  deploy: {", "  release: {")))
     stage.edit(inventory=fleet(services=("cart", "web")))

@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.deploys import unlisted
 from galewatch.evidence.deploys.ledger import KEPT_S
 from galewatch.evidence.deploys.releases import current_release
@@ -12,6 +11,7 @@ from galewatch.evidence.deploys.traces import Standing, continued, traces_of, wo
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from tests.evidence.rationing import limit
 from tests.gate.deploys.test_version_cohorts import on_v1, once_settled, swap
 from tests.gate.deploys.test_versions import V1, V2, V3
 from tests.gate.pods import pods
@@ -58,12 +58,12 @@ def test_a_retraction_reaches_them(subject, last_good):
 @pytest.mark.parametrize("is_good", [False, True])
 @pytest.mark.parametrize("short_of", ["keeping", "keeping noting", "reading", "room"])
 def test_what_is_left_out_leaves_the_version_unknown(monkeypatch, restarts, are_versioned, is_good, short_of):
-    web = on_v1(are_versioned)
     if short_of == "room":
-        monkeypatch.setattr(unlisted, "SUBJECTS_MAX", 1)
+        limit(monkeypatch, "newcomers", 1)
     else:
         for ration in short_of.split():
-            setattr(web.gate.seen.histories.unlisted.rations, ration, Allowance(per_s=0.001, burst=12))
+            limit(monkeypatch, ration, 12)
+    web = on_v1(are_versioned)
     web.deploy("v2")
     web.scrape(V2, times=4)
     web.scrape(V2 * is_good, V2 * (not is_good), times=11)
@@ -78,7 +78,7 @@ def test_a_flood_is_kept_only_as_far_as_its_ration():
     web = on_v1()
     web.scrape(pods("v2", range(3), each=6000), times=6)
     kept = web.gate.seen.histories.unlisted.newcomers
-    assert 40_000 <= sum(len(one.samples) // 32 for one in kept.values()) < 100_000
+    assert 40_000 <= sum(len(one.samples) // 32 for one in kept) < 100_000
 
 
 def test_they_call_for_no_action():
@@ -91,14 +91,14 @@ def test_they_call_for_no_action():
 
 
 def test_only_so_many_are_kept_and_only_so_long(monkeypatch):
-    monkeypatch.setattr(unlisted, "SUBJECTS_MAX", 4)
+    limit(monkeypatch, "newcomers", 4)
     web = on_v1()
-    kept = web.gate.seen.histories.unlisted.newcomers
+    kept = web.gate.seen.histories.unlisted
     web.scrape(pods("v2", range(3), each=2), times=unlisted.SAMPLES_MAX + 5)
-    assert len(kept) == 4
+    assert len(kept.newcomers) == 4
     web.wait(KEPT_S + 1)
     web.scrape(V3[:1], times=unlisted.SAMPLES_MAX + 5)
-    assert [len(one.samples) for one in kept.values()] == [32 * unlisted.SAMPLES_MAX]
+    assert [len(one.samples) for one in kept.newcomers] == [32 * unlisted.SAMPLES_MAX]
 
 
 def standing(values, listed_at):

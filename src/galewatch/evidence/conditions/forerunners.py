@@ -14,7 +14,7 @@ import numpy as np
 from galewatch.evidence.conditions.silence import LONG_AGO
 from galewatch.evidence.conditions.tables import Tables, new_table
 from galewatch.evidence.facts.absent import Absent, Absentees
-from galewatch.evidence.facts.early import EARLY_S_MAX, WaitingRoom
+from galewatch.evidence.facts.early import EARLY_S_MAX, WaitingRoom, partition_of_key
 from galewatch.evidence.facts.facts import Facts, holders, inherited, rules_of
 from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, identity_of, origin_of
 from galewatch.native.layouts import ENDED, FIRING, GUESSED, OWES, POOLED, UNKNOWN, Records, blank_rows
@@ -162,7 +162,7 @@ def carry_unlisted(waiting: WaitingRoom, absent: Absentees, old: Policy, new: Po
     for (fact, signal), values in _switched_facts(old, new):
         old_rules, new_rules = rules_of(old)[fact], rules_of(new)[signal]
         is_relabelled, of = _is_relabelled(fact, signal, old, new), new.signals[signal].of
-        waiting.doubt_all(signal, waiting.doubts(fact, time), time)
+        waiting.pass_doubts(fact, signal, time)
         subjects = {
             (key, None): Absent(key, None, (), spoke, spoke + EARLY_S_MAX)
             for key, spoke in waiting.holding(fact).items()
@@ -172,7 +172,7 @@ def carry_unlisted(waiting: WaitingRoom, absent: Absentees, old: Policy, new: Po
                 continue
             facts = waiting.facts_of(one.key, one.facts, old_rules, time)
             if old.signals[fact].of not in (of, "instance"):  # It is not known which instances will join.
-                waiting.doubt_all(signal, holders(facts, values), time)
+                waiting.doubt_all(partition_of_key(one.key), signal, holders(facts, values), time)
                 continue
             key, instance = (
                 needed_names((signal, *one.key[1:]), of),

@@ -1,13 +1,16 @@
 """Questions about the whole fleet's silence. None takes a step of Python for a healthy series."""
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.conditions import FIRING, Reading, reading_of
 from galewatch.evidence.conditions.tables import Tables
-from galewatch.native.library import Integers
+from galewatch.native.library import Floats, Integers
 from galewatch.policy.schema import Subject, Target
+from galewatch.policy.topology import Touched
 
 STRANGERS_MIN = 6
 """So many bad samples, each of a variant not seen before or again, show a label that never repeats."""
@@ -16,8 +19,9 @@ STRANGERS_FOR_S = 30.0
 LONG_AGO = 1.0
 
 
-def silent_hosts(tables: Tables, time: float) -> set[str]:
-    """Those that once sent samples, and whose own series and instances' have all ended, alerts aside."""
+def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """By slot: whether some series of the host or of its instances is reporting, and whether some once did
+    and all have ended. Alerts do not count."""
     world, unknown_after_s = tables.world, tables.world.policy.unknown_after_s
     newest = np.full(len(world.catalog.hosts), -math.inf)
     # One live series is enough for a host, and its own are far fewer than its instances'.
@@ -30,7 +34,8 @@ def silent_hosts(tables: Tables, time: float) -> set[str]:
             if world.policy.signals[signal].of == of:
                 slots = np.flatnonzero((newest + unknown_after_s < time).take(hosts))
                 np.maximum.at(newest, hosts[slots], tables.any_of(signal).sampled(slots, LONG_AGO))
-    return set(world.named("host", np.flatnonzero((newest > -math.inf) & (newest + unknown_after_s < time))))
+    is_heard = newest + unknown_after_s >= time
+    return is_heard, (newest > -math.inf) & ~is_heard
 
 
 def silent_series(tables: Tables, time: float) -> dict[str, tuple[int, int]]:
@@ -66,34 +71,80 @@ def crowded(tables: Tables, time: float) -> list[int]:
     return sorted(found)
 
 
-def recovery_is_unproven(tables: Tables, series: int, reading: Reading, time: float) -> bool:
-    if reading.resolved_ts == -math.inf:
-        return False
-    is_waiting = time < reading.resolved_ts + tables.world.policy.resolved_for_s
-    return is_waiting or not _has_reported_steadily(tables, series, reading.resolved_ts, time)
+def signs_of_life(tables: Tables) -> dict[Target, bytes]:
+    """For each host and tenant, by slot: the newest `ts` among its series and its instances' that have
+    reported for `resolved_for_s` without a pause, alerts aside. 0 if none has, and minus infinity if it has
+    never sent a sample."""
+    world, topology = tables.world, tables.world.topology
+    instances = topology.live("instance")
+    of_instances = _signs(tables, "instance", instances)
+    owners: dict[Target, Integers] = {
+        "host": world.catalog.instances["host"].take(instances),
+        "tenant": topology.columns["tenant"].take(world.catalog.instances["service"].take(instances)),
+    }
+    found = {}
+    for of, slots in owners.items():
+        signs = _signs(tables, of, np.arange(world.catalog.subjects(of)))
+        np.maximum.at(signs, slots, of_instances)
+        found[of] = signs.astype("<f8").tobytes()
+    return found
 
 
-def is_in_touch(tables: Tables, series: int, since: float, time: float) -> bool:
-    """Whether a series' subject shows no sign of an outage that could have resolved its alert at `since`.
-    One that has never sent a sample can show none."""
-    has_sampled = _last_sign_of_life(tables, series, 0.0) > -math.inf
-    return not has_sampled or _has_reported_steadily(tables, series, since, time)
+def _signs(tables: Tables, of: Subject, slots: Integers) -> Floats:
+    """As `signs_of_life`, by the subjects' own series alone."""
+    policy, signs = tables.world.policy, np.full(len(slots), -math.inf)
+    its = [tables.any_of(signal) for signal in tables.by_signal if policy.signals[signal].of == of]
+    for table in its:
+        np.maximum(signs, table.sampled(slots, LONG_AGO, policy.resolved_for_s), out=signs)
+    for table in its:
+        unsteady = np.flatnonzero(signs == -math.inf)
+        signs[unsteady[table.sampled(slots.take(unsteady)) > -math.inf]] = 0.0
+    return signs
 
 
-def _has_reported_steadily(tables: Tables, series: int, since: float, time: float) -> bool:
-    """For `resolved_for_s`, since no alert can fire again while its subject is away."""
-    policy = tables.world.policy
-    alive = _last_sign_of_life(tables, series, policy.resolved_for_s)
-    return since < alive and time <= alive + policy.unknown_after_s
+class SignsOfLife:
+    """Tells a recovery from an outage, since an alert also resolves when its subject dies.
+
+    A host's or a tenant's instances are in any shard, so their signs are those of the last survey. A fold
+    that stands alone leaves them out of its surveys, and looks for itself.
+    """
+
+    def __init__(self, surveyed: Mapping[Target, bytes]) -> None:
+        self._surveyed = {of: np.frombuffer(its, "<f8").copy() for of, its in surveyed.items()}
+
+    def save(self) -> dict[Target, bytes]:
+        return {of: its.tobytes() for of, its in self._surveyed.items()}
+
+    def follow(self, touched: Touched) -> None:
+        """Whatever leaves the inventory is new if it comes back."""
+        for of, signs in self._surveyed.items():
+            if left := touched.left[of]:
+                signs[[slot for slot in left if slot < len(signs)]] = -math.inf
+
+    def recovery_is_unproven(self, tables: Tables, series: int, reading: Reading, time: float) -> bool:
+        if reading.resolved_ts == -math.inf:
+            return False
+        if time < reading.resolved_ts + tables.world.policy.resolved_for_s:
+            return True
+        return not _is_steady(self._last(tables, series), tables, reading.resolved_ts, time)
+
+    def is_in_touch(self, tables: Tables, series: int, since: float, time: float) -> bool:
+        """Whether a series' subject shows no sign of an outage that could have resolved its alert at `since`.
+        One that has never sent a sample can show none."""
+        return (last := self._last(tables, series)) == -math.inf or _is_steady(last, tables, since, time)
+
+    def _last(self, tables: Tables, series: int) -> float:
+        """Of the series' target. An instance goes by its host."""
+        world = tables.world
+        subject = world.policy.signals[world.signal_of(series) or ""].of
+        of: Target = "host" if subject == "instance" else subject
+        if (slot := world.targets[of].get(world.subject_name(series, of))) is None:
+            return -math.inf
+        if (signs := self._surveyed.get(of)) is not None:
+            return signs.item(slot) if slot < len(signs) else -math.inf
+        of_instances = _signs(tables, "instance", world.topology.instances_of(of, slot))
+        return float(of_instances.max(initial=_signs(tables, of, np.array([slot])).item()))
 
 
-def _last_sign_of_life(tables: Tables, series: int, lasted_s: float) -> float:
-    """The newest `ts` among the series of this one's target and of that target's instances, alerts aside. A
-    series counts once it has reported for `lasted_s` without a pause."""
-    subject = tables.world.policy.signals[tables.world.signal_of(series) or ""].of
-    of: Target = "host" if subject == "instance" else subject
-    newest, target = -math.inf, tables.world.subject_name(series, of)
-    for signal in tables.by_signal:
-        slots = tables.slots_of(tables.world.series_about(signal, of, target))
-        newest = tables.any_of(signal).sampled(slots, LONG_AGO, lasted_s).max(initial=newest)
-    return float(newest)
+def _is_steady(sign: float, tables: Tables, since: float, time: float) -> bool:
+    return since < sign and time <= sign + tables.world.policy.unknown_after_s

@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.deploys.deploys import URGENTLY
 from galewatch.evidence.deploys.ledger import BLANK, KEPT_S
 from galewatch.evidence.deploys.releases import History, changes, is_mere_repeat
@@ -26,25 +25,24 @@ VERDICTS_A_TURN = 4
 """A review takes each of a service's recent verdicts again, so one with many takes more turns."""
 
 
-def new_turns() -> Allowance:
-    return Allowance(per_s=200.0, burst=1500)
-
-
 def put_off(series: int, earlier_review_at: float, seen: Observations) -> None:
     """After a notice, which has asked for a review at once."""
     ledger, history = seen.histories.ledgers.get(series, BLANK), seen.histories.by_series.get(series)
     if history and history[-1].before is None and not is_mere_repeat(history):
         has_turn = len(history) > 2 and history[-2].before is None and earlier_review_at < math.inf
-        review_at = earlier_review_at if has_turn else min(_turn_for(history, seen), earlier_review_at)
+        review_at = (
+            earlier_review_at if has_turn else min(_turn_for(series, history, seen), earlier_review_at)
+        )
         if review_at > ledger.review_at:
             seen.histories.put(series, replace(ledger, review_at=review_at))
 
 
-def _turn_for(history: History, seen: Observations) -> float:
+def _turn_for(series: int, history: History, seen: Observations) -> float:
     retaken = sum(one.ts + KEPT_S > seen.time for one in changes(history))
-    wait_s = seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
+    partition = seen.histories.partition_of(series)
+    wait_s = seen.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
     for _ in range(retaken // VERDICTS_A_TURN):
-        seen.verdict_turns.book(seen.time, JUDGED_WITHIN_S)
+        seen.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
     if (left_s := history[-1].ts + JUDGED_WITHIN_S - seen.time) > JUDGED_WITHIN_S - KEPT_S:
         wait_s = wait_s % left_s if left_s > 0 else 0.0
     return seen.time + wait_s

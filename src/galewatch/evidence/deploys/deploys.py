@@ -44,8 +44,6 @@ POLL_S, IDLE_POLL_S = 1.0, 10.0
 """Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
 REST_S_PER_INSTANCE = 0.0005
 """Which keeps the judging of a wide service to about a tenth of the time."""
-REVIEWS_MAX = 200
-"""In one step, so that a deploy of the whole fleet holds up no other decision. The rest follow in turn."""
 URGENTLY = 0.0
 """A time for a review that puts it ahead of the others."""
 RETRACTIONS_KEPT = 256
@@ -233,7 +231,7 @@ class Deploys:
 
     def review(self, time: float, position: int | None) -> None:
         """With no position it takes all, and tells nobody. That is for an edit: all is read afresh then."""
-        for series in self._histories.take_due(time, math.inf if position is None else REVIEWS_MAX):
+        for series in self._histories.take_due(time, is_rationed=position is not None):
             ledger = self._histories.ledgers[series]
             is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
             self._histories.put(series, ledger := replace(ledger, review_at=math.inf))

@@ -11,11 +11,15 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.ledger import BLANK, Echo, Ledger, Lingering, Rollout, Stay
 from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares, Standard, bounded, longest
 from galewatch.evidence.deploys.unlisted import Unlisted
+from galewatch.evidence.rations import Rations
+from galewatch.policy.partitions import partition_of
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
 T = TypeVar("T")
 Waiting = TypeVar("Waiting", Notice, Rollout)
+_Review = tuple[float, str]
+"""When a service is to be judged again, and its name."""
 
 
 def rollback_standards(policy: Policy) -> list[tuple[str, str, float]]:
@@ -38,13 +42,18 @@ def rollback_symptoms(policy: Policy) -> Shares:
 class Histories:
     """Each service's timeline and ledger, by its deploy series. One with nothing to tell has no entry."""
 
-    def __init__(self, world: World) -> None:
-        self.world = world
+    def __init__(self, world: World, rations: Rations) -> None:
+        self.world, self._rations = world, rations
         self.by_series: dict[int, History] = {}
         self.ledgers: dict[int, Ledger] = {}
-        self.unlisted = Unlisted()
-        self._reviews: list[tuple[float, int]] = []
+        self.unlisted = Unlisted(rations)
+        self._reviews: list[_Review] = []
         """A heap, which may also hold times that no longer stand."""
+        self._overdue: dict[int, list[_Review]] = {}
+        """Likewise by partition, of those whose time has come."""
+
+    def partition_of(self, series: int) -> int:
+        return partition_of("service", self.world.subject_name(series, "service"))
 
     def series_of(self, service: str) -> int | None:
         """None if the policy has no signal for deploys."""
@@ -57,7 +66,7 @@ class Histories:
 
     def put(self, series: int, ledger: Ledger) -> None:
         if ledger.review_at not in (math.inf, self.ledgers.get(series, BLANK).review_at):
-            heapq.heappush(self._reviews, (ledger.review_at, series))
+            heapq.heappush(self._reviews, (ledger.review_at, self.world.subject_name(series, "service")))
         if ledger == BLANK:
             self.ledgers.pop(series, None)
         else:
@@ -68,13 +77,22 @@ class Histories:
         self.ledgers.pop(series, None)
         return self.by_series.pop(series, None) is not None
 
-    def take_due(self, time: float, most: float) -> list[int]:
-        due = set[int]()
-        while self._reviews and self._reviews[0][0] <= time and len(due) < most:
-            review_at, series = heapq.heappop(self._reviews)
-            if self.ledgers.get(series, BLANK).review_at == review_at:
-                due.add(series)
-        return sorted(due)
+    def take_due(self, time: float, is_rationed: bool) -> list[int]:
+        """The series whose reviews have come. A partition has only so many at once."""
+        while self._reviews and self._reviews[0][0] <= time:
+            review = heapq.heappop(self._reviews)
+            heapq.heappush(self._overdue.setdefault(partition_of("service", review[1]), []), review)
+        due: dict[int, None] = {}
+        for partition, heap in list(self._overdue.items()):
+            end = len(due) + (self._rations.most(partition, "reviews") if is_rationed else len(heap))
+            while heap and len(due) < end:
+                review_at, service = heapq.heappop(heap)
+                series = service in self.world.topology and self.series_of(service)
+                if series and self.ledgers.get(series, BLANK).review_at == review_at:
+                    due[series] = None
+            if not heap:
+                del self._overdue[partition]
+        return list(due)
 
     def carry(self, old: Histories) -> None:
         """Takes over what was kept under another policy."""
@@ -87,6 +105,7 @@ class Histories:
         same_layout = {name for name in kept if conditions[0][name].samples == conditions[1][name].samples}
         if world.deploy_signal == before.deploy_signal and is_same:
             self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
+            self._overdue = old._overdue
             return
         heirs = _heirs(before.policy, world.policy, names)
         # A new condition may read the same rule as any old one.

@@ -11,7 +11,7 @@ from galewatch.evidence.deploys.releases import changes
 from galewatch.evidence.observations import Observations
 
 
-class Loss(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Loss(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
     signal: str
     subject: str
     """A host, a tenant or a service."""

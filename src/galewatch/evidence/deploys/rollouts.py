@@ -190,9 +190,7 @@ class Rollouts:
         """Of those that join, by slot and condition."""
         unlisted, ids = self._seen.histories.unlisted, self._world.catalog.instance_ids
         found: defaultdict[int, dict[str, list[Trace]]] = defaultdict(dict)
-        for signal, tables in (
-            self._seen.tables.by_signal.items() if unlisted.newcomers or unlisted.gaps else ()
-        ):
+        for signal, tables in self._seen.tables.by_signal.items() if unlisted else ():
             symptoms = {name: table for name, table in tables.items() if name in self._deploys.shares}
             for slot in move.joined if symptoms and self._series(signal, move.joined) else ():
                 if (id_ := ids[slot]) and (

@@ -8,10 +8,9 @@ Keeping them and reading them are both rationed. What is left out makes its inst
 
 from __future__ import annotations
 
-import copy
 import math
 import struct
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
 from itertools import pairwise
 from typing import TYPE_CHECKING
@@ -20,13 +19,14 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.deploys.ledger import KEPT_S
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in, unknown_until_a_run, unread
-from galewatch.evidence.facts.early import NAME_CHARACTERS_MAX, SUBJECTS_MAX
+from galewatch.evidence.facts.early import NAME_CHARACTERS_MAX
 from galewatch.evidence.frames.variants import MARKS, Origin, origin_of
+from galewatch.evidence.rations import COMMON, Rations
 from galewatch.native.table import VARIANTS_MAX, Table
 from galewatch.policy.catalog import STRAY
+from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import World
 
 if TYPE_CHECKING:
@@ -51,6 +51,10 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time: float
     """The log time of its last sample."""
     samples: bytes
+
+    @property
+    def partition(self) -> int:
+        return partition_of("service", self.name[1])
 
     @property
     def count(self) -> int:
@@ -82,15 +86,6 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
         ]
 
 
-class Rations(msgspec.Struct, array_like=True):
-    """All are in samples."""
-
-    keeping: Allowance = msgspec.field(default_factory=lambda: Allowance(per_s=2000.0, burst=40_000))
-    noting: Allowance = msgspec.field(default_factory=lambda: Allowance(per_s=1000.0, burst=10_000))
-    """Of those that are not kept, which service each was of."""
-    reading: Allowance = msgspec.field(default_factory=lambda: Allowance(per_s=5000.0, burst=50_000))
-
-
 class Gap(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """That some samples of a service's unlisted instances were not kept."""
 
@@ -99,21 +94,52 @@ class Gap(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The earliest `ts` among them."""
     time: float
     """A log time by which the last had come."""
+    among: int = COMMON
+    """For `ANY_SERVICE`: the partition of that service."""
+
+    @property
+    def partition(self) -> int:
+        return partition_of("service", self.service) if self.service else self.among
 
 
 class Unlisted:
-    def __init__(
-        self, newcomers: Iterable[Newcomer] = (), gaps: Iterable[Gap] = (), rations: Rations | None = None
-    ) -> None:
-        self.newcomers = OrderedDict((one.name, one) for one in newcomers)
-        """The one that has been quiet the longest comes first."""
-        self.gaps = OrderedDict((one.service, one) for one in gaps)
-        """In the same order."""
-        self.rations = copy.deepcopy(rations) or Rations()
+    def __init__(self, rations: Rations) -> None:
+        self._rations = rations
+        self._newcomers = defaultdict[int, OrderedDict[Name, Newcomer]](OrderedDict)
+        """By partition. The one that has been quiet the longest comes first."""
+        self._gaps: dict[tuple[int, str], Gap] = {}
+        """By partition and service."""
+
+    def __bool__(self) -> bool:
+        return bool(self._gaps) or any(self._newcomers.values())
+
+    @property
+    def newcomers(self) -> list[Newcomer]:
+        return [one for _, its in sorted(self._newcomers.items()) for one in its.values()]
+
+    @property
+    def gaps(self) -> list[Gap]:
+        return [self._gaps[key] for key in sorted(self._gaps)]
+
+    def load(self, newcomers: Iterable[Newcomer], gaps: Iterable[Gap]) -> None:
+        for one in newcomers:
+            self._newcomers[one.partition][one.name] = one
+        self._gaps.update(((one.partition, one.service), one) for one in gaps)
+
+    def counts(self) -> Counter[int]:
+        """How many newcomers each partition has."""
+        return Counter({partition: len(its) for partition, its in self._newcomers.items()})
+
+    def expire(self, time: float) -> None:
+        """Frees the room of whatever has lapsed."""
+        for room in self._newcomers.values():
+            _drop_lapsed(room, time)
+        self._gaps = {key: one for key, one in self._gaps.items() if one.time + KEPT_S >= time}
 
     def hear(self, samples: Samples, start: int, stop: int, signals: Container[str], world: World) -> None:
         """Takes the strays of these signals among some rows, which have been resolved."""
-        if not world.topology.listed:
+        # Rows without frames were dealt, and whoever dealt them asked this of the whole fleet.
+        if samples.frames and not world.topology.listed:
             return
         (rows,) = (samples.series[start:stop] == STRAY).nonzero()
         if not len(rows):
@@ -121,55 +147,54 @@ class Unlisted:
         rows += start
         bounds = samples.positions[rows].searchsorted([first for first, _ in samples.spans]).tolist()
         for (_, time), (first, end) in zip(samples.spans, pairwise([*bounds, len(rows)]), strict=True):
+            spent = set[int]()
             for row, name, host in _named(samples, rows[first:end].tolist(), signals, world):
-                ts = min(samples.ts.item(row), time)
-                if self.rations.keeping.take(1, time):
-                    self._keep(samples, row, name, host, ts, time)
-                elif self.rations.noting.take(1, time):
-                    self._miss(name[1], ts, time)
+                if (partition := partition_of("service", name[1])) in spent:
+                    continue
+                variant = 0 if samples.variants is None else samples.variants.item(row)
+                ts, value = min(samples.ts.item(row), time), samples.value.item(row)
+                is_sample = not (variant & MARKS or origin_of(variant) == Origin.ALERT or math.isnan(value))
+                if not is_sample or max(len(name[2]), len(host or "")) > NAME_CHARACTERS_MAX:
+                    continue
+                if self._rations.take(partition, "keeping", 1, time):
+                    sample = _SAMPLE.pack(variant, ts, value, samples.positions.item(row))
+                    self._add(partition, Newcomer(name, host, time, sample))
+                elif self._rations.take(partition, "noting", 1, time):
+                    self._miss(partition, Gap(name[1], ts, time))
                 else:
-                    self._miss(ANY_SERVICE, time - LATE_S, time)
-                    break
+                    self._miss(partition, Gap(ANY_SERVICE, time - LATE_S, time, partition))
+                    spent.add(partition)
 
-    def _keep(self, samples: Samples, row: int, name: Name, host: str | None, ts: float, time: float) -> None:
-        variant = 0 if samples.variants is None else samples.variants.item(row)
-        value, position = samples.value.item(row), samples.positions.item(row)
-        is_sample = not (variant & MARKS or origin_of(variant) == Origin.ALERT or math.isnan(value))
-        if is_sample and max(len(name[2]), len(host or "")) <= NAME_CHARACTERS_MAX:
-            self._add(name, host, time, _SAMPLE.pack(variant, ts, value, position))
+    def _add(self, partition: int, new: Newcomer) -> None:
+        if old := self._take(partition, new.name, new.time):
+            new = replace(new, samples=old.samples[-(SAMPLES_MAX - 1) * _SAMPLE.size :] + new.samples)
+        room = self._newcomers[partition]
+        room[new.name] = new
+        _drop_lapsed(room, new.time)
+        if len(room) > self._rations.most(partition, "newcomers"):
+            _, oldest = room.popitem(last=False)
+            self._miss(partition, Gap(oldest.name[1], oldest.first, new.time))
 
-    def _add(self, name: Name, host: str | None, time: float, sample: bytes) -> None:
-        earlier = old.samples[-(SAMPLES_MAX - 1) * _SAMPLE.size :] if (old := self._take(name, time)) else b""
-        self.newcomers[name] = Newcomer(name, host, time, earlier + sample)
-        while (oldest := next(iter(self.newcomers.values()))).time + KEPT_S < time:
-            del self.newcomers[oldest.name]
-        if len(self.newcomers) > SUBJECTS_MAX:
-            del self.newcomers[oldest.name]
-            self._miss(oldest.name[1], oldest.first, time)
+    def _miss(self, partition: int, new: Gap) -> None:
+        if old := self._gap(partition, new.service, new.time):
+            new = replace(new, first=min(new.first, old.first))
+        self._gaps[partition, new.service] = new
 
-    def _miss(self, service: str, ts: float, time: float) -> None:
-        if gap := self._gap(service, time):
-            if gap.first <= ts and time <= gap.time:
-                return
-            ts = min(ts, gap.first)
-        self.gaps[service] = Gap(service, ts, time)
-        self.gaps.move_to_end(service)
-        while (oldest := next(iter(self.gaps.values()))).time + KEPT_S < time:
-            del self.gaps[oldest.service]
-
-    def _gap(self, service: str, time: float) -> Gap | None:
-        found = self.gaps.get(service)
+    def _gap(self, partition: int, service: str, time: float) -> Gap | None:
+        found = self._gaps.get((partition, service))
         return found if found and found.time + KEPT_S >= time else None
 
-    def _take(self, name: Name, time: float) -> Newcomer | None:
-        found = self.newcomers.pop(name, None)
+    def _take(self, partition: int, name: Name, time: float) -> Newcomer | None:
+        found = self._newcomers[partition].pop(name, None)
         return found if found and found.time + KEPT_S >= time else None
 
     def traces(self, name: Name, tables: Mapping[str, Table], time: float) -> dict[str, list[Trace]]:
         """By condition, of an instance that is now listed. Its samples are given up."""
-        one = self._take(name, time)
-        gaps = [gap for service in (name[1], ANY_SERVICE) if (gap := self._gap(service, time))]
-        if one and not gaps and self.rations.reading.take(cost := one.count * len(tables), time) == cost:
+        one = self._take(partition := partition_of("service", name[1]), name, time)
+        places = (partition, name[1]), (partition, ANY_SERVICE), (COMMON, ANY_SERVICE)
+        gaps = [gap for place in places if (gap := self._gap(*place, time))]
+        cost = one.count * len(tables) if one else 0
+        if one and not gaps and self._rations.take(partition, "reading", cost, time) == cost:
             return {condition: one.traces(table) for condition, table in tables.items()}
         lost: list[Newcomer | Gap] = [one, *gaps] if one else [*gaps]
         if not lost:
@@ -181,13 +206,18 @@ class Unlisted:
         if retraction.names is None:
             return
         signal, service, host = retraction.names
-        for name, one in list(self.newcomers.items()):
-            if name[0] == signal and service in (None, name[1]) and host in (None, one.host):
+        for one in self.newcomers:
+            if one.name[0] == signal and service in (None, one.name[1]) and host in (None, one.host):
                 kept = (
                     _SAMPLE.pack(variant, ts, math.nan if retraction.covers(position) else value, position)
                     for variant, ts, value, position in _SAMPLE.iter_unpack(one.samples)
                 )
-                self.newcomers[name] = replace(one, samples=b"".join(kept))
+                self._newcomers[one.partition][one.name] = replace(one, samples=b"".join(kept))
+
+
+def _drop_lapsed(room: OrderedDict[Name, Newcomer], time: float) -> None:
+    while room and next(iter(room.values())).time + KEPT_S < time:
+        room.popitem(last=False)
 
 
 def _named(

@@ -1,6 +1,11 @@
-"""Facts and deploys that came before their subject was in the inventory. They count if it joins soon."""
+"""Facts and deploys that came before their subject was in the inventory. They count if it joins soon.
+
+Each signal has its own room, so that a scraper of other services' versions pushes out no fact. Subjects with
+a look-alike have a second, so that only others' look-alikes push one out. Services wait by partition.
+"""
 
 import math
+from collections import Counter
 from collections.abc import Container, Iterable
 from itertools import groupby
 
@@ -9,14 +14,13 @@ import msgspec
 from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.facts.facts import VARIANTS_MAX, Fact, Facts, Rules, Statement, heard, unheard, unkept
 from galewatch.evidence.frames.variants import MARKS, UNLABELLED, Origin, family_of, labels_of, origin_of
+from galewatch.evidence.rations import COMMON, Rations
 from galewatch.policy.aliases import without_port
 from galewatch.policy.catalog import Key
+from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import World
 
 EARLY_S_MAX = 900.0
-SUBJECTS_MAX = 20_000
-"""Of one signal, so that a scraper of other services' versions pushes out no fact. As many again may wait
-with a look-alike, so that nothing but others' look-alikes pushes one out."""
 FAMILIES_MAX = 8
 """Of the look-alikes of one signal that were pushed out."""
 EACH_MAX = 4
@@ -71,34 +75,51 @@ class Awaited(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The last look-alike of one family, or deploy notice, that was not kept. It may be of any subject."""
+    """The last look-alike of one family, or deploy notice, that was not kept."""
 
     signal: str
     family: int | None
     """None for all past `FAMILIES_MAX`, and for a deploy notice."""
     position: int
     time: float
+    partition: int = COMMON
+    """It may have been of any subject there or, with `COMMON`, of any at all."""
+
+
+def partition_of_key(key: Key) -> int:
+    """Every shard hears the facts of hosts and tenants, since one host may take another's place."""
+    return partition_of("service", key[1]) if key[1] else COMMON
 
 
 class WaitingRoom:
-    def __init__(self) -> None:
-        self._rooms: dict[tuple[str, bool], dict[Key, Awaited]] = {}
-        """By signal and `holds`. The subject that has been quiet the longest comes first."""
-        self._dropped: dict[tuple[str, int | None], Dropped] = {}
+    def __init__(self, rations: Rations) -> None:
+        self._rations = rations
+        self._rooms: dict[tuple[int, str, bool], dict[Key, Awaited]] = {}
+        """By partition, signal and `holds`. The subject that has been quiet the longest comes first."""
+        self._dropped: dict[tuple[int, str], dict[int | None, Dropped]] = {}
+        """By partition and signal, and then by family."""
 
     def __bool__(self) -> bool:
-        return bool(self._dropped) or any(self._rooms.values())
+        return bool(self._dropped or self._rooms)
 
     def save(self) -> list[Awaited]:
         return [one for _, its in sorted(self._rooms.items()) for one in its.values()]
 
     def save_dropped(self) -> list[Dropped]:
-        return list(self._dropped.values())
+        return [one for _, its in sorted(self._dropped.items()) for one in its.values()]
 
     def load(self, saved: list[Awaited], dropped: list[Dropped]) -> None:
         for one in saved:
-            self._rooms.setdefault((one.key[0], one.holds), {})[one.key] = one
-        self._dropped = {(one.signal, one.family): one for one in dropped}
+            self._room(one.key, one.holds)[one.key] = one
+        for lost in dropped:
+            self._dropped.setdefault((lost.partition, lost.signal), {})[lost.family] = lost
+
+    def counts(self) -> Counter[int]:
+        """How many subjects wait in each partition."""
+        counts = Counter[int]()
+        for (partition, *_), room in self._rooms.items():
+            counts[partition] += len(room)
+        return counts
 
     def add(self, key: Key, event: Early, holding: Container[float]) -> None:
         """`holding` has the values of its signal that hold an action back."""
@@ -118,15 +139,11 @@ class WaitingRoom:
                 events.remove(spare)
         if len(events) > VARIANTS_MAX:
             doubts = unkept(doubts, events.pop(0).position)
-        holds = bool(held or doubts)
-        room = self._rooms.setdefault((key[0], holds), {})
-        room[key] = Awaited(key, tuple(events), holds, doubts)
-        self._expire(event.time)
-        if len(room) > SUBJECTS_MAX:
-            gone = room.pop(next(iter(room)))
+        if gone := self._put(Awaited(key, tuple(events), bool(held or doubts), doubts), event.time):
+            partition = partition_of_key(key)
             for one in _held(_fresh(gone, event.time), holding):
-                self._drop(key[0], family_of(one.variant), one.position, one.time)
-            self.doubt_all(key[0], gone.doubts, event.time)
+                self._drop(Dropped(key[0], family_of(one.variant), one.position, one.time, partition))
+            self.doubt_all(partition, key[0], gone.doubts, event.time)
 
     def add_notice(self, key: Key, event: Early) -> None:
         """Of the repeats of one version it keeps the first and the last. So `EVENTS_MAX` notices hold as many
@@ -137,30 +154,30 @@ class WaitingRoom:
         events = sorted({one.position: one for one in (*earlier, event)}.values(), key=lambda one: one.ts)
         runs = [list(its) for _, its in groupby(events, lambda one: one.version)]
         kept = [one for run in runs for one in run[:1] + run[1:][-1:]]
-        room = self._rooms.setdefault((key[0], False), {})
-        room[key] = Awaited(key, tuple(kept[-EVENTS_MAX:]))
-        self._expire(event.time)
-        if len(room) > SUBJECTS_MAX:
-            last = max(room.pop(next(iter(room))).events, key=lambda one: one.position)
-            self.lose_notice(key[0], last.position, last.time)
+        if gone := self._put(Awaited(key, tuple(kept[-EVENTS_MAX:])), event.time):
+            last = max(gone.events, key=lambda one: one.position)
+            self.lose_notice(partition_of_key(key), key[0], last.position, last.time)
 
-    def lose_notice(self, signal: str, position: int, time: float) -> None:
+    def lose_notice(self, partition: int, signal: str, position: int, time: float) -> None:
         """It may have been of any service that is about to join."""
-        if not (old := self._dropped.get((signal, None))) or old.position < position:
-            self._dropped[signal, None] = Dropped(signal, None, position, time)
+        self._drop(Dropped(signal, None, position, time, partition))
 
     def rename_notices(self, old: str, new: str) -> None:
         """The policy now has another name for the signal of deploys."""
-        for one in self._rooms.pop((old, False), {}).values():
-            key = new, *one.key[1:]
-            self._rooms.setdefault((new, False), {})[key] = Awaited(key, one.events)
-        if lost := self._dropped.pop((old, None), None):
-            self.lose_notice(new, lost.position, lost.time)
+        for which in [one for one in self._rooms if one[1:] == (old, False)]:
+            for one in self._rooms.pop(which).values():
+                key = new, *one.key[1:]
+                self._room(key, False)[key] = Awaited(key, one.events)
+        for lost in self.save_dropped():
+            if (lost.signal, lost.family) == (old, None):
+                del self._dropped[lost.partition, old][None]
+                self.lose_notice(lost.partition, new, lost.position, lost.time)
 
-    def lost_notice(self, signal: str, time: float) -> Hole | None:
+    def lost_notice(self, key: Key, time: float) -> Hole | None:
         """The hole with which a service joins."""
-        lost = self._dropped.get((signal, None))
-        return Hole(lost.time, lost.position) if lost and time - lost.time <= EARLY_S_MAX else None
+        lost = [one for one in self._lost(key, time) if one.family is None]
+        last = max(lost, key=lambda one: one.position, default=None)
+        return Hole(last.time, last.position) if last else None
 
     def admit(self, key: Key, world: World, time: float) -> tuple[Facts, list[Early]]:
         """The doubts of a subject that has now joined, and what was said of it, under any of its names. What
@@ -175,8 +192,8 @@ class WaitingRoom:
 
     def holding(self, signal: str) -> dict[Key, float]:
         """The subjects whose facts of this signal would hold an action back, and when each last spoke."""
-        room = self._rooms.get((signal, True), {})
-        return {key: max(event.time for event in one.events) for key, one in room.items()}
+        rooms = (room for which, room in sorted(self._rooms.items()) if which[1:] == (signal, True))
+        return {key: max(event.time for event in one.events) for room in rooms for key, one in room.items()}
 
     def facts_of(self, key: Key, facts: Facts, rules: Rules, time: float, takes: bool = False) -> Facts:
         """These facts, with all that waits under exactly this key."""
@@ -186,43 +203,72 @@ class WaitingRoom:
                 facts, _ = event.added_to(facts, rules)
         return facts
 
-    def doubt_all(self, signal: str, lost: Iterable[Fact], time: float) -> None:
+    def doubt_all(self, partition: int, signal: str, lost: Iterable[Fact], time: float) -> None:
         """These look-alikes could not be kept for their subject, so any that joins may be that one."""
         for one in lost:
             if one.statements or one.forgotten:
                 position = one.statements[-1].position if one.statements else max(one.forgotten or ())
-                self._drop(signal, one.family or None, position, time)
+                self._drop(Dropped(signal, one.family or None, position, time, partition))
 
-    def doubts(self, signal: str, time: float) -> Facts:
+    def pass_doubts(self, old: str, new: str, time: float) -> None:
+        """A look-alike now reads another signal in place of one."""
+        for lost in self.save_dropped():
+            if lost.signal == old and time - lost.time <= EARLY_S_MAX:
+                self._drop(Dropped(new, lost.family or None, lost.position, time, lost.partition))
+
+    def doubts(self, key: Key, time: float) -> Facts:
         """The facts with which a subject joins."""
-        return tuple(
-            unheard(one.family, one.position, time)
-            for one in self._dropped.values()
-            if one.signal == signal and time - one.time <= EARLY_S_MAX
-        )
+        by_family = {one.family: one for one in sorted(self._lost(key, time), key=lambda one: one.position)}
+        return tuple(unheard(one.family, one.position, time) for one in by_family.values())
+
+    def expire(self, time: float) -> None:
+        """Frees the room of whatever has lapsed."""
+        for which, room in list(self._rooms.items()):
+            _drop_lapsed(room, time)
+            if not room:
+                del self._rooms[which]
+        kept, self._dropped = [one for one in self.save_dropped() if time - one.time <= EARLY_S_MAX], {}
+        self.load([], kept)
+
+    def _room(self, key: Key, holds: bool) -> dict[Key, Awaited]:
+        return self._rooms.setdefault((partition_of_key(key), key[0], holds), {})
+
+    def _put(self, new: Awaited, time: float) -> Awaited | None:
+        """Returns the subject that it has pushed out."""
+        room = self._room(new.key, new.holds)
+        room[new.key] = new
+        _drop_lapsed(room, time)
+        is_full = len(room) > self._rations.most(partition_of_key(new.key), "awaited")
+        return room.pop(next(iter(room))) if is_full else None
 
     def _find(self, key: Key, takes: bool) -> Awaited | None:
+        partition = partition_of_key(key)
         for holds in False, True:
-            if key in (room := self._rooms.get((key[0], holds), {})):
+            if key in (room := self._rooms.get((partition, key[0], holds), {})):
                 return room.pop(key) if takes else room[key]
         return None
 
-    def _drop(self, signal: str, family: int | None, position: int, time: float) -> None:
-        if (signal, family) not in self._dropped and sum(
-            its == signal for its, _ in self._dropped
-        ) >= FAMILIES_MAX:
-            family = None
-        if not (old := self._dropped.get((signal, family))) or old.position < position:
-            self._dropped[signal, family] = Dropped(signal, family, position, time)
+    def _lost(self, key: Key, time: float) -> list[Dropped]:
+        """Whatever was lately dropped, and may have been of this subject."""
+        partitions = sorted({COMMON, partition_of_key(key)}) if self._dropped else ()
+        lost = (one for its in partitions for one in self._dropped.get((its, key[0]), {}).values())
+        return [one for one in lost if time - one.time <= EARLY_S_MAX]
 
-    def _expire(self, time: float) -> None:
-        for which, room in list(self._rooms.items()):
-            while room and not _fresh(next(iter(room.values())), time):
-                del room[next(iter(room))]
-            if not room:
-                del self._rooms[which]
-        if self._dropped:
-            self._dropped = {its: one for its, one in self._dropped.items() if time - one.time <= EARLY_S_MAX}
+    def _drop(self, new: Dropped) -> None:
+        its = self._dropped.setdefault((new.partition, new.signal), {})
+        if new.family not in its and len(its) >= FAMILIES_MAX:
+            new = msgspec.structs.replace(new, family=None)
+        if (
+            not (old := its.get(new.family))
+            or old.position < new.position
+            or old.time + EARLY_S_MAX < new.time
+        ):
+            its[new.family] = new
+
+
+def _drop_lapsed(room: dict[Key, Awaited], time: float) -> None:
+    while room and not _fresh(next(iter(room.values())), time):
+        del room[next(iter(room))]
 
 
 def spellings(key: Key, world: World) -> list[Key]:

@@ -5,6 +5,7 @@ own numbers, of where rows lay, or of restores on the way.
 """
 
 from collections.abc import Collection
+from functools import cached_property, reduce
 from typing import TypeVar
 
 import numpy as np
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
 from galewatch.evidence.stored.numbers import FleetNumbers
-from galewatch.evidence.stored.observed import COMMON, Observed
+from galewatch.evidence.stored.observed import Observed
 from galewatch.native.frozen import FrozenTable, to_planes
 from galewatch.native.layouts import Records
 from galewatch.policy.catalog import SUBJECTS, Numbers
@@ -58,7 +59,9 @@ class Capture:
         changes = np.stack([self._fleet_series[changed], self._changed[changed]], axis=1).astype("<i8")
         tables, records = self._stored_tables(series)
         return replace(
-            rest if COMMON in partitions else Observed(time=rest.time),
+            reduce(
+                Observed.with_rooms, filter(None, map(self._rooms.get, partitions)), Observed(time=rest.time)
+            ),
             tables=tables,
             records=records,
             facts=self._among(rest.facts, series),
@@ -66,6 +69,10 @@ class Capture:
             ledgers=self._among(rest.ledgers, series),
             changes=memoryview(changes.tobytes()),
         )
+
+    @cached_property
+    def _rooms(self) -> dict[int, Observed]:
+        return self._rest.rooms()
 
     def _among(self, by_series: dict[int, T], series: Numbers) -> dict[int, T]:
         if not by_series:

@@ -1,19 +1,20 @@
 """The stored evidence of some series."""
 
+from collections import defaultdict
+
 import msgspec
 
-from galewatch.evidence.allowance import Allowance
 from galewatch.evidence.conditions.tables import StoredTable
-from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.ledger import Ledger
 from galewatch.evidence.deploys.releases import Notice
-from galewatch.evidence.deploys.unlisted import Gap, Newcomer, Rations
+from galewatch.evidence.deploys.unlisted import Gap, Newcomer
 from galewatch.evidence.facts.absent import Absent
-from galewatch.evidence.facts.early import Awaited, Dropped
+from galewatch.evidence.facts.early import Awaited, Dropped, partition_of_key
 from galewatch.evidence.facts.facts import Facts
+from galewatch.evidence.fleet import FleetView
+from galewatch.evidence.rations import COMMON, Account
 
-COMMON = -1
-"""In place of a partition, for what every shard holds alike."""
+__all__ = ["COMMON", "OBSERVED_BULK", "Observed"]
 
 
 class Observed(msgspec.Struct, frozen=True):
@@ -32,11 +33,29 @@ class Observed(msgspec.Struct, frozen=True):
     # What belongs to no series.
     awaited: list[Awaited] = []
     newcomers: list[Newcomer] = []
-    verdict_turns: Allowance = msgspec.field(default_factory=backlog.new_turns)
     gaps: list[Gap] = []
-    rations: Rations = msgspec.field(default_factory=Rations)
     dropped: list[Dropped] = []
     absent: list[Absent] = []
+    accounts: list[Account] = []
+    view: FleetView | None = None
+
+    def rooms(self) -> dict[int, "Observed"]:
+        """What belongs to no series, by partition."""
+        parts = defaultdict(
+            lambda: Observed(time=self.time), {COMMON: Observed(time=self.time, view=self.view)}
+        )
+        for field in "awaited", "absent":
+            for one in getattr(self, field):
+                getattr(parts[partition_of_key(one.key)], field).append(one)
+        for field in "newcomers", "gaps", "dropped", "accounts":
+            for one in getattr(self, field):
+                getattr(parts[one.partition], field).append(one)
+        return dict(parts)
+
+    def with_rooms(self, more: "Observed") -> "Observed":
+        fields = "awaited", "absent", "newcomers", "gaps", "dropped", "accounts"
+        both = {field: getattr(self, field) + getattr(more, field) for field in fields}
+        return msgspec.structs.replace(self, view=more.view or self.view, **both)
 
 
 OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "absent", "changes", "newcomers"

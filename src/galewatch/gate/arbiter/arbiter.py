@@ -20,8 +20,9 @@ from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.arbiter.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.vetoes import Vetoes
-from galewatch.gate.levels import Batch, Level, Silence
+from galewatch.gate.levels import Level
 from galewatch.gate.messages import OutlineChange
+from galewatch.gate.news import News, Silence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.pages import Cause, Pages
@@ -92,32 +93,27 @@ class Arbiter:
         new.pages.changed, new.vetoes.changed = self.pages.changed, self.vetoes.changed
         return new
 
-    def hear(self, batches: list[Batch]) -> None:
-        """Brings everything up to the present, so that a record is judged by the evidence before it.
-
-        The batches are those of one step, in any order, from every partition that has news.
-        """
-        if batches:
-            self._hear_batches(batches)
+    def hear(self, news: News) -> None:
+        """Brings everything up to the present, so that a record is judged by the evidence before it."""
+        if news.position != self._clock.position:
+            raise AssertionError(f"news of position {news.position} came at {self._clock.position}")
+        for need, level in news.levels.items():
+            self._hear_level(need, level)
+        if news.hosts:
+            self._hear_silent_hosts(set(news.hosts.silent.values()))
+        if news.silence:
+            self._notice(news.silence)
         if self.targets.timers.next_at <= self._clock.time:
             self._due.update(self.targets.timers.due(self._clock.time))
         self.review_targets()
 
-    def _hear_batches(self, batches: list[Batch]) -> None:
-        if late := [batch for batch in batches if batch.position != self._clock.position]:
-            raise AssertionError(f"a batch of position {late[0].position} came at {self._clock.position}")
-        levels = {need: level for batch in batches for need, level in batch.levels.items()}
-        for need in sorted(levels):
-            self._hear_level(need, levels[need])
-        for host, is_silent in sorted([pair for batch in batches for pair in batch.silent_hosts.items()]):
-            if is_silent:
+    def _hear_silent_hosts(self, silent: set[str]) -> None:
+        for host in sorted(silent ^ self.state.silent_hosts.keys()):
+            if host in silent:
                 self.state.silent_hosts[host] = None
             else:
-                self.state.silent_hosts.pop(host, None)
+                del self.state.silent_hosts[host]
             self.commons.recount(target_key("host", host))
-        for batch in batches:
-            if batch.silence:
-                self._notice(batch.silence)
 
     def _hear_level(self, need: Need, level: Level) -> None:
         old, level = self.cases[need].level, self._after_redeploys(level)

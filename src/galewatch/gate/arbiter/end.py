@@ -13,9 +13,8 @@ from galewatch.gate.arbiter import edits
 from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.outline import Outline
-from galewatch.gate.levels import Batch
 from galewatch.gate.messages import ArbiterCue, Findings, Ruling, Terms
-from galewatch.gate.news import News
+from galewatch.gate.news import News, merged
 from galewatch.gate.output import Counts, Outcome, Step
 from galewatch.gate.state.answers import Answers
 from galewatch.gate.state.memory import Answer, Memory, remember
@@ -83,7 +82,7 @@ class ArbiterEnd:
         if wanted.in_play:
             ruling.in_play = self.arbiter.needs_in_play(self.arbiter.outline.policy)
         if wanted.awaited:
-            ruling.awaited = self.arbiter.vetoes.awaited(wanted.on)
+            ruling.awaited = self.arbiter.vetoes.awaited()
         if wanted.ended:
             ended, actions = self.memory.controls.ended_vetoes.values(), self.arbiter.outline.policy.actions
             ruling.ended = {
@@ -143,7 +142,7 @@ class ArbiterEnd:
                 memory.controls.is_halted = memory.controls.stop is not None
             case cues.HearAfresh():
                 arbiter.review_all()
-                arbiter.hear(self._batches())
+                arbiter.hear(self._take_news())
                 arbiter.drop_leftovers()
             case _ if not isinstance(cue, cues.Inquire):
                 raise AssertionError(f"the arbiter cannot follow {cue!r}")
@@ -163,22 +162,19 @@ class ArbiterEnd:
         if before // VETOES_EVERY_S != now // VETOES_EVERY_S:
             self.arbiter.vetoes.forget_departed()
 
-    def _batches(self) -> list[Batch]:
-        batches = []
-        for news in self._news():
-            batches += news.batches
-            self._dismissals |= news.dismissals
-            self._unsent.polls |= news.polls
-        return batches
+    def _take_news(self) -> News:
+        news = merged(self._news())
+        self._dismissals |= news.dismissals
+        self._unsent.polls |= news.polls
+        return news
 
     def _hear(self, waiting: list[records.Record]) -> None:
         """The levels come first, so that a claim is judged by all the evidence so far."""
         if self.memory.controls.is_halted:
-            levels = {need: level for batch in self._batches() for need, level in batch.levels.items()}
-            for need in sorted(levels):
-                self.arbiter.vetoes.hear(need, levels[need])
+            for need, level in self._take_news().levels.items():
+                self.arbiter.vetoes.hear(need, level)
         else:
-            self.arbiter.hear(self._batches())
+            self.arbiter.hear(self._take_news())
         for record in waiting:
             self._hear_record(record)
 
@@ -324,7 +320,7 @@ class ArbiterEnd:
         """A lost report costs its session. Anything else stops all actions, since nobody knows what was
         missed. So does a second failure, and a third halts the gate: the fault is then more likely in its
         state than in the entries. Nothing is decided here, because that may be what failed."""
-        self._batches()
+        self._take_news()
         controls, now, key = self.memory.controls, self._clock.steady, f"set aside {skip.position}"
         earlier = [then for then in controls.set_aside_at if now - then < FAILURES_WITHIN_S]
         controls.set_aside_at = (*earlier, now)[-FAILURES_TO_HALT:]

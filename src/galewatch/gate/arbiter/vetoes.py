@@ -17,7 +17,7 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
-from galewatch.gate.levels import Level
+from galewatch.gate.levels import AWAY_S_MAX, Level
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
@@ -27,7 +27,6 @@ from galewatch.policy.schema import Target
 from galewatch.policy.world import Need, target_key
 
 UNAPPROVED = "nobody approved it in time"
-AWAY_S_MAX = 30 * 86_400.0
 ENDED_MAX = 4096
 
 
@@ -127,9 +126,9 @@ class Vetoes:
             if is_away and self._clock.time - self._since(hold) > AWAY_S_MAX:
                 self._end(hold)
 
-    def awaited(self, targets: Iterable[tuple[Target, str]] | None = None) -> dict[Need, float]:
-        """The needs on these targets, or on all, whose vetoes a healthy run ends, and from when it counts."""
-        holds = self._all() if targets is None else self._on(targets)
+    def awaited(self) -> dict[Need, float]:
+        """The needs whose vetoes a healthy run ends, and from when it counts."""
+        holds = self._all()
         return {Need(h.kind or "", h.target): self._since(h) for h in holds if h.until == "recovery"}
 
     def awaited_since(self, need: Need) -> float | None:

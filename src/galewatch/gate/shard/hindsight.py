@@ -3,20 +3,21 @@
 That is only at a retraction, and at the end of a halt.
 """
 
-from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.recoveries import has_recovered_since
 from galewatch.gate.messages import Findings, Undermined, Unwatched
+from galewatch.gate.shard.shard import Shard
 from galewatch.gate.shard.watches import is_recovery
 
 
-def undermined(asked: Undermined, seen: Observations, time: float) -> Findings:
+def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
     """Each veto whose recovery is retracted, unless other samples show one."""
-    world, retraction, findings = seen.world, asked.retraction, Findings()
-    needs = {need for one in retraction.series if world.present[one] for need in world.needs_reading(one)}
-    for need in sorted(needs & asked.ended.keys()):
+    seen, world, retraction, findings = shard.seen, shard.seen.world, asked.retraction, Findings()
+    own = seen.own_series(retraction.series)
+    needs = {need for one in own if world.present[one] for need in world.needs_reading(one)}
+    for need in filter(shard.owns, sorted(needs & asked.ended.keys())):
         ended, found = asked.ended[need], Premises(need, seen, time)
-        series = {one for census in found.censuses for one in census.instances}
+        series = {seen.numbers.fleet_number(one) for census in found.censuses for one in census.instances}
         # An earlier retraction may have taken the recovery, and this one the run that stood in for it.
         taken = [one for one in asked.retractions if not series.isdisjoint(one.series)]
         is_undermined = retraction in taken and any(one.overlaps(ended.positions) for one in taken)
@@ -25,11 +26,11 @@ def undermined(asked: Undermined, seen: Observations, time: float) -> Findings:
     return findings
 
 
-def unwatched(asked: Unwatched, seen: Observations, time: float) -> Findings:
+def unwatched(asked: Unwatched, shard: Shard, time: float) -> Findings:
     """After a halt in which the gates could not look for recoveries."""
-    findings = Findings()
+    seen, findings = shard.seen, Findings()
     for need, since in asked.since.items():
-        if not seen.world.knows(need):
+        if not (seen.world.knows(need) and shard.owns(need)):
             continue
         found = Premises(need, seen, time)
         if has_recovered_since(found, since, asked.retractions):

@@ -4,40 +4,57 @@ Invariant: only a need that the arbiter takes for healthy waits here. So waiting
 can never leave one standing on evidence that has changed.
 """
 
-from itertools import islice
+import heapq
+from collections.abc import Iterable
+from typing import NamedTuple
 
-import msgspec
-
-from galewatch.evidence.allowance import Allowance
+from galewatch.evidence.rations import Rations
+from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import Need
 
 
-class Line(msgspec.Struct):
-    allowance: Allowance
-    needs: dict[Need, None] = {}
-    """The oldest first."""
+class Place(NamedTuple):
+    """In a line. Needs that came at one position go by name."""
 
-    def take(self, time: float) -> list[Need]:
-        if not self.needs:
-            return []
-        taken = list(islice(self.needs, self.allowance.take(len(self.needs), time)))
-        for need in taken:
-            del self.needs[need]
+    position: int
+    need: Need
+    is_failing: bool
+    """If not, only its service's deploys have changed."""
+
+
+class Lines:
+    """Each partition has two, and each of those has a ration."""
+
+    def __init__(self, saved: Iterable[Place] = ()) -> None:
+        self.places: dict[Need, Place] = {}
+        self._heaps: dict[tuple[int, bool], list[Place]] = {}
+        """By partition and `is_failing`. They may also hold places that were given up."""
+        self._lengths: dict[tuple[int, bool], int] = {}
+        for place in saved:
+            self.add(place)
+
+    def add(self, new: Place) -> None:
+        if (old := self.places.get(new.need)) and old.is_failing >= new.is_failing:
+            return
+        line = partition_of("service", new.need.target), new.is_failing
+        if old:
+            self._shorten((line[0], False), 1)
+        self.places[new.need], self._lengths[line] = new, self._lengths.get(line, 0) + 1
+        heapq.heappush(self._heaps.setdefault(line, []), new)
+
+    def take(self, rations: Rations, time: float) -> list[Need]:
+        """Those whose turn has come."""
+        taken: list[Need] = []
+        for line, length in list(self._lengths.items()):
+            if granted := rations.take(line[0], "failing" if line[1] else "deployed", length, time):
+                heap, end = self._heaps[line], len(taken) + granted
+                while len(taken) < end:
+                    if self.places.get((place := heapq.heappop(heap)).need) is place:
+                        taken.append(self.places.pop(place.need).need)
+                self._shorten(line, granted)
         return taken
 
-
-class Lines(msgspec.Struct):
-    failing: Line = msgspec.field(default_factory=lambda: Line(Allowance(per_s=250.0, burst=1500)))
-    """Each is likely to take a verdict, a slot, votes and an action: milliseconds in all."""
-    deployed: Line = msgspec.field(default_factory=lambda: Line(Allowance(per_s=1000.0, burst=2000)))
-    """Only their deploys have changed, so each is likely to take one reading."""
-
-    def add(self, need: Need, is_failing: bool) -> None:
-        if is_failing:
-            self.deployed.needs.pop(need, None)
-            self.failing.needs[need] = None
-        elif need not in self.failing.needs:
-            self.deployed.needs[need] = None
-
-    def take(self, time: float) -> list[Need]:
-        return self.failing.take(time) + self.deployed.take(time)
+    def _shorten(self, line: tuple[int, bool], by: int) -> None:
+        self._lengths[line] -= by
+        if not self._lengths[line]:
+            del self._lengths[line], self._heaps[line]

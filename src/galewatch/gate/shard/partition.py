@@ -37,14 +37,18 @@ _PRESENT = Level(has_gone=False)
 
 
 class Surroundings(Protocol):
-    """What the partitions of one shard have in common."""
+    """What it reads of its shard."""
 
     seen: Observations
     dismissals: dict[Need, Dismissal]
     asked: set[Need]
     awaited: dict[str, str | None]
-    time: float
-    sessions: dict[str, str]
+
+    @property
+    def time(self) -> float: ...
+
+    @property
+    def sessions(self) -> dict[str, str]: ...
 
     def electorate(self, need: Need) -> Electorate: ...
 
@@ -88,6 +92,11 @@ class Partition:
             return False
         return need.kind not in self._shard.seen.world.undos
 
+    def is_unrecovered(self, need: Need) -> bool:
+        """Of a need with a watch: whether a veto may be waiting for its symptom to go."""
+        watch = self.watches[need]
+        return (not watch.told.has_gone or watch.absent_since < NEVER) and self._usual_level(need) is QUIET
+
     def await_recovery(self, need: Need, since: float) -> None:
         """For a symptom that was present at this time, of which the evidence may have no memory."""
         self.due.add(need)
@@ -106,7 +115,7 @@ class Partition:
         """
         self.due.add(need)
         if not self._shard.seen.world.knows(need):
-            self._drop(need)
+            self.drop(need)
             self._retold.add(need)
         elif (watch := self.watches[need]).told.symptoms is None:
             watch.patched_at = position
@@ -153,7 +162,7 @@ class Partition:
     def _review(self, need: Need, position: int, reads: bool) -> Level | None:
         shard = self._shard
         if not shard.seen.world.knows(need):
-            self._drop(need)
+            self.drop(need)
             return QUIET
         watch = self._watch(need)
         told, poll = watch.told, watch.poll
@@ -232,12 +241,14 @@ class Partition:
             watch = self.watches[need] = Watch(self._usual_level(need), Poll())
         return watch
 
-    def _drop(self, need: Need) -> None:
-        self.watches.pop(need, None)
+    def drop(self, need: Need) -> None:
+        if need in self.watches:
+            self._forget(need)
         self._shard.dismissals.pop(need, None)
 
     def _forget(self, need: Need) -> None:
-        if self.watches.pop(need).poll.round:
+        poll = self.watches.pop(need).poll
+        if poll.round or poll.mood != "waiting":
             self._shard.asked.add(need)
 
     def _is_undo(self, need: Need) -> bool:

@@ -1,61 +1,53 @@
 """Some partitions that live in one process, and so share one fold of the evidence.
 
-It hands each event, vote and patch to the partitions that it concerns, and gathers their batches. It reads
-the clock and the roster, which follow from the log alone, and changes neither.
+It turns events, votes and patches into news of its own needs. It reads the clock and the roster, which follow
+from the log alone, and changes neither.
+
+Invariant: what it says and stores of a partition does not depend on which others it has. All that it knows of
+the rest of the fleet is the view that the dealer last shared (`evidence/fleet.py`).
 """
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable
 
-import msgspec
+import numpy as np
 
 from galewatch.cluster.config import ZONES
 from galewatch.evidence.causes import Culprit
+from galewatch.evidence.conditions import silence
 from galewatch.evidence.deploys import backlog, redeploys, scrapes
 from galewatch.evidence.deploys.losses import losses, subject_of
 from galewatch.evidence.deploys.releases import is_mere_repeat
-from galewatch.evidence.observations import Observations, Observed
+from galewatch.evidence.fleet import FleetView
+from galewatch.evidence.frames.dealing import resolver_for
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
-from galewatch.gate.levels import Batch, Level, Silence, needs_touched
+from galewatch.evidence.stored.observed import Observed
+from galewatch.gate.lasting import Table
+from galewatch.gate.levels import AWAY_S_MAX, Level, joined_targets, needs_touched
+from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
-from galewatch.gate.shard.line import Lines
+from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.partition import Partition
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
+from galewatch.gate.shard.state import Common, ShardState, partition_of_need
 from galewatch.gate.shard.watches import Watch, is_recovery
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster, Worker, replica_name
 from galewatch.gate.support import Vote
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
-from galewatch.policy.partitions import partition_of
-from galewatch.policy.schema import Target
+from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.slices.audience import reads_across
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
 
 HOSTS_EVERY_S = 1.0
 SILENCE_EVERY_S = 10.0
 SUMMARY_CHARACTERS_MAX = 500
-
-
-class Layout(msgspec.Struct, frozen=True):
-    """Into how many partitions the fleet is cut, and which of them a shard runs."""
-
-    partitions: int = 1
-    own: Collection[int] | None = None
-    """None for all."""
-
-
-class ShardState(msgspec.Struct):
-    """With `observed` alone, it is that of a shard which must be told to `examine_all`."""
-
-    observed: Observed
-    dismissals: dict[Need, Dismissal] = {}
-    watches: dict[Need, Watch] = {}
-    due: list[Need] = []
-    silent_hosts: list[str] = []
-    sessions: dict[str, str] = {}
-    time: float = 0
-    edited_at: dict[str, int] = {}
-    lines: Lines = msgspec.field(default_factory=Lines)
+AWAY_EVERY_S = 3600.0
+EVERY_PARTITION = range(PARTITIONS)
 
 
 def _awaited_states(world: World) -> dict[str, str | None]:
@@ -64,66 +56,80 @@ def _awaited_states(world: World) -> dict[str, str | None]:
     return {kind: its.pop() if len(its) == 1 else None for kind, its in states.items()}
 
 
+def readable(entry: Entry) -> Samples | None:
+    """The events of an entry that is set aside. Reading them may be what the gates failed on."""
+    try:
+        return Samples.read([entry])
+    except Exception:
+        return None
+
+
 class Shard:
     def __init__(
-        self, world: World, clock: Clock, roster: Roster, saved: ShardState | None, layout: Layout
+        self,
+        part: Slice,
+        clock: Clock,
+        roster: Roster,
+        saved: Iterable[ShardState] = (),
+        own: Collection[int] = EVERY_PARTITION,
+        has_dealer: bool = True,
     ) -> None:
-        self._clock, self._roster, self._layout = clock, roster, layout
-        self.dismissals = saved.dismissals if saved else {}
-        """Of all its partitions. The dictionary is never replaced, and its values are never changed."""
-        self._silent_hosts = set(saved.silent_hosts if saved else ())
-        self.sessions = saved.sessions if saved else {}
-        """Of the workers that are voting."""
-        self.time = saved.time if saved else 0.0
-        """Of the last step. The clock may be further on than the events that are being folded."""
-        self._edited_at = saved.edited_at if saved else {}
-        """Where each kind of action last changed its meaning."""
-        self._lines = saved.lines if saved else Lines()
-        self.asked: set[Need] = set()
+        """`saved` has what is common and its `own` partitions, and no others."""
+        self._clock, self._roster, self._slice, self.own = clock, roster, part, frozenset(own)
+        self.seen = Observations(part.world, self, numbers=part, stands_alone=not has_dealer)
+        state = ShardState.joined(map(self._restore, saved))
+        self._common = state.common or Common()
+        self.dismissals: dict[Need, Dismissal]
+        self.dismissals = self._dismissals = Table(state.dismissals, 0, set())
+        self._lines, self._away = Lines(state.lines.values()), state.away
+        self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
         self._is_patching = False
-        self.is_halted = False
-        """It folds the evidence, and works out no levels."""
-        self.vetoed_since: Callable[[Need], float | None] = lambda _: None
-        """From when a healthy run ends the need's veto, if it has one. It is asked only while halted."""
-        self.awaited = _awaited_states(world)
-        self.seen = Observations(world, self)
-        if saved:
-            self.seen.restore(saved.observed)
-        numbers = range(layout.partitions) if layout.own is None else sorted(layout.own)
-        watches: dict[int, dict[Need, Watch]] = {number: {} for number in numbers}
-        for need, watch in saved.watches.items() if saved else ():
-            watches[self._number_of(need)][need] = watch
-        self._partitions = {number: Partition(self, its) for number, its in watches.items()}
-        self.examine(saved.due if saved else ())
+        self.vetoed: dict[Need, float | None] | None = None
+        """Set only while it is halted, and so works out no levels. For each need under a veto: from when a
+        healthy run ends that, if one does."""
+        self._take_policy(part.world)
+        self._needs = Partition(self, state.watches)
+        self.examine(state.due)
+
+    def _restore(self, part: ShardState) -> ShardState:
+        self.seen.restore(part.observed)
+        return part
+
+    def _take_policy(self, world: World) -> None:
+        self.awaited, self._reads_across = _awaited_states(world), reads_across(world.policy)
+
+    def _state(self) -> ShardState:
+        """All but the evidence."""
+        due, lines = dict.fromkeys(self._needs.due), self._lines.places
+        own = ShardState(Observed(), self.dismissals, self.watches, due, lines, self._away, self._common)
+        return ShardState.joined([own])
 
     def save(self) -> ShardState:
-        due = sorted(need for partition in self._partitions.values() for need in partition.due)
-        return ShardState(
-            self.seen.save(),
-            self.dismissals,
-            self.watches,
-            due,
-            sorted(self._silent_hosts),
-            self.sessions,
-            self.time,
-            self._edited_at,
-            self._lines,
-        )
+        state = self._state()
+        state.observed = self.seen.save()
+        return state
 
     # Questions
 
     @property
+    def time(self) -> float:
+        return self._common.time
+
+    @property
+    def sessions(self) -> dict[str, str]:
+        return self._common.sessions
+
+    @property
     def watches(self) -> dict[Need, Watch]:
-        return {need: its for one in self._partitions.values() for need, its in one.watches.items()}
+        return self._needs.watches
 
     def poll(self, need: Need) -> Poll:
-        watch = partition.watches.get(need) if (partition := self._partition_of(need)) else None
-        return watch.poll if watch else Poll()
+        return watch.poll if (watch := self.watches.get(need)) else Poll()
 
     @property
     def wakes_at(self) -> float:
-        return min(partition.timers.next_at for partition in self._partitions.values())
+        return self._needs.timers.next_at
 
     def electorate(self, need: Need) -> Electorate:
         deciders = self.seen.world.deciders(need)
@@ -131,21 +137,14 @@ class Shard:
         alive = [sum(group in worker.groups for worker in workers) for group in deciders]
         return Electorate(ZONES * len(deciders), sum(alive), alive[0])
 
-    def _partition_of(self, need: Need) -> Partition | None:
-        """None if another shard has it."""
-        return self._partitions.get(self._number_of(need))
-
-    def _number_of(self, need: Need) -> int:
-        action = self.seen.world.policy.actions.get(need.kind) if self._layout.partitions > 1 else None
-        return self._number(action.target, need.target) if action else 0
-
-    def _number(self, of: Target, target: str) -> int:
-        return partition_of(of, target) % self._layout.partitions
+    def owns(self, need: Need) -> bool:
+        """Its slice also has the hosts and tenants of other shards, with their facts."""
+        return len(self.own) == PARTITIONS or partition_of_need(need, self.seen.world.policy) in self.own
 
     # Evidence
 
     def moved(self, series: int, position: int) -> None:
-        if self.is_halted:
+        if self.vetoed is not None:
             self._moved_while_halted(series, position)
             return
         seen, world = self.seen, self.seen.world
@@ -156,14 +155,13 @@ class Shard:
         is_news = role == "deploy" and not is_mere_repeat(seen.histories.by_series.get(series, ()))
         if role == "deploy":
             self.examine(redeploys.needs_doubted(series, seen))
-        for need in world.needs_reading(series):
-            partition, awaited = self._partition_of(need), self.awaited[need.kind]
-            if partition is None:
-                continue
+        partition = self._needs
+        for need in filter(self.owns, world.needs_reading(series)):
+            awaited = self.awaited[need.kind]
             if awaited == "firing" != state and not is_news and need not in partition.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
             if not self._is_patching and partition.may_wait(need) and backlog.follows_a_deploy(need, seen):
-                self._lines.add(need, is_failing=role == "sample")
+                self._lines.add(Place(position, need, is_failing=role == "sample"))
             elif not self._is_patching:
                 may_have_gone = role == "sample" and (state != awaited or may_be_mixed)
                 partition.moved(need, series, position, may_have_gone)
@@ -177,50 +175,70 @@ class Shard:
 
     def look_for_recoveries(self, needs: Iterable[Need], position: int) -> None:
         """While it is halted."""
-        for need in needs:
-            since, partition = self.vetoed_since(need), self._partition_of(need)
-            if partition is None or (since is None and need not in self.dismissals):
+        for need in filter(self.owns, needs):
+            since = self.vetoed.get(need) if self.vetoed else None
+            if since is None and need not in self.dismissals:
                 continue
             found = Premises(need, self.seen, self.time)
             if not found.notices and is_recovery(found):
                 self.dismissals.pop(need, None)
                 if since is not None and is_recovery(found, since):
-                    partition.recovered(need, position)
+                    self._needs.recovered(need, position)
 
-    def salvage(self, entry: Entry) -> bool:
-        """As after a patch, the needs that they bear on are only looked at in the next step."""
+    def salvage(self, samples: Samples | None, position: int) -> bool:
+        """Takes the facts and notices of the entry that begins at this position, or None if it is unreadable.
+        As after a patch, the needs that they bear on are only looked at in the next step."""
         self._is_patching = True
-        had_any = self.seen.salvage(entry)
+        resolver = resolver_for(samples, self._slice) if samples else None
+        had_any = self.seen.salvage(resolver, position, self._clock.time)
         self._is_patching = False
         return had_any
 
     def examine(self, needs: Iterable[Need]) -> None:
         """Reads their evidence again at the next step."""
-        for need in needs:
-            if partition := self._partition_of(need):
-                partition.due.add(need)
+        self._needs.due.update(filter(self.owns, needs))
 
     def retell(self, needs: Iterable[Need]) -> None:
         """Tells their levels in this step, even those that seem not to have changed."""
-        for need in needs:
-            if partition := self._partition_of(need):
-                partition.retell(need)
+        for need in filter(self.owns, needs):
+            self._needs.retell(need)
 
-    def await_recoveries(self, needs: dict[Need, float]) -> None:
-        """Tells when a whole healthy run from these times on has come, though no symptom was seen before."""
-        for need, since in needs.items():
-            if (partition := self._partition_of(need)) and self.seen.world.knows(need):
-                partition.await_recovery(need, since)
+    def share(self, view: FleetView) -> None:
+        """Takes the merged surveys of all shards. An undo's votes may be waiting for a sign of life."""
+        self.seen.share(view, self._clock.time)
+        undos = self.seen.world.undos.values()
+        self.examine(
+            need
+            for need, watch in self.watches.items()
+            if watch.poll.votes and not watch.told.symptoms and need.kind in undos
+        )
+
+    def await_recoveries(self, vetoed: dict[Need, float]) -> None:
+        """Tells when a whole healthy run from these times on has come, though no symptom was seen before.
+
+        It takes every veto, after the levels were lost.
+        """
+        world = self.seen.world
+        needs = sorted(need for need in vetoed if need.kind in world.policy.actions)
+        for need in filter(self.owns, needs):
+            if world.knows(need):
+                self._needs.await_recovery(need, vetoed[need])
+            else:
+                self._away[need] = vetoed[need]
+        self._common.unsplit = [
+            need
+            for need in needs
+            if world.policy.actions[need.kind].target == "service" and "/" not in need.target
+        ]
 
     def forget_levels(self) -> None:
         """With the votes. `examine_all` and `retell` work them out again."""
-        self._partitions = {number: Partition(self, {}) for number in self._partitions}
+        self.asked.update(self.watches)
+        self._needs = Partition(self, {})
 
     def examine_all(self) -> None:
         """Whatever the evidence shows to be unwell. An undo's level takes `retell`."""
-        self.examine(self.dismissals)
-        for partition in self._partitions.values():
-            partition.due.update(partition.watches)
+        self.examine([*self.dismissals, *self.watches])
         for series in self.seen.notable():
             self.examine(self.seen.world.needs_reading(series))
         topology = self.seen.world.topology
@@ -244,13 +262,13 @@ class Shard:
     # Votes
 
     def hear(self, report: Report, worker: Worker) -> None:
+        """The dealer has taken out any cause that the fleet does not have."""
         for gone in report.withdrawals:
-            if (partition := self._partition_of(gone.need)) and (replica := self._replica(gone, worker)):
-                partition.withdraw(gone.need, replica)
+            if self.owns(gone.need) and (replica := self._replica(gone, worker)):
+                self._needs.withdraw(gone.need, replica)
         for said in report.proposals:
-            partition = self._partition_of(said.need)
-            is_current = said.reasoned_at >= self._edited_at.get(said.need.kind, 0)
-            if partition and is_current and (replica := self._replica(said, worker)):
+            is_current = said.reasoned_at >= self._common.edited_at.get(said.need.kind, 0)
+            if self.owns(said.need) and is_current and (replica := self._replica(said, worker)):
                 cause = self._cause_of(said)
                 if said.shared and cause is None:
                     continue  # A finding about another need can only ever hold this one back.
@@ -270,14 +288,12 @@ class Shard:
                     cause,
                     said.shared,
                 )
-                partition.vote(said.need, vote, said.dated_from)
+                self._needs.vote(said.need, vote, said.dated_from)
 
     def _cause_of(self, said: Proposal) -> Culprit | None:
         """Only a no to a rollback can name one."""
-        world = self.seen.world
-        if said.cause is None or said.act or not world.policy.actions[said.need.kind].reverts_deploy_within_s:
-            return None
-        return said.cause if said.cause.could_explain(said.need.target, world) else None
+        is_rollback = self.seen.world.policy.actions[said.need.kind].reverts_deploy_within_s
+        return said.cause if is_rollback and not said.act else None
 
     def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
         """None unless this worker runs a replica that has a seat on the need."""
@@ -294,16 +310,26 @@ class Shard:
     def follow_policy(self, world: World) -> None:
         """Votes on the kinds of action that it changes are void, even those still on their way."""
         changed, position = world.changed_kinds(self.seen.world), self._clock.position
-        self.awaited = _awaited_states(world)
+        self._drop_kinds_without_heirs(world)
+        self._take_policy(world)
         self.seen.follow_policy(world, position)
-        self._edited_at = {
-            k: position if k in changed else self._edited_at.get(k, 0) for k in world.policy.actions
+        self._common.edited_at = {
+            k: position if k in changed else self._common.edited_at.get(k, 0) for k in world.policy.actions
         }
         for need, watch in self.watches.items():
             if need.kind in changed:
                 watch.poll.votes = {}
         self.examine_all()
-        self.time = 0  # Silence is looked at again at once.
+        self._common.time = 0.0  # Silence is looked at again at once.
+
+    def _drop_kinds_without_heirs(self, world: World) -> None:
+        """A kind that has gone, or is now about another sort of target, may be another shard's."""
+        old, new = self.seen.world.policy.actions, world.policy.actions
+        gone = {kind for kind in old if kind not in new or new[kind].target != old[kind].target}
+        for need in [need for need in {*self.watches, *self.dismissals} if need.kind in gone]:
+            self._needs.drop(need)
+        self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
+        self._away = {need: since for need, since in self._away.items() if need.kind not in gone}
 
     def follow(self, touched: Touched) -> None:
         """A need with no watch stays as it was, unless the evidence says that its series moved."""
@@ -311,9 +337,15 @@ class Shard:
         self._is_patching = True
         self.seen.follow(touched, position, self._clock.time)
         self._is_patching = False
-        for partition in self._partitions.values():
-            for need in needs_touched(world, touched, partition.watches):
-                partition.patched(need, position)
+        for need in needs_touched(world, touched, self.watches):
+            of = world.policy.actions[need.kind].target
+            if not (is_known := world.knows(need)) and self._needs.is_unrecovered(need):
+                self._away[need] = float(self._clock.time)
+            # Instances that come and go bear on their host only if its actions read them.
+            if of == "service" or (of, need.target) in touched.given or self._reads_across or not is_known:
+                self._needs.patched(need, position)
+        if self._away or self._common.unsplit:
+            self._await_the_returned(touched)
         self._examine_rollouts(touched.rollouts)
         if world.topology.version_by_label or world.topology.unconfirmed:
             slots = world.targets["service"]
@@ -329,49 +361,80 @@ class Shard:
             ):
                 self.examine(Need(kind, name) for of, name in touched.targets if of == action.target)
 
+    def _await_the_returned(self, touched: Touched) -> None:
+        """A veto outlasts its target's absence, and the evidence does not. Only the arbiter knows of vetoes,
+        so it is told of the recovery of every target that left with a symptom."""
+        world, unsplit = self.seen.world, self._common.unsplit
+        for need in world.needs_on_all(list(joined_targets(world, touched))):
+            if (since := self._away.pop(need, None)) is not None:
+                self._needs.await_recovery(need, since)
+            elif unsplit and Need(need.kind, need.target.partition("/")[2]) in unsplit and self.owns(need):
+                self._needs.await_recovery(need, self._clock.time)
+
     def recheck_votes(self, series: Iterable[int]) -> None:
         """Some of their evidence has been retracted. No vote on it counts until its worker has heard so."""
         world = self.seen.world
         for need in (need for one in series if world.present[one] for need in world.needs_reading(one)):
-            if partition := self._partition_of(need):
-                partition.due.add(need)  # One that seemed healthy may owe a run again.
-                if watch := partition.watches.get(need):
-                    watch.patched_at = self._clock.position
+            self.examine([need])  # One that seemed healthy may owe a run again.
+            if watch := self.watches.get(need):
+                watch.patched_at = self._clock.position
 
     # The step
 
     def idle(self) -> None:
         """In place of `step`, while it is halted."""
-        self.time = self._clock.time
+        self._common.time = float(self._clock.time)
         self.seen.expire(self.time, self._clock.position)
 
-    def step(self) -> list[Batch]:
-        """A batch for each partition that has news."""
-        before, self.time, position = self.time, self._clock.time, self._clock.position
-        self.seen.expire(self.time, position)
-        self.examine(self._lines.take(self.time))
-        if (sessions := self._roster.sessions(self._clock)) != self.sessions:
-            self.sessions = sessions
-            for partition in self._partitions.values():
-                partition.count_again()
-        batches = {
-            number: Batch(number, position, levels)
-            for number, partition in self._partitions.items()
-            if (levels := partition.step(position))
-        }
-        if before // HOSTS_EVERY_S != self.time // HOSTS_EVERY_S:
-            for host, is_silent in self._hosts_gone_or_back().items():
-                if (number := self._number("host", host)) in self._partitions:
-                    batches.setdefault(number, Batch(number, position)).silent_hosts[host] = is_silent
-        if before // SILENCE_EVERY_S != self.time // SILENCE_EVERY_S and 0 in self._partitions:
-            batches.setdefault(0, Batch(0, position)).silence = self._silence()
-        return list(batches.values())
+    def step(self) -> News:
+        if self.vetoed is not None:
+            return self._recoveries()
+        before, common = self.time, self._common
+        self.idle()
+        time, position = self.time, self._clock.position
+        if self._lines.places:
+            self.examine(self._lines.take(self.seen.rations, time))
+        if (sessions := self._roster.sessions(self._clock)) != common.sessions:
+            common.sessions = sessions
+            self._needs.count_again()
+        news = self.news(self._needs.step(position))
+        if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
+            news.hosts = self._hosts_heard()
+            if before // SILENCE_EVERY_S != time // SILENCE_EVERY_S:
+                news.silence = self._silence()
+            if (
+                before // AWAY_EVERY_S != time // AWAY_EVERY_S
+            ):  # A little after the arbiter ends their vetoes.
+                oldest = time - AWAY_S_MAX - 2 * AWAY_EVERY_S
+                self._away = {need: since for need, since in self._away.items() if since > oldest}
+        return news
 
-    def _hosts_gone_or_back(self) -> dict[str, bool]:
+    def _recoveries(self) -> News:
+        """All that it tells while it is halted."""
+        watches = sorted(self.watches.items())
+        return self.news({need: Level(went_at=one.went_at, went_ts=one.went_ts) for need, one in watches})
+
+    def news(self, levels: dict[Need, Level]) -> News:
+        """These levels, with the dismissals and polls that have changed since the last news."""
+        news, table = News(self._clock.position, levels), self._dismissals
+        if table.before:
+            news.dismissals = {need: table.get(need) for need in sorted(table.before)}
+            table.before.clear()
+            table.appended.clear()
+        if self.asked:
+            polls = ((need, self.poll(need)) for need in sorted(self.asked))
+            news.polls = {need: (poll.round, poll.mood) for need, poll in polls}
+            self.asked.clear()
+        return news
+
+    def _hosts_heard(self) -> HostsHeard:
         """A host that will have fallen silent by the next look counts as silent now."""
-        ahead_s = min(HOSTS_EVERY_S, self.seen.world.policy.unknown_after_s / 10)
-        before, self._silent_hosts = self._silent_hosts, self.seen.silent_hosts(self.time + ahead_s)
-        return {host: host in self._silent_hosts for host in sorted(before ^ self._silent_hosts)}
+        world = self.seen.world
+        ahead_s = min(HOSTS_EVERY_S, world.policy.unknown_after_s / 10)
+        is_heard, is_silent = silence.hosts_heard(self.seen.tables, self.time + ahead_s)
+        silent = np.flatnonzero(is_silent)
+        names = dict(zip(silent.tolist(), world.named("host", silent), strict=True))
+        return HostsHeard(np.packbits(is_heard, bitorder="little").tobytes(), names)
 
     def _silence(self) -> Silence:
         seen, time = self.seen, self.time
@@ -379,6 +442,9 @@ class Shard:
         outlived = [
             subject_of(series, seen)
             for series in seen.outlived_facts(time)
-            if any(Premises(need, seen, time).symptoms() for need in seen.world.needs_reading(series))
+            for need in filter(self.owns, seen.world.needs_reading(series))
+            if Premises(need, seen, time).symptoms()
         ]
-        return Silence(seen.silence(time), list(losses(seen, time)), crowded, outlived)
+        return Silence(
+            seen.silence(time), sorted(set(losses(seen, time))), sorted(set(crowded)), sorted(set(outlived))
+        )

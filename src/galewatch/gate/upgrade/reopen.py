@@ -11,7 +11,7 @@ import contextlib
 import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Any
 
 import msgspec
@@ -28,7 +28,8 @@ from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, Row
 from galewatch.gate.lasting import Rows
-from galewatch.gate.shard.shard import Layout, Shard, ShardState
+from galewatch.gate.shard.shard import Shard, readable
+from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.upgrade import steps as upgrades
 from galewatch.gate.upgrade.from_0_5.recall import Recollection
@@ -36,6 +37,7 @@ from galewatch.gate.upgrade.from_0_7 import look_for_second_exporters
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, MarkWithRows
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need, World, split_key
 
 _marks = msgspec.msgpack.Decoder(MarkWithRows)
@@ -94,9 +96,8 @@ class Reopening:
         self._saved = saved = checkpoint.decode(upgraded := msgspec.msgpack.encode(state))
         saved.memory.digest = digest
         self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
-        self._shard = Shard(self._world, self.clock, Roster(), saved.partition, Layout())
-        for part in checkpoint.partitions_in(upgraded):
-            self.seen.restore(part.observed)
+        parts = chain([saved.partition], checkpoint.partitions_in(upgraded))
+        self._shard = Shard(Slice.whole(self._world), self.clock, Roster(), parts, has_dealer=False)
 
     @property
     def seen(self) -> Observations:
@@ -124,7 +125,7 @@ class Reopening:
                 for entry in run:
                     self.clock.advance(entry)
                     if not self.ignored_labels:  # Those releases took nothing from it.
-                        self._shard.salvage(entry)
+                        self._shard.salvage(readable(entry), entry.first)
             else:
                 self._refold(list(run), stepwise)
 

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from random import Random
 
 from galewatch.gate.gate import Gate
-from galewatch.gate.shard.shard import Layout
 from galewatch.log.entries import Entry
 
 RUN_ENTRIES_MAX = 200
@@ -12,7 +11,7 @@ RUN_ENTRIES_MAX = 200
 
 def fold_split(entries: Sequence[Entry], partitions: int, shards: int, random: Random) -> Gate:
     """`entries` begin with the log's first."""
-    gate = Gate(layout=Layout(partitions), shards=min(shards, partitions))
+    gate = Gate(shards=min(shards, partitions))
     while (done := gate.clock.index) < len(entries):
         gate.apply(entries[done : done + random.randint(1, RUN_ENTRIES_MAX)])
     return gate

@@ -1,0 +1,57 @@
+"""The little that a fold of some partitions must know of the whole fleet.
+
+Every few seconds of log time, each shard surveys its own slice. The dealer merges the surveys, and all go
+by the result until the next. A fold that stands alone, such as a worker's, goes by its own surveys.
+
+Invariant: the merged view does not depend on how partitions were shared out. So each field is a count by
+partition, a union or a maximum.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from galewatch.policy.schema import Policy, Target
+
+SURVEY_EVERY_S_MAX, SURVEY_EVERY_S_MIN = 5.0, 0.25
+SURVEYS_PER_WAIT = 20
+"""In the shortest wait of a policy that rests on them."""
+
+
+class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
+    counts: dict[str, dict[int, int]] = {}
+    """By partition: its services, its instances, and how much of each ration it wants. None is zero."""
+    further_rows: dict[str, int] = {}
+    """By signal: the rows that are not the first of their series."""
+    doubled: dict[str, list[int]] = {}
+    """By signal: the families of series that have two exporters on some host."""
+    signs_of_life: dict[Target, bytes] = {}
+    """Of hosts and tenants, which have the same slots in every slice. See `silence.signs_of_life`."""
+
+
+def is_due(policy: Policy, before: float, time: float) -> bool:
+    """Whether a survey falls between two log times."""
+    wait_s = min(policy.unknown_after_s, policy.resolved_for_s or policy.unknown_after_s)
+    every_s = min(max(wait_s / SURVEYS_PER_WAIT, SURVEY_EVERY_S_MIN), SURVEY_EVERY_S_MAX)
+    return before // every_s != time // every_s
+
+
+def merged(views: Sequence[FleetView]) -> FleetView:
+    """Of one survey from each shard, all taken at one position."""
+    first = views[0]
+    if len(views) == 1:
+        return first
+    return FleetView(
+        {
+            name: dict(sorted(sum((Counter(one.counts[name]) for one in views), Counter[int]()).items()))
+            for name in first.counts
+        },
+        {signal: sum(one.further_rows[signal] for one in views) for signal in first.further_rows},
+        {signal: sorted({its for one in views for its in one.doubled[signal]}) for signal in first.doubled},
+        {
+            of: np.maximum.reduce([np.frombuffer(one.signs_of_life[of], "<f8") for one in views]).tobytes()
+            for of in first.signs_of_life
+        },
+    )
