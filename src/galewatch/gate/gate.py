@@ -38,6 +38,7 @@ class Gate:
         checkpoint: bytes | None = None,
         *,
         world: World | None = None,
+        layout: None = None,
         shards: int = 1,
     ) -> None:
         """With no checkpoint it stands before the first entry, and may already know a `world`."""

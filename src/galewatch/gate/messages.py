@@ -399,6 +399,7 @@ class Inquire(Cue, frozen=True):
     in_play: bool = False
     awaited: bool = False
     ended: bool = False
+    on: object = None
 
 
 _EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close | Bulletin

@@ -50,6 +50,10 @@ AWAY_EVERY_S = 3600.0
 EVERY_PARTITION = range(PARTITIONS)
 
 
+def Layout(*_: object) -> None:
+    """Until the replay of one shard takes a slice."""
+
+
 def _awaited_states(world: World) -> dict[str, str | None]:
     """For each kind of action: the state that all its premises ask for. None if they differ."""
     states = {kind: {one.state for one in action.when} for kind, action in world.policy.actions.items()}
@@ -76,7 +80,7 @@ class Shard:
     ) -> None:
         """`saved` has what is common and its `own` partitions, and no others."""
         self._clock, self._roster, self._slice, self.own = clock, roster, part, frozenset(own)
-        self.seen = Observations(part.world, self, numbers=part, stands_alone=not has_dealer)
+        self.seen = Observations(part.world, self, numbers=part, stands_alone=part.is_whole)
         state = ShardState.joined(map(self._restore, saved))
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
@@ -200,6 +204,8 @@ class Shard:
 
     def retell(self, needs: Iterable[Need]) -> None:
         """Tells their levels in this step, even those that seem not to have changed."""
+        if self.seen.stands_alone:
+            self.share(self.seen.survey())
         for need in filter(self.owns, needs):
             self._needs.retell(need)
 
@@ -293,7 +299,14 @@ class Shard:
     def _cause_of(self, said: Proposal) -> Culprit | None:
         """Only a no to a rollback can name one."""
         is_rollback = self.seen.world.policy.actions[said.need.kind].reverts_deploy_within_s
-        return said.cause if is_rollback and not said.act else None
+        return (
+            said.cause
+            if is_rollback
+            and not said.act
+            and said.cause
+            and said.cause.could_explain(said.need.target, self.seen.world)
+            else None
+        )
 
     def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
         """None unless this worker runs a replica that has a seat on the need."""
@@ -445,6 +458,7 @@ class Shard:
             for need in filter(self.owns, seen.world.needs_reading(series))
             if Premises(need, seen, time).symptoms()
         ]
-        return Silence(
-            seen.silence(time), sorted(set(losses(seen, time))), sorted(set(crowded)), sorted(set(outlived))
-        )
+        counts = seen.silence(time)
+        if self._slice.is_whole and 0 not in self.own:
+            counts = dict.fromkeys(counts, (0, 0))
+        return Silence(counts, sorted(set(losses(seen, time))), sorted(set(crowded)), sorted(set(outlived)))
