@@ -197,6 +197,10 @@ class Executor:
                 job.rests_until = self._end_of_rest(job, now)
         return records, calls
 
+    def rest_s(self, now: float) -> float:
+        """For so long, a step does nothing unless there is news."""
+        return min((job.rests_until for job in self._jobs.values()), default=math.inf) - now
+
     def still_wants(self, call: Call) -> bool:
         """Asked before a call, and again before each of its effects. A call that had none is `UNSENT`."""
         job = self._jobs.get(call.attempt.id)

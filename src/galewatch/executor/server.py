@@ -94,7 +94,8 @@ class ExecutorServer:
 
     async def _keep_stepping(self) -> NoReturn:
         while True:
-            await self._bell.wait(lambda: self._news, STEP_EVERY_S if self._core.actions else api.WAIT_S)
+            rest_s = min(max(self._core.rest_s(time.monotonic()), STEP_EVERY_S), api.WAIT_S)
+            await self._bell.wait(lambda: self._news, rest_s)
             self._news = False
             records, calls = self._core.step(time.monotonic(), self._targets.usable)
             self._outbox.update({record.action: record for record in records})
