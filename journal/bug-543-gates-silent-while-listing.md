@@ -16,6 +16,6 @@ These figures are of the listing alone. No cluster of that size was started for 
 
 **Not chosen.** More patience in the gateway would only move the limit, and would delay every failover.
 
-**Left.** The encoding is still one step, and would reach 1.5 s at about 80 times Northgale. The answer would pass the wire's 256 MiB soon after. Both need the names sent in pages.
+**Since replaced.** The gate no longer lists aliases at all: see [A gateway's names at ten times](names-at-ten-times.md).
 
-**Tests.** In `tests/gate/server/test_names.py`, one counts the hosts listed in each turn of the loop (100,200 without the fix). Another changes the inventory between steps, and compares the answer with a fresh listing.
+**Tests.** In `tests/gate/server/test_names.py`, one counts the gate's calls while it tells 20,000 hosts. Another changes the inventory before the answer is packed, and compares it with the inventory as it was.
