@@ -53,8 +53,12 @@ def _capture_field(name: str, value: Any, bulk: Collection[str]) -> Parts:
     if isinstance(value, dict):
         return chain([_header(_MAP_32, len(value))], _bodies(chain.from_iterable(value.copy().items())))
     if isinstance(value, list):
-        return chain([_header(_ARRAY_32, len(value))], _bodies(iter(value.copy())))
+        return array_later(len(value), iter(value.copy()))
     return [_header(_BIN_32, memoryview(value).nbytes), value]
+
+
+def array_later(count: int, items: Iterator[object]) -> Parts:
+    return chain([_header(_ARRAY_32, count)], _bodies(items))
 
 
 def as_array(items: Collection[Parts]) -> Parts:

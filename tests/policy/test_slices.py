@@ -285,7 +285,7 @@ class Stage:
                 except InvalidInput:
                     continue
             cuts = self.cutter.cut(patch, touched)
-            self.met.update(f"freed {of}" for of, _ in touched.numbering.freed)
+            self.met.update(f"freed {of}" for of, slots in touched.numbering.freed.items() for _ in slots)
             self.met.update(
                 name for name in ("dropped_groups", "lost_aliases", "grew") if getattr(touched, name)
             )

@@ -560,8 +560,7 @@ class Observations:
             self._partitions[services] = -1
         self._signs.follow(touched)
         if freed := touched.numbering.freed:  # The next subject in a slot inherits nothing.
-            by_sort = {of: [slot for its, slot in freed if its == of] for of in touched.left}
-            for signal, slots in self._by_signal(by_sort):
+            for signal, slots in self._by_signal({of: freed.get(of, []) for of in touched.left}):
                 self._changed[world.series[signal][slots]] = 0
         for signal, slots in self._by_signal(touched.joined):
             if signal in tables.by_signal:

@@ -12,7 +12,6 @@ import copy
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
-from itertools import repeat
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import msgspec
@@ -140,15 +139,12 @@ class Catalog(msgspec.Struct, dict=True):
         name = self.names(of)[slot]
         return *needed_names(("", name, name, name), of)[1:], None
 
-    def names_of_subjects(self, of: Subject, slots: list[int]) -> Iterator[Names]:
-        """As `subject_names`, for many."""
-        if of != "instance":
-            return (self.subject_names(of, slot) for slot in slots)
-        chosen, ids = np.array(slots, np.int64), self.instance_ids
+    def names_of_instances(self, slots: Numbers) -> tuple[list[str], list[str], list[str]]:
+        """Their services, their hosts and their ids."""
         services, hosts = (
-            self._names[its].take(owners.take(chosen)).tolist() for its, owners in self.instances.items()
+            self._names[of].take(owners.take(slots)).tolist() for of, owners in self.instances.items()
         )
-        return zip(services, hosts, repeat(None), [ids[slot] or None for slot in slots])
+        return services, hosts, list(map(self.instance_ids.__getitem__, slots.tolist()))
 
     def is_named(self, of: Subject) -> NDArray[np.bool_]:
         return self.instances["host"] != BLANK if of == "instance" else self._names[of].astype(np.bool_)

@@ -12,7 +12,6 @@ from galewatch.errors import Refusal
 from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.inventory import Host, Instance, Patch, Removed, Rollout, Service, Tenant, Update
 from galewatch.policy.schema import Subject, Target
-from galewatch.policy.slots import by_subject
 from galewatch.policy.topology import TARGETS, ClosedEpoch, Count, Move, Topology, Touched, in_order, shared
 
 NO_GROUP = "default"
@@ -105,10 +104,8 @@ def begin_epoch(topology: Topology, freed: dict[Subject, list[int]], time: float
     return ClosedEpoch(catalog.epoch_start, catalog.version, topology.slots.close_epoch(freed))
 
 
-def free_slots(
-    topology: Topology, freed: Iterable[tuple[Subject, int]], time: float, touched: Touched
-) -> None:
-    touched.closed = begin_epoch(topology, by_subject(freed), time)
+def free_slots(topology: Topology, freed: dict[Subject, list[int]], time: float, touched: Touched) -> None:
+    touched.closed = begin_epoch(topology, freed, time)
     drop_groups(topology, _idle_groups(topology), touched)
 
 

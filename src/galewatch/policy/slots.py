@@ -27,7 +27,7 @@ FREED_SHARE = 0.75
 class Numbering(msgspec.Struct, frozen=True, omit_defaults=True):
     """All the choices that one patch made about slots. Whoever repeats them can read the same frames."""
 
-    freed: tuple[tuple[Subject, int], ...] = ()
+    freed: dict[Subject, list[int]] = {}
     added: dict[Subject, int] = {}
     named: tuple[Naming, ...] = ()
 
@@ -79,7 +79,11 @@ class Slots:
 
     def retired(self) -> list[tuple[Subject, int]]:
         """The oldest first."""
-        return list(_pairs(*_numbers(self._retired.values())))
+        return list(self.retired_later()[1])
+
+    def retired_later(self) -> tuple[int, Iterator[tuple[Subject, int]]]:
+        """How many there are now. The pairs are made only as they are read."""
+        return len(self._retired), _pairs(*_numbers(self._retired.values()))
 
     def all_retired_instances(self) -> Numbers:
         """The oldest first."""
@@ -176,8 +180,9 @@ class Slots:
         if not (is_worth_it := any(gains[of] >= self._step(of) / 3 for of in short)):
             gains = dict.fromkeys(short, 0)
         more = {of: lack - gains[of] for of, lack in short.items() if lack > gains[of]}
+        freed = {of: slots[codes == code].tolist() for of, code in _CODES.items() if is_worth_it}
         return Numbering(
-            tuple(_pairs(slots, codes)) if is_worth_it else (),
+            {of: its for of, its in freed.items() if its},
             {
                 of: max(count, self._step(of)) if self.catalog.subjects(of) else count
                 for of, count in more.items()

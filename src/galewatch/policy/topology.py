@@ -201,10 +201,10 @@ class Topology(Mapping[str, Service]):
         ready = Counter(version for version, is_ready in zip(versions, are_ready, strict=True) if is_ready)
         return in_order({version: Count(n, ready[version]) for version, n in Counter(versions).items()})
 
-    def store(self) -> StoredTopology:
+    def store(self, with_retired: bool = True) -> StoredTopology:
         return StoredTopology(
             catalog=self.catalog,
-            retired=self.slots.retired(),
+            retired=self.slots.retired() if with_retired else [],
             racks=self.racks,
             versions=self.versions,
             depends_on=self.depends_on,

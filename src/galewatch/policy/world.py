@@ -12,7 +12,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from galewatch.capture import as_array, capture
+from galewatch.capture import Captured, array_later, as_array, capture
 from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
@@ -28,7 +28,7 @@ _BULK = (
         f"catalog.{name}"
         for name in ("hosts", "services", "instance_services", "instance_hosts", "instance_ids")
     ),
-    *("retired", "racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
+    *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
     *("gone", "listing", "rollouts", "templates", "namespaces"),
 )
 """The large fields of a stored topology. A patch replaces their items, and never changes one."""
@@ -148,7 +148,9 @@ class World(Needs):
     def pack_later(self) -> Callable[[], bytes]:
         """As of now. Call the result once, on any thread, while patches go on."""
         policy, version = ([msgspec.msgpack.encode(one)] for one in (self.policy, self.version))
-        content = as_array([policy, capture(self.topology.store(), _BULK), version])
+        fields = dict(capture(self.topology.store(with_retired=False), _BULK).sections)
+        fields["retired"] = array_later(*self.topology.slots.retired_later())
+        content = as_array([policy, Captured(fields.items()), version])
         return lambda: zstandard.compress(b"".join(content), 1)
 
     @classmethod

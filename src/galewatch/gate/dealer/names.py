@@ -19,7 +19,6 @@ from galewatch.gate.output import Revision
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.catalog import CATALOG_BULK
 from galewatch.policy.schema import Target
-from galewatch.policy.slots import by_subject
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, World
 
@@ -104,7 +103,7 @@ class RecentNames:
         reshape, choices = None, touched.numbering
         if touched.grew or touched.closed:
             epoch_start = touched.closed.last_version + 1 if touched.closed else 0
-            reshape = api.Reshape(by_subject(choices.freed), epoch_start, choices.added)
+            reshape = api.Reshape(choices.freed, epoch_start, choices.added)
         return api.Renumbering(version, touched.named, touched.joined, touched.left, reshape)
 
     def after(self, cursor: api.Cursor, confirmed: int) -> Told:

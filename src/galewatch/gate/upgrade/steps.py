@@ -20,6 +20,7 @@ from galewatch.gate.upgrade.from_0_5.memory import memory_from_0_5_0
 from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
 from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
 from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
+from galewatch.policy.slots import by_subject
 from galewatch.policy.world import Need, World, split_key
 
 Plain = dict[str, Any]
@@ -78,6 +79,9 @@ def _from_0_7_0(state: Plain) -> None:
     drop_working_state(state)
     cases = state["arbiter"]["cases"]
     cases.update({need: {"state": _state_of_case(case)} for need, case in cases.items()})
+    for effect in state.get("noted", {}).get("effects", {}).values():
+        if "freed" in (numbering := effect.get("numbering") or {}):
+            numbering["freed"] = by_subject(numbering["freed"])
     controls = state["memory"]["controls"]
     controls["reused"] = dict.fromkeys([*controls.pop("renewed", ()), *controls.pop("lifted", ())])
     # Where a generation began was not noted. A stop of the agent's own may be the one that it began with.

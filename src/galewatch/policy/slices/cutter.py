@@ -16,7 +16,6 @@ from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slices import opening
 from galewatch.policy.slices.audience import Audience, Bits, consumers_in, reads_across
 from galewatch.policy.slices.cut import Cut, Placed, PolicyCut, Retired, Upheaval
-from galewatch.policy.slots import by_subject
 from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import World
 
@@ -145,7 +144,7 @@ class Cutter:
 
     def _cut_shared(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, readers = self.world.catalog, self._readers
-        freed = {of: np.array(slots) for of, slots in by_subject(touched.numbering.freed).items()}
+        freed = {of: np.array(slots) for of, slots in touched.numbering.freed.items()}
         named = [naming for naming in touched.named if naming.of in SHARED]
         for consumer in consumers_in(self.audience.everyone):
             cut, bit = cuts[consumer], np.uint64(1 << consumer)

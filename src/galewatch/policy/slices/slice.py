@@ -130,18 +130,21 @@ class Slice:
             touched.renamed = dict.fromkeys(cut.renamed)
         return touched
 
-    def _free(self, upheaval: Upheaval | None) -> tuple[tuple[Subject, int], ...]:
-        freed, self._dropped = self._dropped, []
+    def _free(self, upheaval: Upheaval | None) -> dict[Subject, list[int]]:
+        if not (upheaval or self._dropped):
+            return {}
+        freed, self._dropped = by_subject(self._dropped), []
         for of, slots in upheaval.freed.items() if upheaval else ():
-            freed += [(of, own) for own in self.own_slots(of, np.array(slots, np.int64)).tolist()]
+            if slots:
+                freed[of] = freed.get(of, []) + self.own_slots(of, np.array(slots, np.int64)).tolist()
             if of in self._to_own:
                 self._to_own[of][slots] = BLANK
         if freed:
-            self.world.topology.slots.release(by_subject(freed))
-        for of, own in freed:
+            self.world.topology.slots.release(freed)
+        for of, own in freed.items():
             if of in self._to_fleet:
                 self._to_fleet[of][own] = BLANK
-        return tuple(freed)
+        return freed
 
     def _grow(self, cut: Cut) -> dict[Subject, int]:
         """Makes room for all that the cut names. Returns how many slots that took."""
