@@ -9,9 +9,6 @@ from galewatch.bell import Bell
 from galewatch.cluster.config import Port
 from galewatch.gateway.intake.pace import UNFOLDED_EVENTS_MAX, Pace
 
-MACHINES = 20
-QUARTER = UNFOLDED_EVENTS_MAX // MACHINES // 4
-
 
 async def turns():
     for _ in range(20):
@@ -19,31 +16,34 @@ async def turns():
 
 
 @pytest.mark.parametrize("slow", [Port.GATE, Port.REPLICAS])
-def test_the_window_slides(slow):
+@pytest.mark.parametrize("machines", [5, 20])
+def test_the_window_slides(slow, machines):
+    quarter = UNFOLDED_EVENTS_MAX // machines // 4
+
     async def scene():
         folded = {index: asyncio.Event() for index in range(1, 5)}
         gates = SimpleNamespace(
             await_majority=lambda index, port: folded[index].wait() if port is slow else asyncio.sleep(0),
             ask_any=lambda *_: turns(),
         )
-        settings = SimpleNamespace(machines=range(MACHINES))
+        settings = SimpleNamespace(machines=range(machines))
         bell = Bell()
         pace = Pace(SimpleNamespace(configured=True, settings=settings, gates=gates), bell)
         running = asyncio.create_task(pace.run())
         for index in folded:
             assert pace.has_room
-            pace.sending(QUARTER)
-            pace.sent(QUARTER, index)
+            pace.sending(quarter)
+            pace.sent(quarter, index)
             await turns()
 
-        for reopen in folded[1].set, lambda: pace.sent(QUARTER, None):
+        for reopen in folded[1].set, lambda: pace.sent(quarter, None):
             waiting = asyncio.create_task(bell.wait(lambda: pace.has_room, 3600))
             await turns()
             assert not waiting.done()
             reopen()
             await turns()
             assert waiting.done()
-            pace.sending(QUARTER)
+            pace.sending(quarter)
         running.cancel()
 
     asyncio.run(scene())

@@ -109,8 +109,7 @@ class Pace:
 
     async def _reopen(self, events: int, index: int) -> None:
         await self._backend.gates.await_majority(index, Port.GATE)
-        if self.machines > ZONES:
-            await self._backend.gates.await_majority(index, Port.REPLICAS)
+        await self._backend.gates.await_majority(index, Port.REPLICAS)
         self._unfolded -= events
         self._folded.append((time.monotonic(), events))
         self._bell.ring()
