@@ -108,6 +108,10 @@ class Table(dict[Any, Any], MutableMapping[Any, Any]):
     setdefault, update = MutableMapping.setdefault, MutableMapping.update
 
 
+put_unwatched: Callable[[dict[Any, Any], Any, Any], None] = dict.__setitem__
+"""Replaces a row that is there already by one whose lasting part is the same."""
+
+
 def refill(table: dict[Any, Any], rows: Mapping[Any, Any]) -> None:
     """Gives a watched dictionary just these rows."""
     if list(table.items()) != list(rows.items()):

@@ -25,6 +25,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.lasting import put_unwatched
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.state.sequence import Slot
 from galewatch.gate.timers import NEVER, Timers
@@ -126,6 +127,7 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 NO_CASE = Case()
+_OF_ONE_DEPLOY = LookAlike, Dismissed, Escalated
 
 
 class Cases:
@@ -145,12 +147,13 @@ class Cases:
         return self.by_need.get(need, NO_CASE)
 
     def hear(self, need: Need, level: Level) -> None:
-        case = self[need]
-        if isinstance(case.state, (LookAlike, Dismissed, Escalated)) and level.is_of_another_version(
-            case.level
+        case = self.by_need.get(need)
+        if case is None or (
+            isinstance(case.state, _OF_ONE_DEPLOY) and level.is_of_another_version(case.level)
         ):
-            case = NO_CASE  # What was decided was about the last deploy.
-        self.by_need[need] = Case(level, case.state, case.wake_at)
+            self.by_need[need] = Case(level)
+        else:
+            put_unwatched(self.by_need, need, Case(level, case.state, case.wake_at))
         self.due.add(need)
 
     def put(self, need: Need, case: Case | None) -> None:
@@ -161,7 +164,10 @@ class Cases:
             if (new.slot is None, new.parked) != (old.slot is None, old.parked):
                 self.asked[need] = new.slot is not None, new.parked
                 (self.open.add if new.slot else self.open.discard)(need)
-        elif case == old and old is not NO_CASE:
+        elif case is not None and old is not NO_CASE:
+            put_unwatched(self.by_need, need, case)
+            if case.wake_at != old.wake_at:
+                self.timers.changed(need, old.wake_at)
             return
         if case is None:
             self.by_need.pop(need, None)
