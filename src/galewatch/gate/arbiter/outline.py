@@ -7,6 +7,7 @@ Nothing here is stored. A gate that starts outlines its world again.
 """
 
 import sys
+from array import array
 from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple, get_args
@@ -49,7 +50,7 @@ class _Sort:
         self.names: list[str] = []
         self.owners: list[str] = []
         self.details: list[bytes] = []
-        self.serving_hosts: list[int] = []
+        self.serving_hosts = array("i")
         self.services: dict[int, bytes] = {}
         self.reaches: dict[int, Reach] = {}
         self.traits: dict[str, tuple[Trait, ...]] = {}
@@ -60,7 +61,7 @@ class _Sort:
         self.names += [""] * more
         self.owners += [""] * more
         self.details += [b""] * more
-        self.serving_hosts += [0] * more
+        self.serving_hosts.extend([0] * more)
 
     def set_traits(self, name: str, traits: tuple[Trait, ...]) -> None:
         for trait in self.traits.pop(name, ()):

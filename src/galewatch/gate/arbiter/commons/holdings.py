@@ -6,10 +6,12 @@ nothing here is stored, and a restored gate has the same counts.
 Each count is kept twice, with shadows and without, because a real action never waits for a pretended one.
 """
 
-from collections.abc import Iterable
+from array import array
+from collections.abc import Sequence
 from functools import lru_cache
 from itertools import product
-from typing import Literal, TypeVar
+from operator import itemgetter, sub
+from typing import Literal
 
 import msgspec
 
@@ -21,8 +23,6 @@ from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, sh
 from galewatch.policy.world import Needs, split_key, target_key
 
 FLEET = "the fleet"
-
-K = TypeVar("K")
 
 Sort = Literal["budget", "unfinished", "out", "unlisted", "unready"]
 
@@ -85,15 +85,6 @@ def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "") -> tuple[Pool,
     return Pool(sort, name, True, rack), Pool(sort, name, is_shadow, rack)
 
 
-def _add(counts: dict[K, int], keys: Iterable[K], change: int) -> None:
-    """A count of zero takes no room."""
-    for key in keys:
-        if count := counts.get(key, 0) + change:
-            counts[key] = count
-        else:
-            del counts[key]
-
-
 def service_queue(service: str) -> str:
     """For one that waits for another action on the service. A patch frees only targets that it touches."""
     return f"service {service}"
@@ -115,6 +106,11 @@ def kinds_that_count(kinds: Needs) -> set[str]:
     return _taking_out(kinds).union(*(counted_kinds(rule, rules) for rule in budgets))
 
 
+def _picked(counts: Sequence[int], services: tuple[int, ...]) -> Sequence[int]:
+    """In one C loop, whose reads of a large fleet's tables overlap."""
+    return itemgetter(*services)(counts) if len(services) > 1 else [counts[one] for one in services]
+
+
 class Holdings:
     def __init__(self, outline: Outline, targets: Targets, silent_hosts: dict[str, None]) -> None:
         self._fleet, self._targets, self._silent_hosts = outline.fleet, targets, silent_hosts
@@ -129,14 +125,15 @@ class Holdings:
                 self._budgets_of.setdefault(kind, []).append(name)
         self._takes_out = _taking_out(outline)
         exclusive = {kind for rule in rules.values() if isinstance(rule, Exclusive) for kind in rule.actions}
-        self._unfinished = {kind: dict[int, int]() for kind in exclusive}
+        self._unfinished = {kind: array("i") for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""
-        self._out = [dict[int, int]() for _ in _OUT]
+        self._out = [array("i") for _ in _OUT]
         """By service: how many of the hosts where it has a ready instance are out of service."""
         self._used = dict[Pool, int]()
         """How many targets are in each of the other pools."""
         self._shares: dict[str, Share] = {}
         self._stirred_racks: set[str] = set()
+        self._make_room()
         hosts = *silent_hosts, *outline.fleet.unready_hosts, *outline.fleet.unlisted["host"]
         for key in [*targets.states, *(target_key("host", host) for host in hosts)]:
             self.update(key)
@@ -173,15 +170,23 @@ class Holdings:
             self._fleet.reach(of, target).served if "out" in sorts else (),
         )
 
+    def _make_room(self) -> None:
+        for counts in *self._out, *self._unfinished.values():
+            counts.frombytes(bytes(counts.itemsize * (len(self._fleet.serving_hosts) - len(counts))))
+
     def _count(self, share: Share, pools: frozenset[Pool], change: int) -> None:
         for pool in pools:
             if pool.sort == "out":
-                _add(self._out[pool.with_shadows], share.served, change)
+                counts, services = self._out[pool.with_shadows], share.served
             elif pool.sort == "unfinished":
-                _add(self._unfinished[pool.name], share.services, change)
+                counts, services = self._unfinished[pool.name], share.services
             else:
-                _add(self._used, (pool,), change)
                 self._stirred_racks.add(pool.rack)
+                if used := self._used.pop(pool, 0) + change:
+                    self._used[pool] = used
+                continue
+            for service in services:
+                counts[service] += change
 
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
@@ -199,6 +204,8 @@ class Holdings:
     def follow(self, change: OutlineChange) -> list[str]:
         """After a patch. Returns the queues that may now move."""
         queues = []
+        if change.resized:
+            self._make_room()
         for target in change.targets:
             of, name = target.of, target.name
             if target.slot is None:
@@ -315,10 +322,10 @@ class Holdings:
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
         counts, services = self._unfinished[kind], self._fleet.reach(of, target).touched
-        if counts.keys().isdisjoint(services):
+        if not any(_picked(counts, services)):
             return None
         own = Pool("unfinished", kind, False) in self._own_pools(of, target)
-        return next((self._fleet.service_names[one] for one in services if counts.get(one, 0) > own), None)
+        return next((self._fleet.service_names[one] for one in services if counts[one] > own), None)
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
         """One that has a ready instance there, and would have too few other hosts with one in service."""
@@ -326,9 +333,11 @@ class Holdings:
         if host in fleet.unready_hosts:
             return None
         least = hosts_min + (_OUT[with_shadows] not in self._own_pools("host", host))
-        serving, out = fleet.serving_hosts, self._out[with_shadows].get
-        short = [one for one in self._fleet.reach("host", host).served if serving[one] - out(one, 0) < least]
-        return self._first_kept(short) if short else None
+        served = fleet.reach("host", host).served
+        left = list(map(sub, _picked(fleet.serving_hosts, served), _picked(self._out[with_shadows], served)))
+        if not left or min(left) >= least:
+            return None
+        return self._first_kept([one for one, hosts in zip(served, left, strict=True) if hosts < least])
 
     def unconfirmed_service(self, host: str) -> str | None:
         """One that may have its last live instance there."""
