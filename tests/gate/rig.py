@@ -50,8 +50,8 @@ def assert_view_is_true(gate):
     for name, copied in msgspec.structs.asdict(view.memory).items():
         assert copied == getattr(gate.memory, name)
     assert view.counts.blocked == sum(isinstance(case.state, Blocked) for case in cases.by_need.values())
-    recounted = Holdings(arbiter.outline, arbiter.targets, arbiter.state.silent_hosts).take_budget_uses()
-    assert view.budgets == {rack: uses for rack, uses in recounted.items() if uses}
+    recounted = Holdings(arbiter.outline, arbiter.targets, arbiter.state.silent_hosts, arbiter.commons.queues)
+    assert view.budgets == {rack: uses for rack, uses in recounted.take_budget_uses().items() if uses}
     for need in {*view.questions, *cases.by_need, *gate.shard.watches}:
         poll = gate.shard.poll(need)
         question = Question(need, cases[need].slot is not None, poll.round, poll.mood, cases[need].parked)

@@ -36,7 +36,8 @@ class Commons:
         silent_hosts: dict[str, None],
     ) -> None:
         self._outline, self._clock, self._controls, self._targets = outline, clock, controls, targets
-        self.holdings, self.queues = Holdings(outline, targets, silent_hosts), Queues()
+        self.queues = Queues()
+        self.holdings = Holdings(outline, targets, silent_hosts, self.queues)
         rules = outline.rules.items()
         # The fleet's budget goes first, so that an alarm which fills every rack's too is one cause.
         in_order = sorted(

@@ -11,10 +11,11 @@ from collections.abc import Sequence
 from functools import lru_cache
 from itertools import product
 from operator import itemgetter, sub
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
+from galewatch.gate.arbiter.commons.queues import Queues
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.messages import OutlineChange
@@ -23,6 +24,8 @@ from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, sh
 from galewatch.policy.world import Needs, split_key, target_key
 
 FLEET = "the fleet"
+
+T = TypeVar("T")
 
 Sort = Literal["budget", "unfinished", "out", "unlisted", "unready"]
 
@@ -106,13 +109,16 @@ def kinds_that_count(kinds: Needs) -> set[str]:
     return _taking_out(kinds).union(*(counted_kinds(rule, rules) for rule in budgets))
 
 
-def _picked(counts: Sequence[int], services: tuple[int, ...]) -> Sequence[int]:
+def _picked(table: Sequence[T], services: tuple[int, ...]) -> Sequence[T]:
     """In one C loop, whose reads of a large fleet's tables overlap."""
-    return itemgetter(*services)(counts) if len(services) > 1 else [counts[one] for one in services]
+    return itemgetter(*services)(table) if len(services) > 1 else [table[one] for one in services]
 
 
 class Holdings:
-    def __init__(self, outline: Outline, targets: Targets, silent_hosts: dict[str, None]) -> None:
+    def __init__(
+        self, outline: Outline, targets: Targets, silent_hosts: dict[str, None], queues: Queues
+    ) -> None:
+        self._waited_for = queues.subjects
         self._fleet, self._targets, self._silent_hosts = outline.fleet, targets, silent_hosts
         actions, rules = outline.policy.actions, outline.rules
         self._budgets = {name: rule for name, rule in rules.items() if isinstance(rule, Budget)}
@@ -191,14 +197,15 @@ class Holdings:
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
         queues: list[str] = []
+        waited_for = self._waited_for.keys()
         names, sorts = self._fleet.service_names, {pool.sort for pool in pools}
         for pool in pools:
             if pool.sort == "budget":
                 queues += _budget_queues(pool.name, _scope(self._budgets[pool.name], pool.rack))
-        if "out" in sorts:
-            queues += [keep_queue(names[one]) for one in share.served]
-        if "unfinished" in sorts:
-            queues += [service_queue(names[one]) for one in share.services]
+        if "out" in sorts and waited_for:
+            queues += map(keep_queue, waited_for & _picked(names, share.served))
+        if "unfinished" in sorts and waited_for:
+            queues += map(service_queue, waited_for & _picked(names, share.services))
         return queues
 
     def follow(self, change: OutlineChange) -> list[str]:
@@ -215,7 +222,7 @@ class Holdings:
             key = target_key(of, name)
             if key in self._shares or key in self._targets.states or self._is_absent(of, name):
                 queues += self.update(key)
-            if of == "service":
+            if of == "service" and name in self._waited_for:
                 queues.append(keep_queue(name))
         if not (change.racks or change.resized):
             return queues

@@ -17,6 +17,8 @@ class Queues:
         self._queues: dict[str, list[tuple[int, Need]]] = {}
         self._places: dict[Need, tuple[int, dict[str, str]]] = {}
         self._woken: set[str] = set()
+        self.subjects: dict[str, int] = {}
+        """How many queues each is waited for in. A queue's subject is its name without the first word."""
 
     def __bool__(self) -> bool:
         return bool(self._queues)
@@ -32,9 +34,16 @@ class Queues:
             del queue[bisect_left(queue, (old_ticket, need))]
             if not queue:
                 del self._queues[name]
+                self._count_subject(name, -1)
             self._woken.add(name)
         for name in rules.keys() - kept:
+            if name not in self._queues:
+                self._count_subject(name, 1)
             insort(self._queues.setdefault(name, []), (ticket, need))
+
+    def _count_subject(self, queue: str, change: int) -> None:
+        if count := self.subjects.pop(subject := queue.partition(" ")[2], 0) + change:
+            self.subjects[subject] = count
 
     def needs_in(self, name: str) -> Iterator[Need]:
         """The oldest first."""
