@@ -116,11 +116,11 @@ class Arbiter:
             self.commons.recount(target_key("host", host))
 
     def _hear_level(self, need: Need, level: Level) -> None:
-        old, level = self.cases[need].level, self._after_redeploys(level)
-        self.cases.hear(need, level)
+        old = self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
         if level.tally != old.tally and msgspec.structs.replace(old, tally=level.tally) == level:
             return  # Votes bear on its slot alone.
-        self.vetoes.hear(need, level)
+        if self._controls.holds:
+            self.vetoes.hear(need, level)
         if (
             need.kind in self.outline.policy.actions
             and (key := self.outline.key_of(need)) in self.state.targets
@@ -197,11 +197,10 @@ class Arbiter:
                     self.retitled.add(key)  # It may be back, or have other replicas.
         self.commons.follow(change)
         self.vetoes.follow(change)
-        for need in outline.needs_on_all([(one.of, one.name) for one in change.targets]):
-            if need in cases.by_need:
-                cases.due.add(need)
-            if need in self.state.bad_deploys and not outline.knows(need):
-                del self.state.bad_deploys[need]
+        for one in change.targets:
+            cases.stir(outline.kinds_on[one.of], one.name)
+            for kind in outline.kinds_on[one.of] if one.slot is None else ():
+                self.state.bad_deploys.pop(Need(kind, one.name), None)
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
         """Those whose levels it must have under a policy: its cases, and all on targets that have a past."""
@@ -236,7 +235,8 @@ class Arbiter:
         while due := cases.take_due():
             for need in due:
                 self.slots.consider(need)
-                self.review_targets()
+                if self.targets.changed:
+                    self.review_targets()
 
     def postpone(self) -> None:
         """In place of `settle`: leaves what is due to the next step."""
@@ -272,7 +272,8 @@ class Arbiter:
             targets.changed, self._due = set(), set()
             self.retitled |= changed
             for key in changed:
-                self.cases.due.update(self.outline.needs_on(*split_key(key)))
+                of, target = split_key(key)
+                self.cases.stir(self.outline.kinds_on[of], target)
             for key in sorted(changed | due):
                 self._review(key, key in changed)
 

@@ -146,7 +146,8 @@ class Cases:
     def __getitem__(self, need: Need) -> Case:
         return self.by_need.get(need, NO_CASE)
 
-    def hear(self, need: Need, level: Level) -> None:
+    def hear(self, need: Need, level: Level) -> Level:
+        """Returns the one that it had."""
         case = self.by_need.get(need)
         if case is None or (
             isinstance(case.state, _OF_ONE_DEPLOY) and level.is_of_another_version(case.level)
@@ -155,6 +156,13 @@ class Cases:
         else:
             put_unwatched(self.by_need, need, Case(level, case.state, case.wake_at))
         self.due.add(need)
+        return QUIET if case is None else case.level
+
+    def stir(self, kinds: list[str], target: str) -> None:
+        """Makes its cases due. Most targets have none, and a plain tuple is far cheaper than a `Need`."""
+        for kind in kinds:
+            if (kind, target) in self.by_need:
+                self.due.add(Need(kind, target))
 
     def put(self, need: Need, case: Case | None) -> None:
         """None forgets it."""

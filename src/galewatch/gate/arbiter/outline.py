@@ -183,7 +183,7 @@ class Outline(Needs):
 
     def __init__(self, policy: Policy, fleet: Fleet) -> None:
         super().__init__(policy, fleet.targets)
-        self.fleet = fleet
+        self.fleet, self.kinds_on = fleet, self._kinds_on
 
     def owner(self, need: Need) -> str:
         """The group whose replicas reason about a need."""

@@ -157,10 +157,12 @@ class Slots:
         if level.symptoms is None or not self._outline.knows(need):
             return None
         # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
-        act = self._targets[self._outline.key_of(need)].unfinished
+        act = (state := self._targets[self._outline.key_of(need)]).unfinished
         reverting = act.reverts if act else None
         if act and act.kind == need.kind and reverting is None:
             return None
+        if (undoes := self._outline.policy.actions[need.kind].undoes) and undoes not in state.in_force:
+            return None  # The plan would say so too, at far more cost.
         standing = self._targets.standing_for(need)
         standing = standing if reverting is None else replace(standing, unfinished=None)
         planned = self._plans.plan(need, standing, level.notices)
