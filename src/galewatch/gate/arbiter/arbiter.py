@@ -118,7 +118,10 @@ class Arbiter:
     def _hear_level(self, need: Need, level: Level) -> None:
         old = self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
         if level.tally != old.tally and msgspec.structs.replace(old, tally=level.tally) == level:
-            return  # Votes bear on its slot alone.
+            if old.is_quiet or self.cases[need].heeds_votes:  # Votes bear on its slot alone.
+                self.cases.due.add(need)
+            return
+        self.cases.due.add(need)
         if self._controls.holds:
             self.vetoes.hear(need, level)
         if (

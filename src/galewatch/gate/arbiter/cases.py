@@ -115,6 +115,15 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         """If it has a ticket, which it keeps until its slot closes. Before 0.7.0, tickets began at 0."""
         return rest if isinstance(rest := self.rest, Blocked) and (rest.ticket or rest.queue) else None
 
+    @property
+    def heeds_votes(self) -> bool:
+        """An idle one lacks grounds. One that is blocked and was backed waits only for its blocker."""
+        state = self.state
+        return not (
+            isinstance(state, Idle)
+            or (isinstance(state, Blocked) and state.was_backed and not state.is_ahead)
+        )
+
     def with_rest(self, rest: Rest) -> "Case":
         """In place of `rest`."""
         state = self.state
@@ -155,7 +164,6 @@ class Cases:
             self.by_need[need] = Case(level)
         else:
             put_unwatched(self.by_need, need, Case(level, case.state, case.wake_at))
-        self.due.add(need)
         return QUIET if case is None else case.level
 
     def stir(self, kinds: list[str], target: str) -> None:
