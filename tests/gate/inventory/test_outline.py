@@ -49,7 +49,7 @@ def assert_agrees(fleet, world):
         assert racks == set(map(topology.rack_of, service.hosts))
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(16))
 def test_an_outline_follows_patches_through_epochs(seed, monkeypatch):
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
     monkeypatch.setattr(outlining, "TARGETS_PER_PIECE", 4)

@@ -37,8 +37,10 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
     topology = world.topology
     described = [(of, item.id) for of, items in patch.items().items() for item in items]
     described += [("service", update.service) for update in patch.updates if update.templates is not UNSET]
+    # A tenant's `by_label` bears on no action, so a change of it alone touches nothing.
+    targets = touched.targets | {("tenant", tenant.id): None for tenant in patch.tenants}
     return OutlineChange(
-        [_outlined(topology, of, name) for of, name in touched.targets],
+        [_outlined(topology, of, name) for of, name in targets],
         [_details(topology, of, name) for of, name in described if name in topology.targets[of]],
         list(touched.racks),
         [of for of in TARGETS if touched.joined[of] or of in touched.relisted],
