@@ -9,6 +9,7 @@ from galewatch.discovery.guard import Guard
 from galewatch.discovery.table import Table
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
+from galewatch.gate.view.overview import overview
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.world import Need
 from tests.cluster import small_inventory
@@ -53,7 +54,7 @@ def test_no_mix_of_kinds_departures_and_renames_passes_a_timed_budget(seed):
             rig.record(records.SetMode(cordon, "live"))
         rig.gate = Gate(rig.gate.checkpoint())
     assert len(taken) == (2 if per == "fleet" else 4)
-    assert all(used == 2 for _, _, used, _ in rig.gate.arbiter.commons.holdings.budgets_in_use())
+    assert all(use.used == 2 for use in overview(rig.gate.view).budgets)
     rig.wait(3601)
     assert not rig.gate.arbiter.commons.holdings._used
     assert rig.request("drain_host", "h39").action
@@ -116,7 +117,7 @@ def test_a_kind_that_gets_another_target_does_not_bring_its_past_into_that_targe
     rig.finish()
     rule = "few: {type: budget, action: restart, per: rack, share: 0.2, within_s: 3600}"
     assert rig.configure(policy_with(actions=[restart("host")], rules=[rule])).error is None
-    assert not list(rig.gate.arbiter.commons.holdings.budgets_in_use())
+    assert not overview(rig.gate.view).budgets
 
 
 @pytest.mark.parametrize("waits_for", ["approval", "its end", "its end, having left"])

@@ -38,7 +38,7 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
     described = [(of, item.id) for of, items in patch.items().items() for item in items]
     described += [("service", update.service) for update in patch.updates if update.templates is not UNSET]
     # A tenant's `by_label` bears on no action, so a change of it alone touches nothing.
-    targets = touched.targets | {("tenant", tenant.id): None for tenant in patch.tenants}
+    targets = touched.targets | {one: None for one in described if one[0] == "tenant"}
     return OutlineChange(
         [_outlined(topology, of, name) for of, name in targets],
         [_details(topology, of, name) for of, name in described if name in topology.targets[of]],
