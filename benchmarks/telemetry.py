@@ -146,7 +146,11 @@ def time_decoders():
         for _ in range(4):
             before = time.process_time()
             for body in bodies:
-                decode(body, reader).rows(index, known) if decode else index.rows_of_lines(body)
+                if decode:
+                    (collected := decode(body, reader)).rows(index, known)
+                    collected.labelling.confirm(1)
+                else:
+                    index.rows_of_lines(body)
             costs.append((time.process_time() - before) / len(bodies) / BATCH * 1e6)
         print(
             f"{name:14} {costs[0]:6.2f} us an event at first, then {np.median(costs[1:]):5.2f},"

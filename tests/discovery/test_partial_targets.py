@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec import msgpack
 from msgspec.json import encode
+from msgspec.structs import replace
 from yarl import URL
 
 from galewatch.discovery.guard import Guard
@@ -157,7 +158,8 @@ def test_a_host_keeps_its_name_after_the_target_that_gave_it_has_left(following)
     before = following.read([*nodes(), *apps()]).hosts
     following.read([*nodes(), *apps(19)])
     following.fail_over()
-    assert following.read([*nodes(), *apps(19)], 10 * UNLISTED_S).hosts == before
+    alone = replace(before["box19"], labels={"instance": "10.0.0.19:9100", "job": "node", "rack": "r1"})
+    assert following.read([*nodes(), *apps(19)], 10 * UNLISTED_S).hosts == before | {"box19": alone}
 
 
 def test_a_host_that_is_acted_on_takes_a_new_name_only_as_an_alias(following):

@@ -70,7 +70,8 @@ def test_pods_are_instances_on_their_nodes_with_no_version():
     found = read([pod("web-0", version="canary"), pod("web-1", "down", version="stable")])
     (service,) = found.services
 
-    assert found.hosts == [Host("a", "default", ("10.0.0.1",))]
+    agreed = {"endpoint": "http", "instance": "10.9.0.7:8080", "namespace": "shop", "service": "web-http"}
+    assert found.hosts == [Host("a", "default", ("10.0.0.1",), labels=agreed)]
     assert service.instances == (Instance("shop/web-0", "a"), Instance("shop/web-1", "a", ready=False))
     assert (service.version, service.version_by_label) == ("", True)
 

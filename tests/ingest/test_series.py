@@ -14,7 +14,7 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
 from galewatch.ingest.series import SeriesReader
-from galewatch.policy.catalog import STRAY
+from galewatch.policy.catalog import STRAY, Catalog
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Labels
 from galewatch.policy.world import World
@@ -34,7 +34,11 @@ VALUES = {
 
 
 def decode(body, reader, rules=None, agent=""):
-    return Decoded(decode_remote_write(body, reader, rules, agent=agent))
+    """As if the request were then stored."""
+    collected = decode_remote_write(body, reader, rules, agent=agent)
+    collected.rows(SeriesIndex(Catalog(), POLICY.signals), Directory())
+    collected.labelling.confirm(1)
+    return Decoded(collected)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,6 +4,7 @@ import json
 
 import pytest
 import yaml
+from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
@@ -18,11 +19,11 @@ from tests.gate.rig import Rig
 from tests.ingest.decoding import attributes, metrics, write_request
 
 
-def policy(signal, **labels):
+def policy(signal, fields=None, **labels):
     return yaml.safe_dump(
         {
             "format": 1,
-            "signals": {signal: {"of": "host"}},
+            "signals": {signal: {"of": "host"} | (fields or {})},
             "conditions": {"bad": {"signal": signal, "fires": {"above": 10}, "clears": {"below": 1}}},
             "actions": {"drain_host": {"target": "host", "when": [{"condition": "bad", "is": "firing"}]}},
             "labels": labels,
@@ -61,7 +62,7 @@ def logged(is_dated):
     return decode
 
 
-def findings(send, in_force, candidate):
+def findings(send, in_force, candidate, as_in_0_7=False):
     """Five requests, a second apart, are stored under `in_force`. `send` is None for JSON Lines."""
     rig = Rig(in_force)
     world, first = rig.gate.world, len(rig.entries)
@@ -69,7 +70,10 @@ def findings(send, in_force, candidate):
     for _ in range(5):
         rig.wait(1)
         if send:
-            rows = send(reader, rig.time).rows(rig.index(), directory)
+            rows = (collected := send(reader, rig.time)).rows(rig.index(), directory)
+            collected.labelling.confirm(rig.head + 1)
+            if as_in_0_7:
+                rows = replace(rows, details=[], labelled_at=None, kinships=rows.kinships & 0xFFFF)
         else:
             disks = [
                 Event(rig.time, "new", host="h5", value=one, labels={"disk": f"{one}"}) for one in (50, 0)
@@ -132,5 +136,28 @@ def test_stored_samples_follow_their_metric_to_its_new_signal(candidate, change)
 
 
 def test_it_says_where_the_log_lacks_the_labels_that_the_candidate_would_read():
-    found = findings(written("old", {"host": "h5", "box": "h6"}), policy("old"), policy("old", host=["box"]))
+    story = written("old", {"host": "h5", "box": "h6"}), policy("old"), policy("old", host=["box"])
+    found = findings(*story)
+    assert (changes(found), found.doubts) == ({"h5": -1, "h6": 1}, [])
+    found = findings(*story, as_in_0_7=True)
     assert len(found.doubts) == 1 and "other labels" in found.doubts[0]
+
+
+WAYS = [
+    (policy("new"), 1),
+    (policy("new", {"where": ["disk=0"]}), 0),
+    (policy("other", {"metric": "new", "where": ["disk=50"]}), 1),
+    (policy("new", {"rate_s": 1}), 0),
+]
+"""Policies that read one metric, each with its number of drains."""
+
+
+@pytest.mark.parametrize(
+    "send", [None, written("new", *({"host": "h5", "disk": one} for one in ("50", "0")))]
+)
+@pytest.mark.parametrize("in_force", WAYS)
+@pytest.mark.parametrize("candidate", WAYS)
+def test_stored_samples_are_read_afresh_by_the_files_signals(send, in_force, candidate):
+    found = findings(send, in_force[0], candidate[0])
+    assert (len(found.decisions), found.doubts) == (candidate[1], [])
+    assert changes(found).get("h5", 0) == candidate[1] - in_force[1]

@@ -22,7 +22,8 @@ actions:
 
 
 def policy_of(text):
-    return parse_policy(f"format: 1\n{text}".encode())
+    rest = "" if "actions:" in text else "actions: {}"
+    return parse_policy(f"format: 1\n{text}\n{rest}".encode())
 
 
 class Site(Rehearsal):

@@ -104,6 +104,7 @@ def test_policy(
             with Progress(console=errors, transient=True, disable=not errors.is_terminal) as progress:
                 task = progress.add_task("Replaying", total=window.last - window.first + 1)
                 async for entry in read_entries(client, window):
+                    await trial.fetch_labels(client, entry)
                     trial.replay(entry)
                     progress.advance(task, entry.count)
             return trial.findings()

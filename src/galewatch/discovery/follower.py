@@ -15,6 +15,7 @@ from typing import NoReturn
 
 import msgspec
 
+from galewatch.discovery import node_conditions
 from galewatch.discovery.api import Acceptance
 from galewatch.discovery.guard import Guard, Subject, missing_from
 from galewatch.discovery.source import Deploy, Found, Source, SourceFailed
@@ -30,6 +31,7 @@ from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind
 from galewatch.policy.catalog import Catalog
 from galewatch.policy.inventory import Patch, parse_patch
+from galewatch.policy.schema import Signal
 from galewatch.policy.world import World
 
 log = logging.getLogger(__name__)
@@ -37,6 +39,7 @@ log = logging.getLogger(__name__)
 AUTHOR = "discovery"
 PATIENCE_S = 30.0
 RETRY_S = 1.0
+FRAME_EVENTS = 10_000
 REREAD_EVERY_S = 300.0
 """Someone else's patch is noticed no later than this. Each reading costs the gate a copy of the world."""
 REPORT_EVERY_S = 10.0
@@ -50,6 +53,11 @@ class _Logged:
         world = World.unpack(packed_world)
         self.fleet, self.policy, self.version = Table(world.topology.inventory()), world.policy, world.version
         self.deploy_signal = world.deploy_signal
+        self.signals = {
+            name: Signal(one.of, one.role) if one.role == "deploy" else one
+            for name, one in self.policy.signals.items()
+        }
+        """The deploys that discovery finds count whatever `metric` and `where` their signal has."""
         self.read_at = time.monotonic()
         self.is_compared = False
         """It has been compared with the whole of the source, so it differs only by what changes next."""
@@ -73,7 +81,7 @@ class Follower:
         self._is_unguarded = True
         """The source has given a list that the guard has yet to pass, and the log to take."""
         self._reported_at, self._reported = -math.inf, (self.guard.peak, self.guard.losses)
-        self._changes = 0
+        self._changes, self._conditions = 0, node_conditions.NodeConditions()
         self._writing = asyncio.Lock()
         self._accepted: dict[Acceptance, str] = {}
 
@@ -126,6 +134,8 @@ class Follower:
             self._found = found  # Under the lock, so that an acceptance removes only what the guard has seen.
             await self._write(logged, await self._patch_for(found, logged), found.deploys, AUTHOR)
             self._logged, logged.is_compared, self._is_unguarded = logged, True, False
+            if found.node_conditions and node_conditions.are_read_by(logged.policy):
+                await self._send(logged, self._conditions.due(found.node_conditions, time.time()))
             if (
                 self._reported_at < found.answered_at
                 and time.monotonic() - self._reported_at >= REPORT_EVERY_S
@@ -182,17 +192,24 @@ class Follower:
     async def _announce(self, logged: _Logged, deploys: dict[str, Deploy]) -> None:
         if not (deploys and logged.deploy_signal):
             return
-        # Events are not fenced, and one that is dated by this machine's clock must be from its turn.
-        settings = await self._gates.ask_any(api.SETTINGS, api.Known((await self._log.barrier()).index, -1))
-        if settings is None or settings.controls.following != self.session:
-            raise Unavailable("another machine has taken over")
         events = [
             Event(ts=deploy.ts, signal=logged.deploy_signal, service=service, text=deploy.version)
             for service, deploy in deploys.items()
         ]
+        await self._send(logged, events)
+
+    async def _send(self, logged: _Logged, events: list[Event]) -> None:
+        if not events:
+            return
+        # Events are not fenced, and one that is dated by this machine's clock must be from its turn.
+        settings = await self._gates.ask_any(api.SETTINGS, api.Known((await self._log.barrier()).index, -1))
+        if settings is None or settings.controls.following != self.session:
+            raise Unavailable("another machine has taken over")
         # An empty catalog numbers nothing. So each row carries its names, which no patch can outdate.
-        frame = pack_frame([SeriesIndex(Catalog(), logged.policy.signals).rows(events)])
-        await self._log.append(Kind.EVENTS, frame, [Batch(len(events))], resend=True)
+        index = SeriesIndex(Catalog(), logged.signals, logged.policy.labels)
+        for start in range(0, len(events), FRAME_EVENTS):
+            rows = index.rows(events[start : start + FRAME_EVENTS])
+            await self._log.append(Kind.EVENTS, pack_frame([rows]), [Batch(len(rows.series))], resend=True)
 
     async def _order(self, patch: bytes, author: str) -> None:
         """It is sent until it is answered, since a copy that arrived after a later change would undo that."""

@@ -17,7 +17,13 @@ from msgspec.structs import replace
 
 from galewatch.actuators.kubernetes import is_protected
 from galewatch.discovery.instances import Listing, Placed, Roll, Seen, ready_among
-from galewatch.discovery.source import ALIASES_MAX, DEFAULT, SYSTEM_NAMESPACES_PREFIX, UNLISTED_S
+from galewatch.discovery.source import (
+    ALIASES_MAX,
+    DEFAULT,
+    SYSTEM_NAMESPACES_PREFIX,
+    UNLISTED_S,
+    agreed_labels,
+)
 from galewatch.discovery.table import Table
 from galewatch.discovery.targets import Target, intervals_of, parse_targets
 from galewatch.ingest.subjects import NOTHING_KNOWN, Directory, Subjects, first
@@ -136,7 +142,8 @@ class _Reading:
             own = [one for one in targets if one.is_hosts_own(self._names)]
             rack = self._label(("host", name), ["rack"], targets, was.rack, DEFAULT)
             protected = self._protected(("host", name), own, was.protected, False)
-            hosts.append(Host(name, rack, tuple(self._directory.hosts[name]), name in ready, protected))
+            aliases = tuple(self._directory.hosts[name])
+            hosts.append(Host(name, rack, aliases, name in ready, protected, labels=_agreed(targets)))
         return hosts
 
     def _unlisted_host(self, name: str) -> Host:
@@ -147,13 +154,21 @@ class _Reading:
 
     def _tenants(self, targets: list[Target], services: list[Service]) -> list[Tenant]:
         names, logged = self._names, self._logged.tenants
-        tenants = {self._subjects.take("tenant", dict(target.labels))[2] or "" for target in targets} - {""}
+        by_tenant = defaultdict[str, list[Target]](list)
+        for target in targets:
+            by_tenant[self._subjects.take("tenant", dict(target.labels))[2] or ""].append(target)
+        tenants = by_tenant.keys() - {""}
         pairs = {(first(names.tenant, one.labels), first(names.namespace, one.labels)) for one in targets}
         by_label = {tenant for tenant, namespace in pairs if namespace and tenant != namespace}
         used = {service.tenant for service in services}
         by_label.update(name for name in used - tenants if name in logged and logged[name].by_label)
         return [
-            Tenant(name, name in by_label, name.startswith(SYSTEM_NAMESPACES_PREFIX))
+            Tenant(
+                name,
+                name in by_label,
+                name.startswith(SYSTEM_NAMESPACES_PREFIX),
+                labels=_agreed(by_tenant[name]),
+            )
             for name in sorted(tenants | used)
         ]
 
@@ -198,6 +213,7 @@ class _Reading:
             protected=self._protected(subject, targets, bool(was and was.protected), is_system),
             version_by_label=True,
             namespace=namespace or (was.namespace if was else None),
+            labels=_agreed(targets),
         )
         return self._with_instances(service, placed, was_confirmed=not (was and was.unconfirmed))
 
@@ -265,6 +281,10 @@ class _Reading:
         """Notes that the list lacks something, and says whether that is still taken for a passing gap."""
         since = self.after.lacking_since[what] = self._before.lacking_since.get(what, self._now)
         return self._now - since < for_s
+
+
+def _agreed(targets: Iterable[Target]) -> dict[str, str]:
+    return agreed_labels(target.labels for target in targets)
 
 
 def _commonest(keys: list[str], targets: Iterable[Target]) -> str | None:

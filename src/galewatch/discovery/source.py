@@ -1,11 +1,15 @@
 """What every source of the inventory provides."""
 
 import math
+from collections.abc import Iterable, Mapping
+from itertools import islice
 from typing import NamedTuple, Protocol
 
 import msgspec
 
+from galewatch.discovery.node_conditions import Statuses
 from galewatch.discovery.table import Changed, Table
+from galewatch.policy.inventory import LABELS_MAX, TEXT_MAX
 from galewatch.policy.schema import Policy
 
 DEFAULT = "default"
@@ -47,6 +51,18 @@ class Found(msgspec.Struct, frozen=True):
     """By service. Each is of another version than the inventory has."""
     answered_at: float = math.inf
     """When a watched source last showed that it is alive, by the monotonic clock."""
+    node_conditions: Statuses = {}
+
+
+def agreed_labels(each: Iterable[Mapping[str, str]]) -> dict[str, str]:
+    """Those that all of a subject's objects or targets have alike, as far as the inventory can hold them."""
+    pairs = [set(labels.items()) for labels in each]
+    fitting = (
+        (name, value)
+        for name, value in sorted(set.intersection(*pairs) if pairs else ())
+        if 0 < len(name) <= TEXT_MAX and len(value) <= TEXT_MAX
+    )
+    return dict(islice(fitting, LABELS_MAX))
 
 
 class Source(Protocol):

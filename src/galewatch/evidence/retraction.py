@@ -4,6 +4,8 @@ A retracted sample that is still in its buffer loses its value. A state that res
 buffer stands only if a whole run since the range agrees with it. Otherwise it is unknown, which supports no
 action, until its next run. A variant whose firing is retracted owes no healthy run, and one whose recovery is
 retracted owes it again.
+
+A rate's or a pattern's value rests on earlier events. So the values of one window after the range go too.
 """
 
 from __future__ import annotations
@@ -14,7 +16,7 @@ from typing import TYPE_CHECKING
 import msgspec
 import numpy as np
 
-from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, STRETCH, UNKNOWN
+from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, PATTERN, STRETCH, UNKNOWN
 
 if TYPE_CHECKING:
     from galewatch.evidence.observations import Observations
@@ -56,11 +58,35 @@ def retract(seen: Observations, retraction: Retraction, position: int) -> None:
         slots, has_changed = seen.tables.slots_of([series]), False
         for table in seen.tables.of_series(series).values():
             for row in table.rows_of(slots.item()):
-                table.set_debt(row, _retract_from(row, retraction))
+                if table.rule.meter:
+                    _drop_marks(row, retraction, table.rule.meter)
+                else:
+                    table.set_debt(row, _retract_from(row, _widened(retraction, row, table.rule.window_s)))
             has_changed |= len(table.refresh(slots, position)) > 0
         if has_changed:
             seen.note(series, position)
     seen.deploys.retract(retraction, position)
+
+
+def _widened(retraction: Retraction, row: np.void, window_s: float) -> Retraction:
+    """So that it covers a row's values that were worked out from the events in its range."""
+    if not window_s:
+        return retraction
+    last_time, positions = retraction.last_time + window_s, row["position"]
+    later = positions[row["ts"][-DEPTH:] > last_time]
+    last = later.min() - 1 if len(later) else positions.max()
+    return msgspec.structs.replace(retraction, last=max(retraction.last, int(last)), last_time=last_time)
+
+
+def _drop_marks(row: np.void, retraction: Retraction, meter: int) -> None:
+    """A meter keeps no positions, so every mark goes that is not dated after the range. A pattern's count is
+    then not known for as long as one of those is in the window."""
+    marks = row["marks"].reshape(-1, 2)
+    # A counter's marks have its sender's clock, which may be ahead.
+    is_doubtful = marks[:, 0] <= retraction.last_time + max(0.0, marks[-1, 0] - row["heard"])
+    if meter == PATTERN:
+        row["ended"] = marks[is_doubtful, 0].max(initial=row["ended"])
+    marks[is_doubtful] = 0
 
 
 def _retract_from(row: np.void, retraction: Retraction) -> bool:

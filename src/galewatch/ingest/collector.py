@@ -5,7 +5,8 @@ its neighbours.
 """
 
 from dataclasses import dataclass
-from itertools import compress
+from itertools import chain, compress
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -13,15 +14,30 @@ from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import FINER_THAN_SECONDS, Event
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Rows
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.evidence.frames.variants import ENDED, MARKS, Origin
-from galewatch.ingest import limits, provenance
+from galewatch.evidence.frames.variants import ENDED, GAP, MARKS, Origin, origin_of
+from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.disputes import Dispute
-from galewatch.ingest.series import PLACED, WRONG, Series, SeriesReader, Traits, traits_of, wrong
+from galewatch.ingest.labelling import Labelling
+from galewatch.ingest.series import (
+    COPIED,
+    PLACED,
+    SAMPLED,
+    UNREAD,
+    WRONG,
+    Series,
+    SeriesReader,
+    Traits,
+    traits_of,
+    wrong,
+)
 from galewatch.native.library import Floats, Integers
 
+AS_TOTAL = ":total"
+"""Ends the stored name of a running total that a signal asks for as a level."""
 BYTES_AN_EVENT = 150
 """Besides its names, labels and text."""
 _ROOM_IF_DECLARED = limits.EXPANDED_BYTES_MAX + limits.RESERVED_BYTES
@@ -57,16 +73,26 @@ class Collected:
     """What to tell the sender, if anything."""
     notices: dict[str, str]
     """By a key for each cause: faults in the sender's set-up that hide evidence. A person is paged."""
+    unread: set[int]
+    """The rows that the signal of their name does not read."""
+    labelling: Labelling
+    """Whoever stores the rows should `confirm` that, or the next request's will carry their labels too."""
+
+    @property
+    def count(self) -> int:
+        """Of the records that were sent and are kept."""
+        return len(self.series) - provenance.count_copies(self.kinships)
 
     def rows(self, index: SeriesIndex, directory: Directory) -> Rows:
-        rows, variants = index.rows(self.series, self.source), self.variants
+        rows, variants = index.rows(self.series, self.source, unread=self.unread), self.variants
         if rows.variants is not None:
             variants = variants | rows.variants & MARKS
         if not all(stay := [not directory.is_leaving(name) for name in rows.unmatched_instances]):
             keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
-        return msgspec.structs.replace(
-            rows, ts=self.ts, value=self.value, variants=variants, kinships=self.kinships
+        provenance.tell_matches_apart(kinships := self.kinships.copy(), variants, rows.series, self.ts)
+        return self.labelling.added_to(
+            msgspec.structs.replace(rows, ts=self.ts, value=self.value, variants=variants, kinships=kinships)
         )
 
 
@@ -79,7 +105,7 @@ class Collector:
         self._disputes: dict[tuple[int, str], Dispute] = {}
         """By target and signal."""
         self._added: list[tuple[Series, float, float]] = []
-        self._copied_bytes = self._unusual_bytes = self._rejected = 0
+        self._copied_bytes = self._sent_bytes = self._unusual_bytes = self._rejected = 0
         self._first_rejection = ""
 
     def read(
@@ -92,32 +118,50 @@ class Collector:
         of_point: tuple[str, ...] = (),
         scope: bytes = b"",
         known: int = 0,
+        signals: list[str] | None = None,
     ) -> Series:
-        """A running total gets another name. One that rests at 11 would be over 10 for ever."""
+        """Only a rate reads a running total. One that rests at 11 would be over 10 for ever."""
         # Counting characters reads none of them.
         length = len(name) + sum(map(len, labels)) + sum(map(len, labels.values()))
         if length > limits.USUAL_LABEL_BYTES:
             if self._unusual_bytes + length > limits.UNUSUAL_LABEL_BYTES_MAX:
                 return wrong(name, _TOO_MUCH_TO_READ)
             self._unusual_bytes += length
-        if is_noticed := is_total and self._reader.declared(name) is not None:
+        known |= provenance.TOTAL if is_total else 0
+        reader, is_noticed = self._reader, False
+        if signals is None:
+            signals = reader.readers_of(name, labels, origin, text, known)
+            may_be_unfit = known & (provenance.TOTAL | provenance.DELTA) or origin == Origin.ALERT
+            if is_noticed := bool(may_be_unfit) and signals != reader.matching(name, labels, text):
+                self._notice_unfit(name, is_total)
+                name += AS_TOTAL if is_total and not signals else ""
+        series = reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known, signals)
+        for one in series, *series.copies:
+            if dispute := one.dispute:
+                # What is not scraped may never come again, so it cannot wait for its target's `up`.
+                is_scraped = origin in (Origin.SCRAPE, Origin.RULE)
+                self._disputes[dispute.target if is_scraped else 0, one.signal] = dispute
+            # Each has its own copy of what records share, so these limits cannot wait for `collect`.
+            if one.labels:
+                if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:
+                    return wrong(name, _PAST_THE_ROOM)
+                self._copied_bytes += length
+            self._sent_bytes += one.sent_bytes
+            if self._sent_bytes > limits.EXPANDED_BYTES_MAX:
+                one.sent = None
+        return series
+
+    def _notice_unfit(self, name: str, is_total: bool) -> None:
+        if is_total:
             self.notices[f"{self._source}_totals"] = (
                 f"The metric {name[:100]!r} is a running total or a change, not a level, so no condition"
-                " reads it. Send a gauge, a recording rule's rate, or an OTLP delta counter"
+                " reads it as it is. Give its signal `rate_s`, or send a gauge or an OTLP delta counter"
             )
-            name += ":total"
-        known |= provenance.TOTAL if is_total else 0
-        series = self._reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known)
-        if dispute := series.dispute:
-            # What is not scraped may never come again, so it cannot wait for its target's `up`.
-            is_scraped = origin in (Origin.SCRAPE, Origin.RULE)
-            self._disputes[dispute.target if is_scraped else 0, series.signal] = dispute
-        # Each has its own copy of what records share, so this limit cannot wait for `collect`.
-        if series.labels:
-            if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:
-                return wrong(name, _PAST_THE_ROOM)
-            self._copied_bytes += length
-        return series
+        else:
+            self.notices[f"{self._source}_rates"] = (
+                f"The metric {name[:100]!r} is an alert or one interval's count, not a running total, so no"
+                " signal with `rate_s` reads it. Leave that field out"
+            )
 
     def refuses_undated(self, name: str, value: float | None) -> bool:
         """For a record with no time. If it is refused, it is counted and a person is paged."""
@@ -144,7 +188,10 @@ class Collector:
         self, series: list[Series], traits: Traits, ts: Floats, value: Floats, variants: Integers
     ) -> Collected:
         """A value that is not finite, such as 0/0, is no value."""
-        self._check_count(len(series))
+        self._check_count(len(series) + int(traits["copies"].sum()))
+        if (traits["flags"] & COPIED).any():
+            series, traits, rows, variants = _with_copies(series, traits, variants)
+            ts, value = ts[rows], value[rows]
         value = np.where(np.isfinite(value) & (variants & MARKS != ENDED), value, np.nan)
         is_wrong, is_untimed = traits["flags"] & WRONG != 0, ~((ts > 0) & (ts < FINER_THAN_SECONDS[0]))
         is_kept, sizes = ~(is_wrong | is_untimed), traits["size"]
@@ -159,17 +206,20 @@ class Collector:
         lasting = self._reader.referee.lasting(target for target, _ in self._disputes)
         self.notices.update(one.notice(at[1]) for at, one in self._disputes.items() if at[0] in lasting)
         left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
+        traits = traits if is_kept.all() else traits[is_kept]
         return Collected(
             self._source,
             [*series],
             ts[is_kept],
             value[is_kept],
             variants[is_kept],
-            self._reader.kinships(traits)[is_kept],
+            self._reader.kinships(traits),
             int(sizes.sum(where=is_kept)) + len(series) * BYTES_AN_EVENT,
             self._rejected,
             "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),
             self.notices,
+            set(np.flatnonzero(traits["flags"] & UNREAD).tolist()),
+            Labelling(series, traits),
         )
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
@@ -188,6 +238,26 @@ class Collector:
     def _check_count(self, count: int) -> None:
         if count > limits.EVENTS_MAX:
             raise limits.too_many_events()
+
+
+def _with_copies(
+    series: list[Series], traits: Traits, variants: Integers
+) -> tuple[list[Series], Traits, Integers, Integers]:
+    """Adds a row for each further signal that reads one. The third result is each row's original."""
+    copies = list(chain.from_iterable(map(attrgetter("copies"), series)))
+    originals, theirs = np.repeat(np.arange(len(series)), traits["copies"]), traits_of(copies).copy()
+    theirs["kinship"] |= provenance.COPY
+    # The decoder has marked the original, and may have found that it is a recording rule.
+    marked = theirs["variant"] | variants[originals] & MARKS
+    is_rule = (origin_of(variants[originals]) == Origin.RULE) & (theirs["flags"] & SAMPLED != 0)
+    marked[is_rule] = marked[is_rule] & ~Origin.SCRAPE | Origin.RULE
+    kept = (marked & MARKS != GAP) | (theirs["flags"] & SAMPLED != 0)
+    return (
+        [*series, *compress(copies, kept.tolist())],
+        np.concatenate([traits, theirs[kept]]),
+        np.append(np.arange(len(series)), originals[kept]),
+        np.append(variants, marked[kept]),
+    )
 
 
 def _fit(is_kept: NDArray[np.bool_], traits: Traits) -> None:

@@ -19,6 +19,9 @@ RESERVED_BYTES = 8 << 20  # More, for declared signals only, so that log lines c
 # Labels take time to read even if they are not stored, and a small body can give long ones to every record.
 USUAL_LABEL_BYTES = 2 << 10
 UNUSUAL_LABEL_BYTES_MAX = 256 << 20  # In all of a request's series that have more than is usual.
+# A placed series counts without its labels. Past these, for a series and a request, they are not stored.
+SERIES_LABEL_BYTES_MAX = 64 << 10
+STORED_LABEL_BYTES_MAX = 4 << 20
 
 
 class TooLarge(InvalidInput):

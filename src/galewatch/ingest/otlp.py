@@ -17,8 +17,8 @@ from opentelemetry.proto.metrics.v1.metrics_pb2 import Metric, MetricsData
 from opentelemetry.proto.resource.v1.resource_pb2 import Resource
 
 from galewatch.errors import InvalidInput, Malformed
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.variants import ENDED, GAP, Origin
-from galewatch.ingest import provenance
 from galewatch.ingest.collector import Collected, Collector, no_version
 from galewatch.ingest.limits import (
     EVENTS_MAX,
@@ -35,7 +35,7 @@ from galewatch.native.library import Integers
 from galewatch.native.protobuf import POINT, Message, Points, labels_of, scan
 
 SEVERITY = "severity"
-"""The label that keeps the severity of a log record whose signal is not declared."""
+"""The label that keeps the severity of a log record that no signal reads, or only patterns."""
 
 _DELTA = metrics_pb2.AGGREGATION_TEMPORALITY_DELTA, "AGGREGATION_TEMPORALITY_DELTA"
 _KINDS = {field.name: field.number for field in Metric.DESCRIPTOR.oneofs_by_name["data"].fields}
@@ -78,12 +78,15 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
 
     def read(rows: Integers) -> Iterator[Series]:
         columns = describe(numbers[rows]), suffixes[rows].tolist(), is_level[rows].tolist()
-        for (name, shared, scope, own), suffix, level in zip(*columns, strict=True):
+        knowns = np.where(points["is_delta"][rows], provenance.DELTA, 0).tolist()
+        for (name, shared, scope, own), suffix, level, known in zip(*columns, knowns, strict=True):
             name = name and suffixed(name, suffix)
             if shared is None or scope is None or own is None:
                 yield wrong(name, UNREADABLE)
             else:
-                yield collector.read(name, shared | own, scrape, None, not level, _news(shared, own), scope)
+                yield collector.read(
+                    name, shared | own, scrape, None, not level, _news(shared, own), scope, known
+                )
 
     check_size(len(body), OTLP_BYTES_MAX)
     with _refusing(MetricsData):
@@ -97,9 +100,10 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
         # A level says how things stand: a gauge, an up-down counter's sum, or one interval's count.
         only_rises = (kinds != _SUM) | points["is_monotonic"]
         is_level = (kinds == _GAUGE) | (only_rises == points["is_delta"])
-        series, traits = reader.look_up(points["key"] ^ (2 * suffixes + is_level), read)
+        ts, value = points["ts"], np.where(is_sum, points["sum"], points["value"])
+        keys = points["key"] ^ (8 * points["is_delta"] + 2 * suffixes + is_level)
+        series, traits = reader.look_up(keys, ts, value, read)
 
-    ts, value = points["ts"], np.where(is_sum, points["sum"], points["value"])
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
     # An SDK sends no point for an interval in which nothing was counted. Only the fold, which sees every
     # gateway's requests, can tell whether the point before this one ended where this one starts.
@@ -246,20 +250,21 @@ def _add_record(
         collector.reject(record.event_name, _cause(error))
         return
     name = record.event_name or own.get("event.name") or shared.get("event.name") or "log"
-    signal, labels = reader.declared(name), shared | own
+    declared, labels = reader.declared(name), shared | own
+    roles = {declared[one].role for one in reader.matching(name, labels, None)} if declared else ()
     # A series' severity changes with its value, and must not make it another series.
-    if record.severity_text and not signal:
+    if record.severity_text and not roles:
         labels.setdefault(SEVERITY, record.severity_text)
     ts = (record.time_unix_nano or record.observed_time_unix_nano) / 1e9
     value = float(content) if isinstance(content, int | float) else None
     if not ts and collector.refuses_undated(name, value):
         return
-    if value is not None and signal and signal.role == "deploy":
+    if value is not None and "deploy" in roles:
         value, text = None, str(content).removesuffix(".0")  # A build number.
     # A record is no copy of a scrape, and comes when it likes.
     known = 0 if ts else provenance.UNDATED
     series = collector.read(name, labels, Origin.PLAIN, text, False, _news(shared, own), scope, known)
-    if signal and signal.role == "deploy" and not text:
+    if "deploy" in roles and not text:
         collector.notices.setdefault(*no_version(series.service or ""))
     collector.add(series, ts or now, value)
 

@@ -13,8 +13,8 @@ import numpy as np
 from google.protobuf import descriptor_pb2, descriptor_pool, message, message_factory
 
 from galewatch.errors import InvalidInput, Malformed
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.variants import ENDED, Origin
-from galewatch.ingest import provenance
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.limits import (
     EVENTS_MAX,
@@ -24,7 +24,7 @@ from galewatch.ingest.limits import (
     too_many_events,
 )
 from galewatch.ingest.recording_rules import RuleDetector
-from galewatch.ingest.series import PLACED, Series, SeriesReader, wrong
+from galewatch.ingest.series import Series, SeriesReader, wrong
 from galewatch.ingest.unicode import parse_protobuf
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import Message, OtherMessage, Points, labels_of, scan
@@ -104,7 +104,7 @@ def decode_remote_write(
         if (scanned := scan(body, EVENTS_MAX, MESSAGES[proto])) is None:
             raise too_many_events()
         points = scanned.points
-        series, traits = reader.look_up(points["key"], read)
+        series, traits = reader.look_up(points["key"], points["ts"], points["value"], read)
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
     except OtherMessage as error:
@@ -115,7 +115,7 @@ def decode_remote_write(
     if agent.startswith(_RULE_EVALUATORS):
         rules.mark(variants, traits, points["ts"])
         traits = traits.copy()
-        traits["kinship"][traits["flags"] & PLACED == 0] |= provenance.MAY_BE_RULE
+        traits["kinship"] |= provenance.MAY_BE_RULE
     # Unlike 1.0, version 2.0 forbids a success for a request of which anything was not stored.
     for count, what in (scanned.histograms, "a native histogram"), (scanned.exemplars, "an exemplar"):
         if count:

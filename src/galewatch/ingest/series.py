@@ -2,33 +2,43 @@
 
 Senders repeat the same series at every scrape, and reading labels costs far more than reading a sample.
 A kept meaning is used only while the policy is the same and no name that it rests on has changed in the
-directory, so what is stored never depends on which meanings a gateway has kept.
+directory, so what a sample means never depends on which meanings a gateway has kept.
+
+A placed series is kept without its labels. It is read afresh whenever `labelling.py` is to store them.
 """
 
+import math
 import struct
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import compress, repeat
 from operator import attrgetter
 from sys import intern
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
-from galewatch.evidence.frames.variants import Origin, kinship, scoped, variant
-from galewatch.ingest import limits, provenance
+from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames.variants import PLAIN, Origin, kinship, scoped, variant
+from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
-from galewatch.ingest.subjects import NOBODY, Subjects, first
-from galewatch.native.library import Integers
+from galewatch.ingest.subjects import NOBODY, Reading, Subjects, first
+from galewatch.native.library import Floats, Integers
 from galewatch.policy.label_names import Scrapers
+from galewatch.policy.readers import Readers, calm_values
 from galewatch.policy.schema import Policy, Signal
 
-PLACED_BYTES_MAX = 128 << 20
+PLACED_BYTES_MAX = 160 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
-SERIES_BYTES = 390
+SERIES_BYTES = 470
 NAMES_MAX = 12
+NAME = "__name__"
+LABELLED_FOR_S = 900.0
+"""A series' samples point at its stored labels for between half of this and all of it."""
 
 PLACED = 1
 """A series' flag: its signal is declared, and its labels name a subject."""
@@ -37,6 +47,12 @@ SAMPLED = 2
 UP = 4
 """It is Prometheus's own record of each scrape."""
 WRONG = 8
+COUNTED = 16
+"""A signal with `rate_s` reads it."""
+COPIED = 32
+"""It has `copies`."""
+UNREAD = 64
+"""A signal has its name, and does not read it."""
 
 TRAITS = np.dtype(
     [
@@ -47,24 +63,92 @@ TRAITS = np.dtype(
         ("job", np.int64),  # A hash of its `job`, or 0 if how often that is scraped cannot matter.
         ("kinship", np.int64),  # With its `provenance`.
         ("size", np.uint32),  # Of its names, labels and text.
-        ("flags", np.uint32),
+        ("flags", np.uint16),
+        ("copies", np.uint16),
+        ("low", np.float64),  # A value outside these two may make a condition fire.
+        ("high", np.float64),
+        ("labelled_at", np.int64),  # The position of a sample that was stored with its labels, or 0.
+        ("labelled_until", np.float64),  # A sample with a later `ts` is stored with them again.
         ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
     ]
 )
 Traits = NDArray[np.void]
-_PACKS = [struct.Struct(f"=6q2I{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)]
+_PACKS = [
+    struct.Struct(f"=6qI2H2dqd{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)
+]
 """For each number of buckets."""
 _NEVER = -1
 """The version of a meaning that must be read afresh each time."""
+_LABELLED = struct.Struct("=qd")
+_LABELLED_FROM = TRAITS.itemsize - 4 * NAMES_MAX - _LABELLED.size
+
+
+class _Fields(msgspec.Struct, gc=False):
+    """One item of `TRAITS` in the making."""
+
+    variant: int = 0
+    version: int = _NEVER
+    target: int = 0
+    metric: int = 0
+    job: int = 0
+    kinship: int = 0
+    size: int = 0
+    flags: int = 0
+    copies: int = 0
+    low: float = -math.inf
+    high: float = math.inf
+    labelled_at: int = 0
+    labelled_until: float = math.inf
+
+    def packed(self, buckets: set[int]) -> bytes:
+        return _PACKS[len(buckets)](*msgspec.structs.astuple(self), *buckets)
 
 
 class Series(Event, gc=False):
     """An event without its time and value."""
 
-    traits: bytes = _PACKS[0](0, _NEVER, 0, 0, 0, 0, 0, WRONG)
+    traits: bytes = _Fields(flags=WRONG).packed(set())
     """One item of `TRAITS`. A request's are joined, and read as columns."""
     dispute: Dispute | None = None
+    copies: tuple["Series", ...] = ()
+    """The same series, for each further signal that reads it."""
+    sent: dict[str, str] | None = None
+    """A placed one's labels, if it has just been read. The metric is among them if it is not the signal."""
+    sent_bytes: int = 0
+    labelled_for_s: float = LABELLED_FOR_S
+    kept: "Series | None" = None
+    """What stands for it in later requests."""
 
+    def for_keeping(self) -> "Series":
+        if not (self.sent or self.copies):
+            return self
+        copies = tuple(one.for_keeping() for one in self.copies)
+        self.kept = msgspec.structs.replace(self, sent=None, sent_bytes=0, copies=copies)
+        return self.kept
+
+    def note_labelled(self, position: int, ts: float) -> None:
+        """Its labels are in the log. Series take turns to be read again, so that no scrape pays for all."""
+        if kept := self.kept:
+            labelled = _LABELLED.pack(position, ts + self.labelled_for_s * (1 - position // 512 % 32 / 64))
+            kept.traits = (
+                kept.traits[:_LABELLED_FROM] + labelled + kept.traits[_LABELLED_FROM + len(labelled) :]
+            )
+
+
+class _Record(NamedTuple):
+    """What a decoder says of a series beside its labels, and the version of the directory that reads it."""
+
+    name: str
+    origin: Origin
+    text: str | None
+    of_point: tuple[str, ...]
+    scope: bytes
+    known: int
+    version: int
+
+
+_Meaning = tuple[Series, set[int], _Fields]
+"""With the buckets of the names that it rests on."""
 
 _UNSEEN = Series(0, "")
 _traits = attrgetter("traits")
@@ -72,6 +156,24 @@ _traits = attrgetter("traits")
 
 def traits_of(series: Sequence[Series]) -> Traits:
     return np.frombuffer(b"".join(map(_traits, series)), TRAITS)
+
+
+def is_bad(traits: Traits, value: Floats) -> NDArray[np.bool_]:
+    """For each row: whether its value meets some condition's `fires`."""
+    found: NDArray[np.bool_] = (value < traits["low"]) | (value > traits["high"])
+    return found
+
+
+def _fields_of(record: _Record, labels: Mapping[str, str], reader: Signal | None) -> _Fields:
+    """Those that do not depend on whether it is placed."""
+    job, _ = target = labels.get("job"), labels.get("instance")
+    is_scraped = record.origin in (Origin.SCRAPE, Origin.RULE) and (not reader or reader.role == "sample")
+    hashes = hash(target) if all(target) else 0, hash(record.name), hash(job) if job and is_scraped else 0
+    return _Fields(0, record.version, *hashes, flags=UP if record.name == "up" else 0)
+
+
+def _with_name(labels: dict[str, str], name: str, signal: str) -> dict[str, str]:
+    return labels if name == signal else {NAME: name, **labels}
 
 
 def wrong(name: str, cause: str) -> Series:
@@ -87,7 +189,8 @@ class SeriesReader:
         self._policy, self._intervals = policy, provenance.Intervals(intervals_s)
         self._names, self._signals, self._directory = policy.labels, policy.signals, directory
         self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
-        self._scrapers = Scrapers(policy.labels)
+        self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
+        self._calm = calm_values(policy.signals, policy.conditions)
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
@@ -95,23 +198,43 @@ class SeriesReader:
 
     def follow(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float]) -> bool:
         """Takes up a newer policy and intervals. False if only a new reader can."""
-        if directory is not self._directory or (policy.labels, policy.signals) != (
-            self._names,
-            self._signals,
-        ):
+        if directory is not self._directory or (policy is not self._policy and not self._reads_alike(policy)):
             return False
         if intervals_s is not self._intervals.by_job:
             self._intervals = provenance.Intervals(intervals_s)
         self._policy = policy
         return True
 
+    def _reads_alike(self, policy: Policy) -> bool:
+        ours = self._names, self._signals, self._calm, self._policy.unknown_after_s
+        calm = calm_values(policy.signals, policy.conditions)
+        return ours == (policy.labels, policy.signals, calm, policy.unknown_after_s)
+
     def kinships(self, traits: Traits) -> Integers:
         """With their `provenance`. Intervals change as jobs come and go, so they are not kept."""
         kinships: Integers = traits["kinship"] | self._intervals.of(traits["job"])
         return kinships
 
-    def declared(self, name: str) -> Signal | None:
-        return self._signals.get(self._names.signals.get(name, name))
+    def declared(self, name: str) -> dict[str, Signal]:
+        """The signals that read a metric, though perhaps not all of its series."""
+        metric = self._names.signals.get(name, name)
+        return {one: self._signals[one] for one in self._readers.by_metric.get(metric, ())}
+
+    def readers_of(
+        self, name: str, labels: Mapping[str, str], origin: Origin, text: str | None, known: int
+    ) -> list[str]:
+        """The signals that read one series."""
+        matching = self.matching(name, labels, text)
+        is_counter = origin != Origin.ALERT and not known & provenance.DELTA
+        return [
+            one
+            for one in matching
+            if (is_counter if self._signals[one].rate_s else not known & provenance.TOTAL)
+        ]
+
+    def matching(self, name: str, labels: Mapping[str, str], text: str | None) -> list[str]:
+        """The signals that ask for one series, whether or not it is of the sort that they can read."""
+        return self._readers.of(self._names.signals.get(name, name), labels, text)
 
     def takes_undated(self, name: str, value: float | None) -> bool:
         """Whether a record with no time may be dated at its arrival, so that a resent copy would seem new.
@@ -119,20 +242,25 @@ class SeriesReader:
         A sample's copies would make a run, and a late copy of a look-alike's end would end the next one.
         A copy of its start only holds an action back for longer, and a deploy's repeats its version.
         """
-        signal = self._names.signals.get(name, name)
-        if not (declared := self._signals.get(signal)) or declared.role == "deploy":
-            return True
-        cautions = (caution for action in self._policy.actions.values() for caution in action.unless)
-        return declared.role == "fact" and any((one.fact, one.equals) == (signal, value) for one in cautions)
+        actions = self._policy.actions.values()
+        return all(
+            declared.role == "deploy"
+            or any((one.fact, one.equals) == (signal, value) for action in actions for one in action.unless)
+            for signal, declared in self.declared(name).items()
+        )
 
     def look_up(
-        self, keys: Integers, read: Callable[[Integers], Iterable[Series]]
+        self, keys: Integers, ts: Floats, value: Floats, read: Callable[[Integers], Iterable[Series]]
     ) -> tuple[list[Series], Traits]:
         """Each row's series, by a hash of its name and labels. `read` gives those of rows that need it."""
         listed = keys.tolist()
         series = list(map(self._kept.get, listed, repeat(_UNSEEN)))
         traits = traits_of(series)
         is_stale = self._directory.changed_at.take(traits["buckets"]).max(axis=1) > traits["version"]
+        until = traits["labelled_until"]
+        is_stale |= (
+            (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf)) | is_bad(traits, value)
+        )
         if not is_stale.any():
             return series, traits
         rows = np.flatnonzero(is_stale)
@@ -155,72 +283,119 @@ class SeriesReader:
         of_point: tuple[str, ...] = (),
         scope: bytes = b"",
         known: int = 0,
+        signals: Sequence[str] | None = None,
     ) -> Series:
         """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's.
 
-        `known` is what the caller knows of its `provenance`.
+        `known` is what the caller knows of its `provenance`, and `signals` those that read it.
         """
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
-        names, version = self._names, self._directory.version if keep else _NEVER
-        signal, target = names.signals.get(name, name), (labels.get("job"), labels.get("instance"))
-        declared = self._signals.get(signal)
         if name == "up" and self.referee.hear_up(labels):
             self._forget()
-        named, reading, dispute = NOBODY, None, None
-        if declared:
-            reading = self._subjects.reading(labels, of_point)
-            if not (dispute := self.referee.judge(declared.of, reading, of_point)):
-                named, reading = self._subjects.read(declared.of, reading, of_point)
-        if declared and reading and any(named):
-            labels = reading.labels
-            # Storing only the subject costs least. A hash of the rest still tells its series apart.
-            replica = labels.pop(reading.roles.replica, None) if reading.roles.replica else None
-            if name != signal:  # Several metrics or alerts may be one signal.
-                labels["__name__"] = name
-            scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
-            if declared.of == "host":
-                scraper |= {key: labels.pop(key) for key in self._scrapers.users_among(labels)}
-            # One logger may report a fault and another its end, so only facts are told apart by theirs.
-            scope = scope if origin != Origin.PLAIN or declared.role == "fact" else b""
-            which = variant(origin, labels, replica, scraper)
-            which, kin = scoped(which, scope) if scope else which, kinship(labels, scope)
-            service, host, tenant, instance = named
-            series = Series(
-                0,
-                intern(signal),
-                service and intern(service),
-                host and intern(host),
-                tenant,
-                None,
-                text,
-                None,
-                instance,
-            )
-            flags = PLACED | SAMPLED if declared.role == "sample" else PLACED
-            kin |= known & provenance.SCRAPE if flags & SAMPLED else 0
-            size = limits.bytes_in((*named, text))
-        else:
-            # The policy cannot place this event, so keep all that a person or a later policy would need to.
-            service, host, tenant = (first(one, labels) for one in (names.service, names.host, names.tenant))
-            if declared:  # These were found not to be its subject, and the gate would take them for it.
-                service, host, tenant = None if dispute else service, None, None
-            which, kin, flags = int(origin), known | provenance.of_otlp(labels, of_point, scope), 0
-            series = Series(0, signal, service, host, tenant, None, text, labels or None, dispute=dispute)
-            size = limits.bytes_in((signal, text, *labels, *labels.values()))
-        if size > limits.EVENT_BYTES_MAX:
-            return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
-        buckets = buckets_of(reading.consulted if reading else ())
-        if len(buckets) > NAMES_MAX or dispute:
-            buckets, version = set(), _NEVER
-        flags |= UP if name == "up" else 0
-        target_hash = hash(target) if all(target) else 0
-        is_scraped = origin in (Origin.SCRAPE, Origin.RULE) and (not declared or declared.role == "sample")
-        job = hash(target[0]) if target[0] and is_scraped else 0
-        series.traits = _PACKS[len(buckets)](
-            which, version, target_hash, hash(name), job, kin, size, flags, *buckets
+        if signals is None:
+            signals = self.readers_of(name, labels, origin, text, known)
+        record = _Record(
+            name, origin, text, of_point, scope, known, self._directory.version if keep else _NEVER
         )
+        if not signals:
+            series, buckets, fields = self._unplaced(
+                record, labels, self._names.signals.get(name, name), None
+            )
+        else:
+            # The signal that goes first is a sampled one if any is, since decoders ask that of it alone.
+            each = [self._read_as(one, record, dict(labels)) for one in signals]
+            (series, buckets, fields), *others = sorted(each, key=lambda one: not one[2].flags & SAMPLED)
+            for copy, its_buckets, its in others:
+                copy.traits, buckets = its.packed(set()), buckets | its_buckets
+                fields.low, fields.high = max(fields.low, its.low), min(fields.high, its.high)
+                fields.version, fields.flags = min(fields.version, its.version), fields.flags | COPIED
+                series.copies, series.labelled_for_s = (
+                    (*series.copies, copy),
+                    min(series.labelled_for_s, copy.labelled_for_s),
+                )
+            fields.copies = len(others)
+            if others and not fields.flags & PLACED:  # It would never ask for its copies' labels again.
+                fields.version = _NEVER
+        if fields.size > limits.EVENT_BYTES_MAX:
+            return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
+        if len(buckets) > NAMES_MAX:
+            buckets, fields.version = set(), _NEVER
+        series.traits = fields.packed(buckets)
         return series
+
+    def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> _Meaning:
+        """For one of the signals that read it."""
+        declared, (name, origin, text, of_point, scope, known, version) = self._signals[signal], record
+        named, reading = NOBODY, self._subjects.reading(dict(sent), of_point)
+        if not (dispute := self.referee.judge(declared.of, reading, of_point)):
+            named, reading = self._subjects.read(declared.of, reading, of_point)
+        if not any(named):
+            series, _, fields = self._unplaced(record, sent, signal, declared)
+            # These were found not to be its subject, and the gate would take them for it.
+            series.service, series.host, series.tenant = None if dispute else series.service, None, None
+            series.dispute, fields.version = dispute, _NEVER if dispute else version
+            return series, buckets_of(reading.consulted), fields
+        fields = _fields_of(record, sent, declared)
+        if declared.pattern:  # All of a subject's texts are one series.
+            is_match = self._readers.finds_pattern(signal, text or "")
+            fields.variant, fields.kinship = PLAIN, provenance.of_text(text or "", sent, is_match)
+        else:
+            # One logger may report a fault and another its end, so only facts are told apart by theirs.
+            own_scope = scope if origin != Origin.PLAIN or declared.role == "fact" else b""
+            own_name = name if name != (declared.metric or signal) else None
+            fields.variant, fields.kinship = self._variant_of(declared, reading, origin, own_name, own_scope)
+            fields.kinship |= known & provenance.SCRAPE if declared.role == "sample" else 0
+        service, host, tenant, instance = named
+        series = Series(
+            0,
+            intern(signal),
+            service and intern(service),
+            host and intern(host),
+            tenant,
+            None,
+            text,
+            None,
+            instance,
+        )
+        fields.flags |= PLACED | SAMPLED if declared.role == "sample" else PLACED
+        fields.size = limits.bytes_in((*named, text))
+        if declared.rate_s:
+            fields.flags, fields.kinship = fields.flags | COUNTED, fields.kinship | provenance.METERED
+            series.labelled_for_s = min(LABELLED_FOR_S, self._policy.unknown_after_s)
+        sent = _with_name(sent, name, signal)
+        series.sent_bytes = limits.bytes_in(("".join(sent), "".join(sent.values())))
+        if series.sent_bytes <= limits.SERIES_LABEL_BYTES_MAX:
+            series.sent, fields.labelled_until, (fields.low, fields.high) = sent, 0, self._calm[signal]
+            fields.kinship |= known & provenance.OF_LABELS | provenance.of_otlp(sent, of_point, scope)
+        return series, buckets_of(reading.consulted), fields
+
+    def _variant_of(
+        self, declared: Signal, reading: Reading, origin: Origin, name: str | None, scope: bytes
+    ) -> tuple[int, int]:
+        """And its kinship. Both are hashes of the labels that did not name its subject."""
+        labels = reading.labels
+        replica = labels.pop(reading.roles.replica, None) if reading.roles.replica else None
+        if name:  # Several metrics or alerts may be one signal.
+            labels[NAME] = name
+        scraper = {key: labels.pop(key) for key in reading.roles.scraper if key in labels}
+        if declared.of == "host":
+            scraper |= {key: labels.pop(key) for key in self._scrapers.users_among(labels)}
+        which = variant(origin, labels, replica, scraper)
+        return scoped(which, scope) if scope else which, kinship(labels, scope)
+
+    def _unplaced(
+        self, record: _Record, labels: dict[str, str], signal: str, reader: Signal | None
+    ) -> _Meaning:
+        """The policy cannot place this event, so each sample keeps what a person or a later policy needs."""
+        names, fields = self._names, _fields_of(record, labels, reader)
+        service, host, tenant = (first(one, labels) for one in (names.service, names.host, names.tenant))
+        labels = _with_name(labels, record.name, signal)
+        fields.variant = int(record.origin)
+        fields.kinship = record.known | provenance.of_otlp(labels, record.of_point, record.scope)
+        fields.size = limits.bytes_in((signal, record.text, *labels, *labels.values()))
+        fields.flags |= UNREAD if signal in self._signals and not reader else 0
+        return Series(0, signal, service, host, tenant, None, record.text, labels or None), set(), fields
 
     def _keep(self, fresh: dict[int, Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
@@ -234,7 +409,7 @@ class SeriesReader:
             is_wanted = (traits["version"] != _NEVER) & (traits["flags"] & PLACED == placed)
             sizes = _bytes_of(traits) * is_wanted
             fits = is_wanted & (self._bytes[placed] + sizes.cumsum() <= room)
-            self._kept.update(compress(fresh.items(), fits.tolist()))
+            self._kept.update((key, one.for_keeping()) for key, one in compress(fresh.items(), fits.tolist()))
             self._bytes[placed] += int(sizes[fits].sum())
             self._turned_away += int((is_wanted & ~fits).sum())
         if self._turned_away > 20 * max(len(self._kept), 1):  # Many of those that it has may have ended.
@@ -246,4 +421,6 @@ class SeriesReader:
 
 def _bytes_of(traits: Traits) -> Integers:
     """About what keeping each takes. One that is not placed keeps its labels, which outweigh their text."""
-    return SERIES_BYTES + traits["size"].astype(np.int64) * np.where(traits["flags"] & PLACED, 1, 6)
+    each = SERIES_BYTES + traits["size"].astype(np.int64) * np.where(traits["flags"] & PLACED, 1, 6)
+    sizes: Integers = each * (1 + traits["copies"])
+    return sizes

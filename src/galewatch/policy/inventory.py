@@ -16,10 +16,10 @@ PATCH_SUBJECTS_MAX, PATCH_SERVICES_MAX, PATCH_INSTANCES_MAX = 60_000, 20_000, 60
 """A patch takes effect at one position, and nothing is decided meanwhile. So many take a few seconds."""
 REPLACEMENT_TIMES_MAX = 2.5
 """The difference that a whole new inventory makes may be so many times as large: a fleet of 40,000 fits."""
-LABELS_MAX = 256
+LABELS_MAX, TEXT_MAX = 1000, 1024
 
-Id = Annotated[str, Meta(min_length=1, max_length=1024)]
-Version = Annotated[str, Meta(max_length=1024)]
+Id = Annotated[str, Meta(min_length=1, max_length=TEXT_MAX)]
+Version = Annotated[str, Meta(max_length=TEXT_MAX)]
 Aliases = Annotated[tuple[Id, ...], Meta(max_length=64)]
 GivenLabels = Annotated[dict[Id, Version], Meta(max_length=LABELS_MAX)]
 """What a `select` matches, beside a target's id, rack, tenant and group."""

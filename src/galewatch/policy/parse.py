@@ -9,8 +9,19 @@ from ruamel.yaml import YAML
 from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
-from galewatch.matchers import Matcher
-from galewatch.policy.schema import Action, Budget, Condition, Exclusive, Keep, Policy, Rule, Signal
+from galewatch.matchers import Matcher, compile_regex
+from galewatch.policy.schema import (
+    COUNT_MAX,
+    QUERY_EVERY_S,
+    Action,
+    Budget,
+    Condition,
+    Exclusive,
+    Keep,
+    Policy,
+    Rule,
+    Signal,
+)
 
 POLICY_BYTES_MAX = 1 << 20
 
@@ -49,9 +60,10 @@ def parse_policy(text: bytes) -> Policy:
 
 def check_new_names(policy: Policy, in_force: Policy | None) -> None:
     """A name that the cluster has already may stay. Events that are not from Prometheus can have any."""
-    known = {*in_force.signals, *in_force.labels.signals} if in_force else set()
-    for place, cause in _unreadable_signals(policy, known):
-        raise InvalidInput(f"policy: {place}: {cause}")
+    known = {name for _, name, _ in _unreadable_names(in_force)} if in_force else set()
+    for place, name, cause in _unreadable_names(policy):
+        if name not in known:
+            raise InvalidInput(f"policy: {place}: {cause}")
 
 
 def parse_accepted_policy(text: bytes) -> Policy:
@@ -90,24 +102,64 @@ def _convert(part: object, shape: object, place: str) -> object:
         raise InvalidInput(f"{place}: {error}") from None
 
 
-def _unreadable_signals(policy: Policy, known: set[str]) -> Problems:
-    """Names under which no reading would ever come, so that the policy would silently never act."""
-    for section, names in ("signals", policy.signals), ("labels.signals", policy.labels.signals):
-        for name in (one for one in names if one not in known):
-            if _QUERY.search(name) or (section == "signals" and _OPERATOR.search(name)):
-                cause = (
-                    "this reads like a query, but a name is only ever compared as it is written. Put the"
-                    " query in a recording rule or an alert, and give that one's name"
-                )
-            elif name.endswith("_total"):
-                cause = (
-                    "a name that ends in _total is a Prometheus counter's, which only rises and is never"
-                    " read. Put its rate in a recording rule, and give that one's name. If it is no counter,"
-                    " rename it"
-                )
-            else:
-                continue
-            yield f"{section}.{name}", cause
+def _unreadable_names(policy: Policy) -> Iterator[tuple[str, str, str]]:
+    """Names under which no reading would ever come, each between its place and the cause."""
+    counters = {one.metric or name for name, one in policy.signals.items() if one.rate_s}
+    places = [
+        (f"signals.{name}.metric" if one.metric else f"signals.{name}", one.metric or name, bool(one.rate_s))
+        for name, one in policy.signals.items()
+        if one.query is None
+    ]
+    places += [
+        (f"labels.signals.{name}", name, its in counters) for name, its in policy.labels.signals.items()
+    ]
+    for place, name, is_counter in places:
+        if _QUERY.search(name) or (place.startswith("signals") and _OPERATOR.search(name)):
+            cause = (
+                "this reads like a query, but a name is only ever compared as it is written. Give a signal"
+                " `metric` and `where`, `rate_s` or `query`"
+            )
+        elif name.endswith("_total") and not is_counter:
+            cause = (
+                "a name that ends in _total is a Prometheus counter's, which only rises. Give its signal"
+                " `rate_s`. If it is no counter, rename it"
+            )
+        else:
+            continue
+        yield place, name, cause
+
+
+def _signal_problems(policy: Policy, signal: Signal) -> Problems:
+    yield from _matcher_problems("where", signal.where)
+    sources = [field for field in ("rate_s", "pattern", "query") if getattr(signal, field) is not None]
+    if len(sources) > 1:
+        yield sources[1], f"it cannot go with {sources[0]}: give only one of rate_s, pattern and query"
+    if sources and signal.role != "sample":
+        yield sources[0], f"it needs the role sample, and not {signal.role}"
+    if (signal.pattern is None) != (signal.within_s is None):
+        yield "within_s", "give pattern and within_s together"
+    try:
+        compile_regex(signal.pattern or "")
+    except InvalidInput as error:
+        yield "pattern", str(error)
+    if (
+        renamed := policy.labels.signals.get(signal.metric or "", signal.metric)
+    ) != signal.metric and signal.metric:
+        yield "metric", f"labels.signals renames it first, so give {renamed!r}"
+    if signal.query is not None:
+        yield "query", "queries are not built yet"
+    if signal.query is None:
+        if signal.every_s is not None:
+            yield "every_s", "it is only for a query"
+    elif signal.metric or signal.where:
+        yield "metric" if signal.metric else "where", "a query takes none: say it in the query"
+    elif not signal.query.strip():
+        yield "query", "it is blank"
+    elif (every_s := signal.every_s or QUERY_EVERY_S) >= policy.unknown_after_s:
+        yield (
+            "every_s",
+            f"at {every_s:g} s its series would fall silent between answers: raise unknown_after_s",
+        )
 
 
 def _problems(policy: Policy) -> Problems:
@@ -117,6 +169,9 @@ def _problems(policy: Policy) -> Problems:
     for name in deploys:
         if policy.signals[name].of != "service":
             yield f"signals.{name}.of", "a deploy is of a service"
+    for name, signal in policy.signals.items():
+        for place, cause in _signal_problems(policy, signal):
+            yield f"signals.{name}.{place}", cause
     for name, condition in policy.conditions.items():
         for place, cause in _condition_problems(policy, condition):
             yield f"conditions.{name}.{place}", cause
@@ -139,7 +194,7 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
     if condition.out_of is not None and condition.out_of < condition.samples:
         yield "out_of", f"{condition.samples} samples can never be among the last {condition.out_of}"
     usual, *others = condition.alternatives()
-    yield from _threshold_problems(usual)
+    yield from _threshold_problems(policy, usual)
     for number, (override, other) in enumerate(zip(condition.overrides, others, strict=True)):
         place = f"overrides[{number}]"
         yield from _matcher_problems(f"{place}.select", override.select)
@@ -148,7 +203,7 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
         for at, earlier in enumerate(condition.overrides[:number]):
             if set(earlier.select) == set(override.select):
                 yield f"{place}.select", f"overrides[{at}] selects the same subjects, and comes first"
-        yield from ((f"{place}.{field}", cause) for field, cause in _threshold_problems(other))
+        yield from ((f"{place}.{field}", cause) for field, cause in _threshold_problems(policy, other))
 
 
 def _matcher_problems(place: str, texts: Iterable[str]) -> Problems:
@@ -159,7 +214,7 @@ def _matcher_problems(place: str, texts: Iterable[str]) -> Problems:
             yield f"{place}[{number}]", str(error)
 
 
-def _threshold_problems(condition: Condition) -> Problems:
+def _threshold_problems(policy: Policy, condition: Condition) -> Problems:
     fires, clears = condition.fires, condition.clears
     for place, threshold in ("fires", fires), ("clears", clears):
         bounds = [bound for bound in (threshold.above, threshold.below) if bound is not None]
@@ -169,6 +224,12 @@ def _threshold_problems(condition: Condition) -> Problems:
     falling = fires.below is not None and clears.above is not None and clears.above >= fires.below
     if not (rising or falling):
         yield "clears", "one value could both fire and clear this condition"
+    signal = policy.signals[condition.signal]
+    for place, threshold in ("fires", fires), ("clears", clears):
+        if signal.window_s and threshold.below is not None and threshold.below <= 0:
+            yield place, "comparisons are strict, and a rate or a count is never below 0"
+        if signal.pattern and max(threshold.above or 0, threshold.below or 0) > COUNT_MAX:
+            yield place, f"a pattern's matches are counted only up to {COUNT_MAX}: shorten within_s"
 
 
 def _action_problems(policy: Policy, name: str, action: Action, has_deploys: bool) -> Problems:
@@ -183,7 +244,10 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         if (caution.fact is None) == (caution.failing_before_deploy is None):
             yield place, "give exactly one of fact and failing_before_deploy"
         elif caution.fact is not None:
-            if policy.signals.get(caution.fact) != Signal(action.target, "fact"):
+            if not (fact := policy.signals.get(caution.fact)) or (fact.of, fact.role) != (
+                action.target,
+                "fact",
+            ):
                 yield place, f"{caution.fact!r} is not declared as a fact of a {action.target}"
         elif action.reverts_deploy_within_s is None:
             yield place, "failing_before_deploy is only for an action that reverts a deploy"

@@ -19,6 +19,7 @@ Params = dict[str, str | float]
 SECONDS_MAX = 10 * 366 * 86_400
 COUNT_MAX = 1000
 OUT_OF_MAX = 64
+QUERY_EVERY_S = 15.0
 
 # Every text, number and list has a bound, which also keeps out infinity and NaN.
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -46,6 +47,23 @@ class Declared(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Signal(Declared, frozen=True):
     of: Subject
     role: Literal["sample", "fact", "deploy"] = "sample"
+    metric: Name | None = None
+    """The name that is sent. By default it is the signal's own."""
+    where: MatcherTexts = ()
+    """It reads only the series whose labels, as they were sent, match."""
+    rate_s: Seconds | None = None
+    """It reads a counter, and its value is the increase per second over this long."""
+    pattern: Annotated[str, Meta(min_length=1, max_length=1024)] | None = None
+    """It reads texts, and its value is how many contained this regex in the last `within_s`."""
+    within_s: Seconds | None = None
+    query: Annotated[str, Meta(min_length=1, max_length=16_000)] | None = None
+    """Its samples are the answers to this PromQL query, which is sent every `every_s`."""
+    every_s: Annotated[float, Meta(ge=1, le=SECONDS_MAX)] | None = None
+
+    @property
+    def window_s(self) -> float:
+        """How far back the events may lie that one of its values is worked out from. 0 for most signals."""
+        return 1.25 * self.rate_s if self.rate_s else self.within_s or 0.0
 
 
 class Threshold(Declared, frozen=True):

@@ -21,7 +21,7 @@ from galewatch.discovery.kubernetes.pods import Instances, Pod
 from galewatch.discovery.kubernetes.progress import Progress
 from galewatch.discovery.kubernetes.pushes import Pushes
 from galewatch.discovery.kubernetes.release import Census, Release, Revision, Spec
-from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found
+from galewatch.discovery.source import SYSTEM_NAMESPACES_PREFIX, Deploy, Found, agreed_labels
 from galewatch.discovery.table import Changed, Table
 from galewatch.ingest.subjects import first
 from galewatch.policy.inventory import Rollout, Service, Tenant
@@ -41,6 +41,7 @@ V = TypeVar("V")
 class _Namespace(NamedTuple):
     tenant: str
     protected: bool
+    labels: dict[str, str]
 
 
 class _Workload(NamedTuple):
@@ -50,6 +51,7 @@ class _Workload(NamedTuple):
     depends_on: tuple[str, ...]
     least_pods: int
     spec: Spec
+    labels: dict[str, str]
 
 
 class Fleet:
@@ -115,7 +117,14 @@ class Fleet:
                 found.is_frozen
             ):  # A rollback would be refused, and so use up the attempts that it needs later.
                 says = "true"
-            workload = _Workload(first(self._keys.group, labels), says, _needs(found), found.least_pods, spec)
+            workload = _Workload(
+                first(self._keys.group, labels),
+                says,
+                _needs(found),
+                found.least_pods,
+                spec,
+                agreed_labels([labels]),
+            )
             self._budgets.set_workload((kind, key), Candidate.of(found.spec.template, spec.replicas))
             if workload != old:
                 self._workloads[kind, key] = workload
@@ -127,7 +136,7 @@ class Fleet:
         else:
             protected = is_protected(labels.get(PROTECTED_LABEL), key.startswith(SYSTEM_NAMESPACES_PREFIX))
             if (
-                namespace := _Namespace(first(self._keys.tenant, labels) or key, protected)
+                namespace := _Namespace(first(self._keys.tenant, labels) or key, protected, labels)
             ) != self._namespaces.get(key):
                 self._namespaces[key] = namespace
                 self._touched_namespaces.add(key)
@@ -215,7 +224,7 @@ class Fleet:
         }
         changed, self._changed = None if self._relisted else self._changed, Changed()
         self._relisted = False
-        return Found(self._table, changed, deploys)
+        return Found(self._table, changed, deploys, node_conditions=self._nodes.conditions)
 
     def _work_out_hosts(self) -> None:
         hosts = self._table.hosts
@@ -231,10 +240,13 @@ class Fleet:
         if not self._touched_namespaces:
             return
         protected = {one.tenant for one in self._namespaces.values() if one.protected}
-        names = dict.fromkeys(one.tenant for one in self._namespaces.values())
-        self._changed.tenants = names.keys() | self._table.tenants.keys()
+        labels_of = defaultdict[str, list[dict[str, str]]](list)
+        for one in self._namespaces.values():
+            labels_of[one.tenant].append(one.labels)
+        self._changed.tenants = labels_of.keys() | self._table.tenants.keys()
         self._table.tenants = {
-            name: Tenant(name, bool(self._keys.tenant), name in protected) for name in names
+            name: Tenant(name, bool(self._keys.tenant), name in protected, labels=agreed_labels(labels))
+            for name, labels in labels_of.items()
         }
         for _, name in self._workloads:
             if name.partition("/")[0] in self._touched_namespaces:
@@ -272,6 +284,7 @@ class Fleet:
             rollout=self._rollout(name, release, census, now),
             templates=release.owners,
             redundant=self._budgets.is_redundant(key),
+            labels=workload.labels,
         )
         if is_reinstalled or self._instances[name].ended or name in self._rollouts:
             self._timed.add(name)

@@ -5,9 +5,14 @@ import math
 
 import msgspec
 
-from galewatch.native.layouts import ALWAYS, NEVER, UNLESS_DOUBLED
+from galewatch.native.layouts import ALWAYS, NEVER, PATTERN, RATE, UNLESS_DOUBLED
 from galewatch.native.table import RawReading, Rule
 from galewatch.policy.schema import Condition, Policy, Threshold
+
+RATE_MARKS = 10
+"""`native/meters.h` shows that nine are enough. The tenth serves a late sample."""
+MATCHES_KEPT_MIN = 32
+"""A pattern's count is exact up to this, or to beyond its greatest threshold."""
 
 Moment = tuple[float, int]
 """A `ts`, and a position that breaks ties."""
@@ -94,11 +99,34 @@ def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[
     rule = Rule(
         scrape_s=policy.scrape_interval_s or 0.0,
         unknown_after_s=policy.unknown_after_s,
+        window_s=policy.signals[signal].window_s,
         exporters_move=of in ("host", "instance"),
         # Several pods of a service on one host are usual, so there they say nothing of second exporters.
         debts_move=of_hosts if of == "host" else ALWAYS,
     )
     return tuple(_rule_for(one, rule) for one in condition.alternatives()) if condition else (rule,)
+
+
+def meter_of(policy: Policy, signal: str) -> Rule:
+    """For the table that works out a rate's or a pattern's values."""
+    declared = policy.signals[signal]
+    if declared.rate_s:
+        return Rule(
+            unknown_after_s=policy.unknown_after_s, window_s=declared.rate_s, meter=RATE, marks=RATE_MARKS
+        )
+    rules = [
+        rule
+        for one in policy.conditions.values()
+        if one.signal == signal
+        for rule in rules_of(policy, signal, one)
+    ]
+    greatest = max((abs(limit) for rule in rules for limit in (rule.fires, rule.clears)), default=0)
+    return Rule(
+        unknown_after_s=policy.unknown_after_s + declared.window_s,  # A match counts through a silence.
+        window_s=declared.window_s,
+        meter=PATTERN,
+        marks=max(MATCHES_KEPT_MIN, int(greatest) + 2),
+    )
 
 
 def _rule_for(condition: Condition, of_signal: Rule) -> Rule:

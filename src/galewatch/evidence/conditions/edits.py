@@ -12,9 +12,16 @@ from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
 
-from galewatch.evidence.conditions.conditions import rules_of
 from galewatch.evidence.conditions.forerunners import forerunners_of, with_debts
-from galewatch.evidence.conditions.tables import BySignal, Tables, choices_of, conditions_by_signal, new_table
+from galewatch.evidence.conditions.tables import (
+    METER,
+    BySignal,
+    Tables,
+    choices_of,
+    conditions_by_signal,
+    new_table,
+    rules_for,
+)
 from galewatch.native import layouts
 from galewatch.native.layouts import CLEAR, DEPTH, FIRES, NEITHER, OWES, UNKNOWN, Records
 from galewatch.native.library import Floats, Integers
@@ -29,9 +36,12 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
     kept: BySignal = {}
     for signal, names in conditions_by_signal(policy).items():
         is_same_signal = before.signals.get(signal) == policy.signals[signal]
-        earlier, kept[signal] = old.by_signal[signal] if is_same_signal else {}, {}
+        earlier, kept[signal] = dict(old.by_signal[signal]) if is_same_signal else {}, {}
+        if meter := earlier.pop(METER, None):
+            kept[signal][METER] = new_table(world, signal, METER, old.gives_hints)
+            _copy(meter, kept[signal][METER])  # A new threshold may need more marks.
         by_definition = {before.conditions.get(name): table for name, table in earlier.items()}
-        for name in names:
+        for name in (name for name in names if name != METER):
             condition = policy.conditions.get(name)
             forerunners = forerunners_of(name, before, policy) if condition else []
             own = next((one for one in forerunners if one in earlier), None)
@@ -53,7 +63,7 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
             kept[signal][name] = table
     tables = Tables(world, old.gives_hints, kept)
     for signal, name, table in tables:
-        if (rules := rules_of(policy, signal, policy.conditions.get(name))) != table.rules:
+        if (rules := rules_for(policy, signal, name)) != table.rules:
             table.set_rules(*rules)
         if policy.scrape_interval_s != before.scrape_interval_s:
             table.refresh(np.flatnonzero(table.first), position)

@@ -1,4 +1,7 @@
-"""A world's tables of samples: one for each condition, and one for each signal that no condition reads."""
+"""A world's tables of samples: one for each condition, and one for each signal that no condition reads.
+
+A rate or a pattern also has a *meter*, a table that works out the values which the others get.
+"""
 
 from collections.abc import Iterator
 from functools import cache
@@ -9,18 +12,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.evidence.conditions.conditions import rules_of
+from galewatch.evidence.conditions.conditions import meter_of, rules_of
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
 from galewatch.native.frozen import from_planes
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
-from galewatch.native.table import Table
+from galewatch.native.table import Rule, Table
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
-NO_CONDITION = ""
+NO_CONDITION, METER = "", "\0meter"
+"""In place of the name of a table's condition."""
 
 Column = tuple[str, str, int]
 """A name, a NumPy type, and how many items it has if it is a list."""
@@ -71,11 +75,22 @@ def conditions_by_signal(policy: Policy) -> dict[str, list[str]]:
     names: dict[str, list[str]] = {name: [] for name, one in policy.signals.items() if one.role == "sample"}
     for name, condition in policy.conditions.items():
         names[condition.signal].append(name)
-    return {signal: its or [NO_CONDITION] for signal, its in names.items()}
+    return {
+        signal: (its or [NO_CONDITION]) + [METER] * bool(policy.signals[signal].window_s)
+        for signal, its in names.items()
+    }
+
+
+def rules_for(policy: Policy, signal: str, name: str) -> tuple[Rule, ...]:
+    return (
+        (meter_of(policy, signal),)
+        if name == METER
+        else rules_of(policy, signal, policy.conditions.get(name))
+    )
 
 
 def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
-    rule, *overrides = rules_of(world.policy, signal, world.policy.conditions.get(name))
+    rule, *overrides = rules_for(world.policy, signal, name)
     table = Table(rule, len(world.series[signal]), gives_hints, overrides)
     if overrides:
         live = world.topology.live(world.policy.signals[signal].of)
@@ -105,7 +120,8 @@ class Tables:
             for signal, names in conditions_by_signal(world.policy).items()
         }
         self.by_condition = {name: table for its in self.by_signal.values() for name, table in its.items()}
-        self.by_condition.pop(NO_CONDITION, None)
+        for name in NO_CONDITION, METER:
+            self.by_condition.pop(name, None)
         self.route()
 
     def __iter__(self) -> Iterator[tuple[str, str, Table]]:
@@ -125,14 +141,17 @@ class Tables:
             for table in self.by_signal[signal].values():
                 if len(table.first) < len(series):
                     table.grow(len(series))
-            self._numbers[signal] = self.routes.add_signal(self.by_signal[signal].values(), series)
+            meter_first = sorted(self.by_signal[signal].values(), key=lambda table: not table.rule.meter)
+            self._numbers[signal] = self.routes.add_signal(meter_first, series)
             self._targets[series] = np.where(
                 world.present[series], self._numbers[signal], self._absent(signal)
             )
 
     def _absent(self, signal: str) -> int:
-        """The route of a series whose subject is not there. An instance's late samples may still count."""
-        return DEPARTED if self.world.policy.signals[signal].of == "instance" else IGNORED
+        """The route of a series whose subject is not there. An instance's late samples may still count,
+        unless they need its meter."""
+        declared = self.world.policy.signals[signal]
+        return DEPARTED if declared.of == "instance" and not declared.window_s else IGNORED
 
     def ignore(self, series: int) -> None:
         """Spares the fold from stopping at an absent series' samples, which are known to be of no use."""

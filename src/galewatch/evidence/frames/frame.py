@@ -36,6 +36,8 @@ class Detail(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     """The value, when a double cannot hold it."""
     instance: str | None = None
     """The event's own. With no `key`, None stands for its series' own."""
+    is_unread: bool = False
+    """A signal has the event's name, and does not read it. So no reader may give it that one's series."""
 
 
 class Rows(msgspec.Struct, frozen=True):
@@ -59,7 +61,10 @@ class Rows(msgspec.Struct, frozen=True):
     unmatched_instances: Sequence[str | None] = ()
     """What each of `unmatched` gave as its instance."""
     kinships: Integers | None = None
-    """Each row's `kinship`. None if all are 0."""
+    """Each row's `kinship`, with its `provenance`. None if all are 0."""
+    labelled_at: Integers | None = None
+    """For placed telemetry: the position of a row that has its labels, or 0. One of the same batch
+    is given as -1 if it is the row itself, -2 if it is the next, and so on. None if all are 0."""
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -72,6 +77,10 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     """New in format 2."""
     pods: Packed | None = None
     kinships: Packed | None = None
+    flags: bytes = b""
+    """The kinships' upper bits, which few rows have. Compressed apart, they widen no other row."""
+    labelled_at: bytes = b""
+    """Compressed, as the differences between rows."""
 
 
 class _PerThread(threading.local):
@@ -87,6 +96,8 @@ _stored = msgspec.msgpack.Decoder(_Stored)
 _columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
 _raw_details, _detail = msgspec.msgpack.Decoder(list[list[msgspec.Raw]]), msgspec.msgpack.Decoder(Detail)
+_FLAGS_SHIFT = 40
+_BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
 SEARCHES_MAX = 40
 """After so many searches for one detail, it is quicker to decode all of a frame's."""
 
@@ -100,6 +111,9 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
     ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
     columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
     details = [rows.details for rows in batches]
+    variants, pods, kinships, labelled_at = (
+        _joined(batches, name) for name in ("variants", "pods", "kinships", "labelled_at")
+    )
     return msgspec.msgpack.encode(
         _Stored(
             2,
@@ -107,19 +121,34 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             [rows.source for rows in batches],
             _compressor.compress(msgspec.msgpack.encode(columns)),
             _compressor.compress(msgspec.msgpack.encode(details)) if any(details) else b"",
-            _pack_optional(batches, [rows.variants for rows in batches]),
-            _pack_optional(batches, [rows.pods for rows in batches]),
-            _pack_optional(batches, [rows.kinships for rows in batches]),
+            _packed(variants),
+            _packed(pods),
+            None if kinships is None else _packed(kinships & _BELOW_FLAGS),
+            b"" if kinships is None else _compressed(kinships >> _FLAGS_SHIFT),
+            b"" if labelled_at is None else _compressed(np.diff(labelled_at, prepend=0)),
         )
     )
 
 
-def _pack_optional(batches: Sequence[Rows], columns: list[Integers | None]) -> Packed | None:
+def _joined(batches: Sequence[Rows], name: str) -> Integers | None:
+    """One of the optional columns."""
+    columns = [getattr(rows, name) for rows in batches]
     if all(column is None for column in columns):
         return None
     pairs = zip(batches, columns, strict=True)
-    whole = np.concatenate([np.zeros_like(rows.series) if its is None else its for rows, its in pairs])
-    return pack(whole, [len(whole)])[0]
+    return np.concatenate([np.zeros_like(rows.series) if its is None else its for rows, its in pairs])
+
+
+def _packed(column: Integers | None) -> Packed | None:
+    return None if column is None else pack(column, [len(column)])[0]
+
+
+def _compressed(column: Integers) -> bytes:
+    return _compressor.compress(column.astype("<i8").tobytes()) if column.any() else b""
+
+
+def _decompressed(column: bytes) -> Integers:
+    return np.frombuffer(zstd.decompressor.decompress(column), "<i8").astype(np.int64)
 
 
 class Frame:
@@ -178,7 +207,18 @@ class Frame:
         return self._unpack_optional(self._stored.pods)
 
     def kinships(self) -> Integers | None:
-        return self._unpack_optional(self._stored.kinships)
+        kinships, flags = self._unpack_optional(self._stored.kinships), self._stored.flags
+        if kinships is not None and flags:
+            kinships |= self._kept(_decompressed(flags)) << _FLAGS_SHIFT
+        return kinships
+
+    @cached_property
+    def labelled_at(self) -> Integers | None:
+        """For each row of placed telemetry: the position of one that has its labels. Otherwise 0."""
+        if not self._stored.labelled_at:
+            return None
+        places = self._kept(_decompressed(self._stored.labelled_at).cumsum())
+        return np.where(places < 0, self.entry.first + np.arange(len(places)) - 1 - places, places)
 
     def _unpack_optional(self, packed: Packed | None) -> Integers | None:
         if packed is None:

@@ -4,7 +4,7 @@ import codecs
 import contextlib
 import copy
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import repeat
 from typing import Self
@@ -23,7 +23,9 @@ from galewatch.evidence.event import (
     parse_pieces,
     pod_number,
 )
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
+from galewatch.evidence.frames.routing import Routing
 from galewatch.evidence.frames.shorthands import Completions, Place, Shorthands
 from galewatch.evidence.frames.variants import BARE, Origin, kinship, mark_early, variant
 from galewatch.native.events import ODD, WORDED, SeriesTable, cut_out
@@ -34,8 +36,8 @@ from galewatch.policy.schema import Labels, Policy, Signal, Subject
 
 Slots = Mapping[Subject, Sequence[int]]
 
-ALERTS = "alertmanager"
-"""The source whose events may be about all of a signal's subjects."""
+ALERTS, QUERIES = "alertmanager", "query"
+"""The sources whose events may be about all of a signal's subjects."""
 _DOUBLE_MAX = 1e308
 SHORTHANDS_MIN = 1 << 17
 """There is room for so many, or for one for each series."""
@@ -57,14 +59,17 @@ class SeriesIndex:
         self._declared = set(signals)
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
         self._facts = {name for name, signal in signals.items() if signal.role == "fact"}
-        self._signals = dict(signals)
+        self._signals, self._labels = dict(signals), labels or Labels()
         self._read_blocks()
         self._set_absent(self._superseded.copy())
 
     def _read_blocks(self) -> None:
         sizes, blocks = np.diff(self.catalog.starts, prepend=0), self.catalog.blocks
         self._superseded = np.repeat([True, *(b.of != self._subjects[b.signal] for b in blocks)], sizes)
+        self.routing = Routing(self.catalog, self._signals, self._labels)
+        named = self._stated | self.routing.routed
         self._is_stated = np.repeat([False, *(block.signal in self._stated for block in blocks)], sizes)
+        self._is_named = np.repeat([False, *(block.signal in named for block in blocks)], sizes)
 
     def reshaped(self, freed: dict[Subject, list[int]], epoch_start: int, added: dict[Subject, int]) -> Self:
         """A new index, whose catalog has begun an epoch by freeing slots, or grown, or both.
@@ -96,6 +101,8 @@ class SeriesIndex:
         """The series that no condition reads, and `STRAY`."""
         self._spelt_out = absent | self._is_stated
         """Those whose events carry their own names. A fact or a deploy must not be lost to an old number."""
+        self._plainly_spelt_out = absent | self._is_named if self.routing.routed else self._spelt_out
+        """The same for JSON Lines and columns, which have yet to be routed to their signals."""
 
     def follow(self, version: int, named: Iterable[Naming], present: NDArray[np.bool_]) -> None:
         """Catches up with the catalog within one epoch. `present` is the world's, at that version."""
@@ -113,6 +120,7 @@ class SeriesIndex:
                 self._doubt_shorthands(series)
                 self._absent[series] = self._superseded[series] | is_absent
                 self._spelt_out[series] = self._absent[series] | self._is_stated[series]
+                self._plainly_spelt_out[series] = self._absent[series] | self._is_named[series]
 
     def _doubt_shorthands(self, series: Integers) -> None:
         """Where one of these has joined, a service and a host may no longer mean one instance."""
@@ -203,17 +211,19 @@ class SeriesIndex:
     @contextlib.contextmanager
     def spelling_out(self) -> Iterator[None]:
         """Meanwhile all rows carry their names, so that no patch changes their meaning. Nothing may wait."""
-        usual, self._spelt_out = self._spelt_out, np.ones_like(self._spelt_out)
+        usual = self._spelt_out, self._plainly_spelt_out
+        self._spelt_out = self._plainly_spelt_out = np.ones_like(self._spelt_out)
         try:
             yield
         finally:
-            self._spelt_out = usual
+            self._spelt_out, self._plainly_spelt_out = usual
 
     def rows_of_columns(self, series: Integers, ts: Floats, value: Floats) -> Rows:
         """Each of the series has a name."""
         details, pods = [], None
-        if len(rows := np.flatnonzero(self._spelt_out.take(series))):
-            keys = [key for key in self.catalog.keys_of(series[rows]) if key]
+        if len(rows := np.flatnonzero(self._plainly_spelt_out.take(series))):
+            metric_of = self.routing.metric_of
+            keys = [(metric_of(key[0]), *key[1:]) for key in self.catalog.keys_of(series[rows]) if key]
             ids = self.catalog.instance_ids_of(series[rows])
             details = [
                 Detail(row, key=key, instance=id_)
@@ -223,14 +233,31 @@ class SeriesIndex:
             series[rows], pods[rows] = self._locate(keys, ids)
         return self._finish(series, ts, value, details, None, None, pods)
 
-    def rows(self, events: list[Event], source: str | None = None, variants: Sequence[int] = ()) -> Rows:
-        """`variants` has one for each event, or is empty if all are plain."""
+    def rows(
+        self,
+        events: list[Event],
+        source: str | None = None,
+        variants: Sequence[int] = (),
+        unread: Collection[int] = (),
+    ) -> Rows:
+        """`variants` has one for each event, or is empty if all are plain. Events with a `source` have been
+        given to their signals already, and `unread` are the rows that no signal of their name reads."""
         if variants and len(variants) != len(events):
             raise ValueError(f"{len(events)} events came with {len(variants)} variants")
-        return self._rows(*self._read([events]), source, np.array(variants, np.int64) if variants else None)
+        spelt_out = self._spelt_out if source or variants else self._plainly_spelt_out
+        columns, details = self._read([events], spelt_out)
+        if unread:
+            details = [one for one in details if one.row not in unread]
+            for row in sorted(unread):
+                e, columns[0, row], columns[3, row] = events[row], STRAY, 0
+                details.append(
+                    Detail(row, e.text, e.labels, (e.signal, e.service, e.host, e.tenant), is_unread=True)
+                )
+        return self._rows(columns, details, source, np.array(variants, np.int64) if variants else None)
 
     def rows_of_lines(self, body: bytes) -> Rows:
-        return self._rows(*(self._read_mostly_plain(body) or self._read(parse_pieces(body))), None, None)
+        read = self._read_mostly_plain(body) or self._read(parse_pieces(body), self._plainly_spelt_out)
+        return self._rows(*read, None, None)
 
     def _rows(
         self, columns: Integers, details: list[Detail], source: str | None, variants: Integers | None
@@ -245,7 +272,7 @@ class SeriesIndex:
         """
         if (columns := self._table.columns_of_lines(body, FINER_THAN_SECONDS[0])) is None:
             return None
-        texts, others, details = columns[3], self._spelt_out.take(columns[0]).nonzero()[0], []
+        texts, others, details = columns[3], self._plainly_spelt_out.take(columns[0]).nonzero()[0], []
         if 2 * len(others) > len(texts):
             return None
         texts[others] = 0
@@ -257,7 +284,7 @@ class SeriesIndex:
             if lines.startswith(codecs.BOM_UTF8):  # Only the body's own start may have one.
                 return None
             try:
-                decoded, their_details = self._read(parse_pieces(lines))
+                decoded, their_details = self._read(parse_pieces(lines), self._plainly_spelt_out)
             except InvalidInput:
                 return None
             if decoded.shape[1] != len(others):
@@ -266,7 +293,9 @@ class SeriesIndex:
             details += [replace(detail, row=rows[detail.row]) for detail in their_details]
         return columns, details
 
-    def _read(self, pieces: Iterable[list[Event]]) -> tuple[Integers, list[Detail]]:
+    def _read(
+        self, pieces: Iterable[list[Event]], spelt_out: NDArray[np.bool_]
+    ) -> tuple[Integers, list[Detail]]:
         """Series, times, values and pods, with the details.
 
         Each piece's events are dropped before the next is decoded, so they never leave the cache.
@@ -274,16 +303,18 @@ class SeriesIndex:
         parts, details, first = [np.empty((4, 0), np.int64)], [], 0
         for events in pieces:
             columns, marked = self._table.columns(events)
-            if (spelt_out := self._spelt_out.take(columns[0])).any():
-                columns[3, spelt_out], marked = ODD, True
+            if (needs_names := spelt_out.take(columns[0])).any():
+                columns[3, needs_names], marked = ODD, True
             if marked:
-                details += self._details(events, columns, first)
+                details += self._details(events, columns, first, spelt_out)
             parts.append(columns)
             first += len(events)
             del events
         return parts[1] if len(parts) == 2 else np.concatenate(parts, axis=1), details
 
-    def _details(self, events: list[Event], columns: Integers, first: int) -> list[Detail]:
+    def _details(
+        self, events: list[Event], columns: Integers, first: int, spelt_out: NDArray[np.bool_]
+    ) -> list[Detail]:
         """What the columns cannot hold. It corrects those of odd events, and turns the marks into pods."""
         series, value, marks = columns[0], columns[2].view(np.float64), columns[3]
         worded, are_odd = np.flatnonzero(marks == WORDED).tolist(), marks == ODD
@@ -291,7 +322,7 @@ class SeriesIndex:
         marks.fill(0)
         if self._shorthands and are_odd.any():
             found, pods = self._shorthands.look_up(events)
-            known = np.flatnonzero(are_odd & ~self._spelt_out.take(found) & ~(np.abs(value) >= EXACT_BELOW))
+            known = np.flatnonzero(are_odd & ~spelt_out.take(found) & ~(np.abs(value) >= EXACT_BELOW))
             series[known], marks[known], are_odd[known] = found[known], pods[known], False
             for row, is_pod in zip(known.tolist(), (pods[known] > NO_HOST).tolist(), strict=True):
                 e = events[row]
@@ -359,17 +390,38 @@ class SeriesIndex:
         variants: Integers | None,
         pods: Integers | None,
     ) -> Rows:
+        is_plain, sent = source is None and variants is None, len(series)
+        if is_plain and self.routing.routed and (copies := self.routing.copies(details, series)):
+            rows = [one.row for one in copies]
+            found = self._locate([one.key for one in copies if one.key], [one.instance for one in copies])
+            pods = np.append(np.zeros_like(series) if pods is None else pods, found[1])
+            series, ts, value = (
+                np.append(series, found[0]),
+                np.append(ts, ts[rows]),
+                np.append(value, value[rows]),
+            )
+            details += [replace(one, row=row) for row, one in enumerate(copies, sent)]
         unmatched, instances, early, catalog = [], [], [], self.catalog
         for detail in details:
-            if (key := detail.key) and key[0] in self._declared and self._absent[series[detail.row]]:
-                unmatched.append(needed_names(key, self._subjects[key[0]]))
-                instances.append(detail.instance)
-                is_blank = source == ALERTS and not any(key[1:])
+            key = None if detail.is_unread else detail.key
+            if key and key[0] in self._declared and self._absent[series[detail.row]]:
+                ends_answer = source == QUERIES and detail.text is not None
+                if not ends_answer:
+                    unmatched.append(needed_names(key, self._subjects[key[0]]))
+                    instances.append(detail.instance)
+                is_blank = ends_answer or (source == ALERTS and not any(key[1:]))
                 if (key[0] in self._stated or is_blank) and series[detail.row] == STRAY:
                     early.append(detail.row)
         kinships = None
-        if source is None and variants is None:
-            variants, kinships = self._plain_variants(details, series)
+        if is_plain:
+            variants, kinships = self.routing.mark(
+                series, value, details, *self._plain_variants(details, series)
+            )
+            if len(series) > sent:
+                kinships = np.zeros_like(series) if kinships is None else kinships
+                kinships[sent:] |= provenance.COPY
+            if kinships is not None and self.routing.routed:
+                provenance.tell_matches_apart(kinships, variants, series, ts)
         if early:
             variants = np.zeros_like(series) if variants is None else variants.copy()
             variants[early] = mark_early(variants[early])

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.deploys.releases import bounded
 from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
 from galewatch.evidence.frames.frame import Detail, Frame
+from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled, mark_early
 from galewatch.log.entries import Entry, Kind
 from galewatch.native.deal import absent_rows, gathered
@@ -50,6 +51,7 @@ class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     pods: Packed | None = None
     stray_instances: dict[int, str] = {}
     kinships: Packed | None = None
+    labels: dict[int, dict[str, str]] = {}
 
 
 _decoder = msgspec.msgpack.Decoder(PackedSamples)
@@ -89,6 +91,8 @@ class Samples:
     """It is to be folded as the earlier release that stored it did."""
     kinships: Integers | None = None
     """As in `Rows`."""
+    labels: dict[int, dict[str, str]] = field(default_factory=dict)
+    """Of a run that was packed: those of its `LABELLED` rows, by position."""
 
     @property
     def columns(self) -> Columns:
@@ -125,7 +129,7 @@ class Samples:
             if (detail := self._detail_at(position)) is None:
                 continue
             if detail.key:
-                if detail.key[0] not in signals:
+                if detail.is_unread or detail.key[0] not in signals:
                     continue
                 self.strays[position] = detail.key
                 if detail.instance:
@@ -136,6 +140,24 @@ class Samples:
     def _detail_at(self, position: int) -> Detail | None:
         frame = self.frames[bisect_right(self.spans, (position, math.inf)) - 1]
         return frame.detail(position - frame.entry.first)
+
+    def labels_at(self, row: int) -> dict[str, str]:
+        """Of a row that is `LABELLED`."""
+        position = self.positions.item(row)
+        detail = self._detail_at(position) if self.frames else None
+        return (detail.labels if detail else self.labels.get(position)) or {}
+
+    def _labels_by_piece(
+        self, counts: Sequence[int], rows: Integers | None
+    ) -> list[dict[int, dict[str, str]]]:
+        pieces: list[dict[int, dict[str, str]]] = [{} for _ in counts]
+        if self.kinships is not None and self.kinships.max(initial=0) >= LABELLED:
+            chosen = np.arange(len(self.series)) if rows is None else rows
+            places = np.flatnonzero(self.kinships.take(chosen) >= LABELLED)
+            numbers = np.cumsum(counts).searchsorted(places, "right")
+            for number, row in zip(numbers.tolist(), chosen.take(places).tolist(), strict=True):
+                pieces[number][self.positions.item(row)] = self.labels_at(row)
+        return pieces
 
     def variant_of_statement(self, row: int) -> int:
         """Up to 0.6.0 a plain event's labels were only among its details."""
@@ -243,9 +265,10 @@ class Samples:
                 its_pods,
                 self.stray_instances,
                 its_kinships,
+                labels,
             )
-            for (offsets, series, ts, value), count, its, its_pods, its_kinships in zip(
-                zip(*pieces, strict=True), counts, *optional, strict=True
+            for (offsets, series, ts, value), count, its, its_pods, its_kinships, labels in zip(
+                zip(*pieces, strict=True), counts, *optional, self._labels_by_piece(counts, rows), strict=True
             )
         ]
 
@@ -270,6 +293,7 @@ class Samples:
             pods=_unpacked(packed.pods, packed.count),
             stray_instances=packed.stray_instances,
             kinships=_unpacked(packed.kinships, packed.count),
+            labels=packed.labels,
         )
 
 

@@ -16,7 +16,10 @@ from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
 from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Refusal, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.label_book import LabelBook
+from galewatch.evidence.frames.provenance import count_copies
 from galewatch.gate.records import FORMAT, Report, unpack_patch, unpack_record
+from galewatch.gateway.api.scan import read_labels
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import media_type_of
 from galewatch.gateway.http.http import (
@@ -65,6 +68,8 @@ async def post_events(request: web.Request) -> web.Response:
     async def store(columns: Columns | None) -> Stored:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.
         basis, index = backend.basis, backend.names.index
+        if backend.configured:
+            index.routing.follow_conditions(backend.settings.policy.conditions)
         if backend.names.is_stuck and not is_current:
             basis = msgspec.structs.replace(basis, names_time=math.inf)
         try:
@@ -86,7 +91,8 @@ async def post_events(request: web.Request) -> web.Response:
             raise InvalidInput("the body holds no event")
         batch = Batch(len(rows.series), producer, seq, digest)
         try:
-            return await intake.store_rows(sender, rows, batch, len(body), basis)
+            stored = await intake.store_rows(sender, rows, batch, len(body), basis)
+            return Stored(stored.first, batch.count - count_copies(rows.kinships))
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
             if stored := await first_answer(basis):
                 return stored
@@ -115,7 +121,7 @@ async def post_events(request: web.Request) -> web.Response:
                 await current_names(request, numbers=True)
                 is_current = True
             stored = await store(columns)
-    return json_response({"first": stored.first, "count": stored.count})
+    return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
 
 
 class SeriesName(msgspec.Struct, forbid_unknown_fields=True, gc=False):
@@ -137,7 +143,8 @@ async def post_series(request: web.Request) -> web.Response:
     await current_names(request, numbers=True)
     # Nothing waits once the body has come, so only one request at a time holds the names that it decodes to.
     names = await read_json(request, list[SeriesName], BODY_BYTES_MAX)
-    keys = [(name.signal, name.service, name.host, name.tenant) for name in names]
+    signal_for = backend.names.index.routing.signal_for
+    keys = [(signal_for(name.signal), name.service, name.host, name.tenant) for name in names]
     instances = [name.instance for name in names]
     tagged, inherited = _tagged(backend, backend.basis.generation), backend.settings.controls.inherited_series
     numbers = numbers_of(keys, backend.names.index, bits, tagged, instances, inherited)
@@ -165,13 +172,13 @@ async def get_log(request: web.Request) -> web.Response:
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
     limit = query_limit(request, 1000, LOG_LIMIT_MAX)
     stop = min(position + limit, head_of(request).position + 1)
-    page = bytearray()
+    page, book = bytearray(), LabelBook()
     async with backend.log_readers:
         while position < stop and len(page) < LOG_PAGE_BYTES_MAX and request.transport:
             for entry in await backend.log.entries_at(position, stop - position):
                 end = min(stop, entry.last + 1)
                 if position < end and len(page) < LOG_PAGE_BYTES_MAX:
-                    page += await _render(backend, entry, position, end)
+                    page += await _render(backend, entry, position, end, book)
                     position = end
         if "zstd" in map(str.strip, request.headers.get("Accept-Encoding", "").split(",")):
             response = lines_response(await asyncio.to_thread(zstandard.compress, page, 1))
@@ -180,12 +187,17 @@ async def get_log(request: web.Request) -> web.Response:
     return lines_response(page)
 
 
-async def _render(backend: Backend, entry: Entry, start: int, stop: int) -> bytes:
+async def _render(backend: Backend, entry: Entry, start: int, stop: int, book: LabelBook) -> bytes:
     if entry.kind is not Kind.EVENTS:
         return _lines.encode_lines([{"position": entry.first, "time": entry.time, **_describe(entry)}])
     await asyncio.sleep(0)  # Evidence goes on arriving while a long page is made.
     frame = Frame(entry)
     events = frame.events(await backend.names.catalog_of(frame), start - entry.first, stop - entry.first)
+    if frame.labelled_at is not None:
+        book.learn(frame)
+        places = frame.labelled_at[start - entry.first : stop - entry.first].tolist()
+        for event, labels in zip(events, await read_labels(backend, book, places), strict=True):
+            event.labels = labels or event.labels
     lines = map(_EventLine, range(start, stop), repeat(entry.time), repeat("event"), events)
     return _lines.encode_lines(lines)
 

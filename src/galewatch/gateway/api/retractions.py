@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput, Refusal
+from galewatch.evidence.conditions.conditions import rules_of
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision
@@ -24,7 +25,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, read_json, takes_turns
 from galewatch.policy.catalog import Key
 from galewatch.policy.inventory import Id
-from galewatch.policy.schema import Policy, Target
+from galewatch.policy.schema import Condition, Policy, Target
 
 DECISIONS_SEARCHED_MAX = 200_000
 DECISIONS_PER_READ = 1000
@@ -167,10 +168,19 @@ async def _account(backend: Backend, position: int) -> dict[str, object]:
     return {**_describe(position, record), "decisions": relied, "complete": complete}
 
 
+def _reach(condition: Condition, policy: Policy) -> tuple[int, float]:
+    """How many samples and how many seconds before its last sample a run may begin."""
+    rules = rules_of(policy, condition.signal, condition)
+    samples = max(max(one.samples, one.clears_samples, one.out_of) for one in rules)
+    return samples - 1, max(max(one.for_s, one.clears_for_s) + one.window_s for one in rules)
+
+
 async def _following(backend: Backend, record: Retract, keys: list[Key], end: int) -> list[int]:
     """The positions of a lone series' first samples after the range. A short run of them reaches into it."""
     policy, retraction, positions = backend.settings.policy, record.retraction, list[int]()
-    wanted = max((c.samples for c in policy.conditions.values() if c.signal == record.signal), default=1) - 1
+    wanted = max(
+        (_reach(c, policy)[0] for c in policy.conditions.values() if c.signal == record.signal), default=0
+    )
     if wanted and len(keys) == 1:
         names = {part: {name} for part, name in zip(PARTS, keys[0][1:], strict=True) if name}
         sought = Sought(record.signal, policy.signals[record.signal].of, names)
@@ -222,7 +232,10 @@ def _premise_relied(decision: Decision, record: Retract, policy: Policy, followi
             began = deployed if condition.reset_by_deploy else -math.inf
             if began < retraction.last:
                 return True
-        elif since <= retraction.last or since in following[: condition.samples - 1]:
+        elif since <= retraction.last or since in following[: _reach(condition, policy)[0]]:
+            return True
+        span_s = _reach(condition, policy)[1]
+        if span_s and decision.time <= retraction.last_time + span_s + policy.unknown_after_s:
             return True
     return False
 

@@ -1,6 +1,7 @@
 """Finds a few series' events near a position. The log has no index by series, so every scan is bounded."""
 
 import asyncio
+import contextlib
 import functools
 import math
 from bisect import bisect_right
@@ -9,7 +10,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from galewatch.errors import Refusal, Unavailable
 from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.variants import MARKS, PLAIN
 from galewatch.gateway.backend.backend import Backend
 from galewatch.log.client import LogClient
@@ -47,6 +50,8 @@ class Found(NamedTuple):
     source: str | None
     variant: int
     labels: dict[str, str] | None
+    labelled_at: int = 0
+    """If its labels are stored with another sample: what `read_labels` needs."""
 
     def reading(self, unknown_after_s: float) -> float:
         """Its value as conditions take it: one that arrived too late leads to neither state."""
@@ -90,6 +95,18 @@ async def entry_at(backend: Backend, position: int) -> Entry:
     return entry
 
 
+async def read_labels(backend: Backend, book: LabelBook, places: list[int]) -> list[dict[str, str] | None]:
+    """Of samples with these `labelled_at`. None where that part of the log cannot be read."""
+
+    async def fetch(position: int) -> list[Entry]:
+        with contextlib.suppress(Unavailable, Refusal):
+            return await backend.log.entries_at(position, 1)
+        return []
+
+    await book.look_up(places, fetch)
+    return [sent.labels if sent else None for sent in map(book.at, places)]
+
+
 async def _read(log: LogClient, positions: range) -> tuple[range, list[Entry]]:
     first, entries = positions.start, []
     while first < positions.stop:
@@ -126,10 +143,11 @@ class _Search:
         ):
             frame = frames[at := bisect_right(firsts, position) - 1]
             detail = frame.details.get(row := position - frame.entry.first)
-            if key is None and detail and detail.key and sought.includes(detail.key):
+            if key is None and detail and detail.key and not detail.is_unread and sought.includes(detail.key):
                 key = needed_names(detail.key, sought.of)
             if key:
                 source = next(source for start, source in reversed(frame.sources()) if start <= row)
                 variant = PLAIN if (column := variants(at)) is None else column.item(row) & ~MARKS
                 text, labels = (detail.text, detail.labels) if detail else (None, None)
-                yield Found(position, frame.entry.time, key, ts, value, text, source, variant, labels)
+                place = 0 if frame.labelled_at is None else frame.labelled_at.item(row)
+                yield Found(position, frame.entry.time, key, ts, value, text, source, variant, labels, place)

@@ -23,6 +23,7 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import encoding_of, media_type_of, read_body
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, authorize_sender, current_names
+from galewatch.gateway.intake.intake import Intake
 from galewatch.ingest.alertmanager import decode_alerts
 from galewatch.ingest.collector import Collected
 from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRITE_BYTES_MAX, TooLarge
@@ -72,7 +73,7 @@ async def post_remote_write(request: web.Request) -> web.StreamResponse:
 
     # A 2.0 sender takes an answer without these counts, even a 400, to mean that nothing was stored.
     response = await as_json_errors(request, answer)
-    for what, count in ("Samples", len(collected.series)), ("Histograms", 0), ("Exemplars", 0):
+    for what, count in ("Samples", collected.count), ("Histograms", 0), ("Exemplars", 0):
         response.headers[_WRITTEN.format(what)] = str(count)
     return response
 
@@ -123,7 +124,7 @@ async def _otlp(
     return response
 
 
-def _reader_of(backend: Backend) -> SeriesReader:
+def reader_of(backend: Backend) -> SeriesReader:
     known = backend.settings.policy, backend.names.directory, backend.settings.controls.scrape_intervals_s
     if backend not in _readers or not _readers[backend].follow(*known):
         _readers[backend] = SeriesReader(*known)
@@ -144,7 +145,7 @@ async def _take(
     except web.HTTPRequestTimeout as error:  # These senders would drop the request after a 408.
         raise Unavailable(error.text) from None
     await current_names(request)
-    reader = _reader_of(backend)
+    reader = reader_of(backend)
     with intake.room_for(sender, len(body)):
         try:
             if len(body) <= DECODE_IN_LINE_BYTES_MAX:
@@ -155,10 +156,15 @@ async def _take(
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
+    await store(backend, intake, sender, collected)
+    return collected
+
+
+async def store(backend: Backend, intake: Intake, sender: int, collected: Collected) -> None:
     if collected.series:
         with intake.room_for(sender, collected.size):
             rows = collected.rows(backend.names.index, backend.names.directory)
-            await intake.store_rows(sender, rows, Batch(len(collected.series)), collected.size)
+            stored = await intake.store_rows(sender, rows, Batch(len(collected.series)), collected.size)
+        collected.labelling.confirm(stored.first)
     for key, summary in collected.notices.items():
         await backend.warn(key, summary)
-    return collected

@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.evidence.conditions.conditions import leads_to
+from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.premises import AGENT
 from galewatch.gate import api
@@ -14,7 +15,7 @@ from galewatch.gate.records import Configure, Proposal, Report, unpack_record
 from galewatch.gate.state.clock import LAG_ENTRIES_MAX, LAG_S_MAX
 from galewatch.gateway.api.controls import settings_at_head
 from galewatch.gateway.api.decisions import read_action, read_decision
-from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, scan
+from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, read_labels, scan
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_number
 from galewatch.policy.caps import rules_in_force
@@ -174,7 +175,9 @@ async def _evidence(
             samples |= {(key, PLAIN): [] for key in present if key not in heard}
 
     def leads(found: Found) -> str | None:
-        return leads_to(condition, found.reading(policy.unknown_after_s)) if condition else None
+        if condition is None or policy.signals[condition.signal].window_s:  # The log has what was sent.
+            return None
+        return leads_to(condition, found.reading(policy.unknown_after_s))
 
     def agreeing(key: Series) -> int:
         return sum(leads(found) == premise.get("state") for found in samples[key])
@@ -186,6 +189,8 @@ async def _evidence(
         for taken in (one.retraction for one in await backend.gates.ask_any(api.RETRACTIONS, index))
         if any(map(taken.covers, positions))
     ]
+    places = [max((found.labelled_at for found in samples[key]), default=0) for key in shown]
+    stored_labels = dict(zip(shown, await read_labels(backend, LabelBook(), places), strict=True))
     return {
         "premise": premise,
         "signal": signal,
@@ -195,7 +200,7 @@ async def _evidence(
         "series": [
             {
                 **dict(zip(PARTS, key[0][1:], strict=True)),
-                "labels": next((found.labels for found in samples[key] if found.labels), None),
+                "labels": next((found.labels for found in samples[key] if found.labels), stored_labels[key]),
                 "samples": [
                     {
                         "position": found.position,

@@ -80,7 +80,7 @@ class Columns:
             raise InvalidInput(f"columns take {size} bytes an event, and the body has {len(body)}")
         self._ts, self._value = ts, value = np.frombuffer(body, "<f8", 2 * count).reshape(2, count)
         self._numbers = np.frombuffer(body, f"<u{bits // 8}", count, 16 * count).astype(np.int64)
-        self._bits = bits
+        self._bits, self.count = bits, count
         for cause, bad in (
             ("its ts or value is not finite", ~(np.isfinite(ts) & np.isfinite(value))),
             ("its ts is not in seconds", (ts >= FINER_THAN_SECONDS[0]) & (ts < FINER_THAN_SECONDS[1])),

@@ -1,30 +1,31 @@
 """Stored events, as a gateway would have stored them under another policy.
 
-A gateway reads labels by the policy in force. It keeps them whole where that policy could not place an event,
-so those events are read again here, by the gateway's own code. Of a placed event it keeps only the subject.
-Such an event can be given another signal but no other subject, and `doubts` says where that matters.
+A gateway reads labels by the policy in force, and the log keeps them. So events are read again here, by the
+gateway's own code. Up to 0.7.0 the log kept only the subject of an event that the policy could place. Such an
+event can be given another signal but no other subject, and `doubts` says where that matters.
 """
 
 from bisect import bisect_left
 from collections import defaultdict
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.event import Event
-from galewatch.evidence.frames.frame import Frame, Rows
-from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.evidence.frames.variants import ENDED, MARKS, Origin, origin_of, scoped
-from galewatch.ingest import provenance, remote_write
-from galewatch.ingest.collector import Collector
+from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames.frame import Detail, Frame, Rows
+from galewatch.evidence.frames.index import ALERTS, QUERIES, SeriesIndex
+from galewatch.evidence.frames.label_book import LabelBook, Sent
+from galewatch.evidence.frames.variants import GAP, MARKS, Origin, origin_of, scoped
+from galewatch.ingest import remote_write
+from galewatch.ingest.collector import AS_TOTAL, Collector
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import SEVERITY
 from galewatch.ingest.recording_rules import RuleDetector
-from galewatch.ingest.series import SeriesReader, traits_of
+from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of
 from galewatch.log.entries import Entry
 from galewatch.native.library import Integers
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Policy, Signal
 from galewatch.policy.topology import Topology
 from galewatch.policy.world import World
 
@@ -42,12 +43,13 @@ def directory_of(topology: Topology) -> Directory:
 class _Stored:
     """One frame's columns."""
 
-    def __init__(self, frame: Frame) -> None:
-        self.frame = frame
+    def __init__(self, frame: Frame, book: LabelBook) -> None:
+        self.frame, self.detailed = frame, sorted(frame.details)
+        book.learn(frame)
         self.series, self.ts, self.value = frame.columns
-        self.variants, self.pods, self.kinships = (
+        self.variants, self.pods, self.kinships, self.labelled_at = (
             np.zeros_like(self.series) if column is None else column
-            for column in (frame.variants(), frame.pods(), frame.kinships())
+            for column in (frame.variants(), frame.pods(), frame.kinships(), frame.labelled_at)
         )
 
     def as_stored(self, rows: Integers, source: str | None) -> Rows:
@@ -66,7 +68,9 @@ class _Stored:
 
 
 class Rereader:
-    def __init__(self, world: World, directory: Directory, policy: Policy, index: SeriesIndex) -> None:
+    def __init__(
+        self, world: World, directory: Directory, policy: Policy, index: SeriesIndex, book: LabelBook
+    ) -> None:
         """`world` is the cluster's, and `index` numbers series under `policy`."""
         self._catalog, self._directory, self._policy, self._index = world.catalog, directory, policy, index
         self._reader, self._rules = SeriesReader(policy, directory), RuleDetector()
@@ -74,7 +78,25 @@ class Rereader:
         """What a gateway would page for, by key."""
         self.doubts: dict[str, str] = {}
         """For each signal whose stored events `policy` might have read otherwise: why that is not known."""
-        was, now = world.policy, policy
+        was, now, self._book = world.policy, policy, book
+        self._reads_otherwise = (was.signals, was.labels) != (now.signals, now.labels)
+        self._rerouted = index.routing.routed | {
+            name
+            for name, one in now.signals.items()
+            if one.rate_s != was.signals.get(name, Signal(one.of)).rate_s
+        }
+        """The names of the JSON Lines that are not stored as `policy` would have them."""
+        self._is_rerouted = np.zeros(world.catalog.size, np.bool_)
+        for name in self._rerouted & world.series.keys():
+            self._is_rerouted[world.series[name]] = True
+        self._same_queries = set[str]()
+        for name, one in now.signals.items():
+            if one.query and replace(was.signals.get(name, Signal(one.of)), every_s=one.every_s) == one:
+                self._same_queries.add(name)
+            elif one.query:
+                self.doubts[name] = (
+                    f"The cluster does not send the query of {name}, so the log has no answers to it"
+                )
         metrics = defaultdict[str, list[str]](list)
         for metric, signal in was.labels.signals.items():
             metrics[signal].append(metric)
@@ -84,45 +106,86 @@ class Rereader:
         for signal, declared in was.signals.items():
             names = [*metrics[signal], *([signal] if signal not in was.labels.signals else [])]
             becomes = [now.labels.signals.get(name, name) for name in names]
-            read = [now.signals[one] for one in becomes if one in now.signals]
+            read = [one for name in names for one in self._reader.declared(name).values()]
             if becomes and becomes[0] != signal:
                 self._renamed[signal] = becomes[0]
             if read and replace(was.labels, signals={}) != replace(now.labels, signals={}):
                 self._causes[signal] = "the file reads other labels"
             elif any(one.of != declared.of for one in read):
                 self._causes[signal] = "the file reads them as about another sort of subject"
+            elif any(one != declared and (one.metric or one.where or one.window_s) for one in read):
+                self._causes[signal] = "the file reads their metric in another way"
             elif read and len(set(becomes)) > 1:
                 self._causes[signal] = f"the file treats the metrics {', '.join(names)} differently"
 
     def batches(self, entry: Entry) -> list[Rows] | None:
         """What to log in place of this entry of events, or None if it stands as it is."""
         frame = Frame(entry)
-        if not (frame.has_details or self._renamed or self._causes):
+        if not (frame.has_details or self._reads_otherwise):
             return None
-        stored, batches, is_changed = _Stored(frame), list[Rows](), False
-        unread = sorted(row for row, detail in frame.details.items() if detail.key and detail.labels)
+        stored, batches, is_changed = _Stored(frame, self._book), list[Rows](), False
         for (start, source), (stop, _) in pairwise([*frame.sources(), (entry.count, None)]):
-            rows, its = np.arange(start, stop), unread[bisect_left(unread, start) : bisect_left(unread, stop)]
-            unplaced = [row for row in its if self._is_unplaced(stored, row, source)]
-            rest = np.setdiff1d(rows, unplaced) if unplaced else rows
-            renamed = self._renamed_among(stored, rest) if source else rest[:0]
-            if len(rest) > len(renamed):
-                batches.append(stored.as_stored(np.setdiff1d(rest, renamed), source))
-            if len(renamed):
-                batches.append(self._under_new_names(stored, renamed, source))
-            if unplaced:
-                batches.append(
-                    self._read(stored, unplaced, source) if source else self._sent(stored, unplaced)
-                )
-            is_changed |= bool(unplaced or len(renamed))
+            rows = np.arange(start, stop)
+            if source is None:
+                standing, new = self._events_again(stored, rows)
+            elif source == QUERIES:
+                standing, new = rows if self._is_still_asked(frame.details[stop - 1]) else rows[:0], []
+            else:
+                standing, new = self._telemetry_again(stored, rows, source)
+            batches += [stored.as_stored(standing, source), *new] if len(standing) else new
+            is_changed |= len(standing) < len(rows)
         return batches if is_changed else None
 
-    def _is_unplaced(self, stored: _Stored, row: int, source: str | None) -> bool:
-        """Of a row whose labels were kept: whether they matter now. An `up` tells of its target's series."""
-        signal = (stored.frame.details[row].key or [""])[0]
-        if source is None:
-            return signal in self._policy.signals and not stored.variants[row]
-        return signal == "up" or self._reader.declared(self._metric_of.get(signal, signal)) is not None
+    def _is_still_asked(self, end_of_answer: Detail) -> bool:
+        return bool(end_of_answer.key and end_of_answer.key[0] in self._same_queries)
+
+    def _events_again(self, stored: _Stored, rows: Integers) -> tuple[Integers, list[Rows]]:
+        """Of JSON Lines and columns: the rows that stand, and what to log in place of the others."""
+        frame, is_copy = stored.frame, stored.kinships[rows] & provenance.COPY != 0
+        is_redone = np.zeros(len(rows), np.bool_)
+        if frame.catalog_version >= self._catalog.epoch_start:
+            is_redone = self._is_rerouted.take(stored.series[rows])
+        for row in stored.detailed[
+            bisect_left(stored.detailed, rows[0]) : bisect_left(stored.detailed, rows[-1] + 1)
+        ]:
+            if (detail := frame.details[row]).key:
+                has_unread_labels = detail.labels and not stored.variants[row]
+                is_declared = detail.key[0] in self._policy.signals
+                is_redone[row - rows[0]] = detail.key[0] in self._rerouted or (
+                    is_declared and bool(detail.is_unread or has_unread_labels)
+                )
+        if not (is_redone := is_redone & ~is_copy).any():
+            return rows[~is_copy], []
+        events = frame.events(self._catalog, rows.item(0), rows.item(-1) + 1)
+        return rows[~(is_copy | is_redone)], [self._index.rows(list(compress(events, is_redone.tolist())))]
+
+    def _telemetry_again(self, stored: _Stored, rows: Integers, source: str) -> tuple[Integers, list[Rows]]:
+        """The same, of any other source."""
+        records = {row: one for row in rows.tolist() if (one := self._record_at(stored, row))}
+        originals = {row: one for row, one in records.items() if not stored.kinships[row] & provenance.COPY}
+        rest = np.setdiff1d(rows, list(records)) if records else rows
+        renamed = self._renamed_among(stored, rest)
+        new = [self._under_new_names(stored, renamed, source)] if len(renamed) else []
+        return np.setdiff1d(rest, renamed), [
+            *new,
+            self._read(stored, originals, source),
+        ] if originals else new
+
+    def _record_at(self, stored: _Stored, row: int) -> tuple[str, Sent] | None:
+        """The metric and labels of a row that is to be read again. An `up` tells of its target's series."""
+        detail = stored.frame.details.get(row)
+        signal = detail.key[0] if detail and detail.key else None
+        if position := stored.labelled_at.item(row):
+            if not (self._reads_otherwise and (sent := self._book.at(position))):
+                return None
+            name = sent.labels.get(NAME) or signal or self._catalog.block_of(stored.series.item(row)).signal
+            return name, sent
+        if not (detail and signal and detail.labels):
+            return None
+        # Releases up to 0.7.0 did not store the name of a metric that `labels.signals` had changed.
+        name = (detail.labels.get(NAME) or self._metric_of.get(signal, signal)).removesuffix(AS_TOTAL)
+        matters = name == "up" or self._reader.declared(name) or signal in self._policy.signals
+        return (name, Sent(detail.labels, stored.kinships.item(row))) if matters else None
 
     def _renamed_among(self, stored: _Stored, rows: Integers) -> Integers:
         """Those placed rows whose metric is another signal now. It notes the doubts about all."""
@@ -146,38 +209,33 @@ class Rereader:
         renamed = [replace(event, signal=self._renamed[event.signal]) for event in chosen]
         return replace(self._index.rows(renamed, source, variants), kinships=stored.kinships[rows])
 
-    def _sent(self, stored: _Stored, rows: list[int]) -> Rows:
-        """Of JSON Lines, which name their subjects. Their labels only tell a subject's series apart."""
-        details = [stored.frame.details[row] for row in rows]
-        events = [
-            Event(0, *detail.key, None, detail.text, detail.labels, detail.instance)
-            for detail in details
-            if detail.key
-        ]
-        return replace(self._index.rows(events), ts=stored.ts[rows], value=stored.value[rows])
-
-    def _read(self, stored: _Stored, rows: list[int], source: str) -> Rows:
+    def _read(self, stored: _Stored, records: dict[int, tuple[str, Sent]], source: str) -> Rows:
         collector, series, kept = Collector(source, self._reader), [], []
-        for row in rows:
-            detail, known = stored.frame.details[row], stored.kinships.item(row)
-            assert detail.key and detail.labels
-            name, labels = self._metric_of.get(detail.key[0], detail.key[0]), dict(detail.labels)
-            origin, value = Origin(origin_of(stored.variants.item(row))), stored.value.item(row)
-            if known & provenance.UNDATED and collector.refuses_undated(name, value):
+        for row, (name, sent) in records.items():
+            detail, labels = stored.frame.details.get(row), dict(sent.labels)
+            text, known = detail.text if detail else None, sent.known & provenance.OF_LABELS
+            origin = Origin.ALERT if source == ALERTS else Origin(origin_of(stored.variants.item(row)))
+            known |= stored.kinships.item(row) & provenance.SCRAPE * (origin in (Origin.SCRAPE, Origin.RULE))
+            if known & provenance.UNDATED and collector.refuses_undated(name, stored.value.item(row)):
                 continue
             of_point, scope = provenance.otlp_of(known, labels)
-            if origin == Origin.PLAIN and SEVERITY not in of_point:
+            labels.pop(NAME, None)
+            if (
+                origin == Origin.PLAIN
+                and SEVERITY not in of_point
+                and self._reader.matching(name, labels, None)
+            ):
                 labels.pop(SEVERITY, None)
             # Releases up to 0.7.0 stored no provenance, but Prometheus's totals are known by their names.
             is_total = known & provenance.TOTAL or (
                 source == remote_write.SOURCE and remote_write.is_total(name)
             )
-            series.append(
-                collector.read(name, labels, origin, detail.text, bool(is_total), of_point, scope, known)
-            )
-            kept.append(row)
-        traits, ts = traits_of(series), stored.ts[kept]
-        variants = traits["variant"] | np.where(stored.variants[kept] & MARKS == ENDED, ENDED, 0)
+            one = collector.read(name, labels, origin, text, bool(is_total), of_point, scope, known)
+            if stored.variants.item(row) & MARKS != GAP or traits_of([one])["flags"] & SAMPLED:
+                series.append(one)
+                kept.append(row)
+        traits, ts, marks = traits_of(series), stored.ts[kept], stored.variants[kept] & MARKS
+        variants = traits["variant"] | np.where(marks == MARKS, 0, marks)
         if (stored.kinships[kept] & provenance.MAY_BE_RULE).any():
             self._rules.mark(variants, traits, ts)
         collected = collector.collect(series, traits, ts, stored.value[kept], variants)

@@ -7,10 +7,13 @@ them is the policy's doing, which would not be true of a comparison with the dec
 import copy
 from collections import Counter
 from collections.abc import AsyncIterator
+from functools import partial
 
 import msgspec
 
 from galewatch.client import Client
+from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.gate.decisions import Decision
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.lab.replay.reread import Rereader, directory_of
@@ -74,11 +77,15 @@ async def last_seconds(client: Client, seconds: float) -> Window:
     return Window(low, head)
 
 
+async def _page_from(client: Client, position: int) -> list[Entry]:
+    page = await client.request("GET", "/v1/replay/entries", query={"from": position}, expect_s=2)
+    return msgspec.msgpack.decode(page, type=list[Entry])
+
+
 async def read_entries(client: Client, window: Window) -> AsyncIterator[Entry]:
     position = window.first
     while position <= window.last:
-        page = await client.request("GET", "/v1/replay/entries", query={"from": position}, expect_s=2)
-        for entry in msgspec.msgpack.decode(page, type=list[Entry]):
+        for entry in await _page_from(client, position):
             if entry.first <= window.last:
                 yield entry
             position = entry.last + 1
@@ -87,9 +94,9 @@ async def read_entries(client: Client, window: Window) -> AsyncIterator[Entry]:
 class _Side(Rehearsal):
     """A cluster that has had one policy all along, in its gateways too."""
 
-    def __init__(self, world: World, policy: Policy, start: float) -> None:
+    def __init__(self, world: World, policy: Policy, start: float, book: LabelBook) -> None:
         super().__init__(policy, world.topology.inventory(), start, catalog=copy.deepcopy(world.catalog))
-        self.rereader = Rereader(world, directory_of(world.topology), policy, self.series)
+        self.rereader = Rereader(world, directory_of(world.topology), policy, self.series, book)
         self._warned = set[str]()
 
     def replay(self, entry: Entry) -> None:
@@ -112,12 +119,18 @@ class Trial:
         self._world, self._policies, self._window = world, (world.policy, candidate), window
         self._sides: list[_Side] = []
         self._start = self._end = 0.0
-        self._events = 0
+        self._events, self._book = 0, LabelBook()
+
+    async def fetch_labels(self, client: Client, entry: Entry) -> None:
+        """Call it before `replay`. An entry's labels may have been stored before the window."""
+        if entry.kind is Kind.EVENTS and entry.count and (frame := Frame(entry)).labelled_at is not None:
+            self._book.learn(frame)
+            await self._book.look_up(frame.labelled_at.tolist(), partial(_page_from, client))
 
     def replay(self, entry: Entry) -> None:
         if not self._sides:
             self._start = entry.time
-            self._sides = [_Side(self._world, policy, entry.time) for policy in self._policies]
+            self._sides = [_Side(self._world, policy, entry.time, self._book) for policy in self._policies]
         for side in self._sides:
             side.replay(entry)
         self._end = entry.time

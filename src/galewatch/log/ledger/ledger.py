@@ -96,7 +96,8 @@ def judge(history: bytes | None, batch: Batch, forgets: bool = False) -> Stored 
     if batch.seq > last or offset < _SEQ.size:
         return out_of_turn(batch.producer or "", batch.seq, last, forgets)
     first, count, digest = _BATCH.unpack_from(history, offset)
-    if digest != own_digest or batch.count not in (0, count):
+    # The same body makes more rows under a policy in which more signals read its metrics.
+    if digest != own_digest or (not digest and batch.count not in (0, count)):
         return Refused("conflict", f"batch {batch.seq} of producer {batch.producer!r} had other content")
     return Stored(first, count)
 

@@ -1,0 +1,102 @@
+"""Gives events that came as JSON Lines or columns to the signals that read them.
+
+Such an event is always stored as it was sent, and counts for the signal of its own name if that reads it.
+Each other signal that reads it gets a *copy*, after the batch's own rows.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames.frame import Detail
+from galewatch.evidence.frames.variants import PLAIN
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.readers import Calm, Readers, calm_values
+from galewatch.policy.schema import Condition, Labels, Signal
+
+_NEVER_CALM = Calm(math.inf, -math.inf)
+
+
+class Routing:
+    def __init__(self, catalog: Catalog, signals: Mapping[str, Signal], labels: Labels) -> None:
+        self._catalog, self._signals, self._readers = catalog, signals, Readers(signals)
+        metrics = {signal.metric for signal in signals.values() if signal.metric}
+        # These events name their signals outright, so `labels.signals` only leads them to a `metric`.
+        self._renamed = {name: its for name, its in labels.signals.items() if its in metrics and its != name}
+        self.routed = metrics.union(
+            self._renamed,
+            (name for name, one in signals.items() if one.metric or one.where or one.pattern or one.query),
+        )
+        """The names whose events `copies` must see. Any other goes to the signal of that name alone."""
+        self._rates = {name for name, signal in signals.items() if signal.rate_s}
+        self._is_rate = np.array([False, *(block.signal in self._rates for block in catalog.blocks)])
+        self._has_meters = any(signal.window_s for signal in signals.values())
+        self._conditions: Mapping[str, Condition] | None = None
+        self._calm: dict[str, Calm] = {}
+
+    def follow_conditions(self, conditions: Mapping[str, Condition]) -> None:
+        """Until it is told, any labelled sample may be bad, and the fold is handed the labels of all."""
+        if conditions is not self._conditions:
+            self._conditions, self._calm = conditions, calm_values(self._signals, conditions)
+
+    def metric_of(self, signal: str) -> str:
+        """A series' number stands for its signal's metric, so other signals may read what is sent to it."""
+        declared = self._signals.get(signal)
+        return (declared.metric if declared else None) or signal
+
+    def signal_for(self, name: str) -> str:
+        """The signal whose numbers serve a sender who names this metric."""
+        return name if name in self._signals else self._readers.by_metric.get(name, [name])[0]
+
+    def copies(self, details: list[Detail], series: Integers) -> list[Detail]:
+        """Each still has its original's row. It also takes the series from each original that is not read."""
+        copies = []
+        for at, detail in enumerate(details):
+            if not detail.key or (name := detail.key[0]) not in self.routed:
+                continue
+            signals = self._readers.of(name, detail.labels or {}, detail.text)
+            if name in self._renamed:
+                others = self._readers.of(self._renamed[name], detail.labels or {}, detail.text)
+                signals += [one for one in others if self._signals[one].metric]
+            if name in self._signals and name not in signals:
+                details[at], series[detail.row] = replace(detail, is_unread=True), STRAY
+            copies += [replace(detail, key=(one, *detail.key[1:])) for one in signals if one != name]
+        return copies
+
+    def mark(
+        self,
+        series: Integers,
+        value: Floats,
+        details: list[Detail],
+        variants: Integers | None,
+        kinships: Integers | None,
+    ) -> tuple[Integers | None, Integers | None]:
+        """The variants and the kinships, with what the fold must know of meters and labels."""
+        if kinships is None and not self._has_meters:
+            return variants, kinships
+        known = np.zeros_like(series) if kinships is None else kinships
+        blocks = self._catalog.starts.searchsorted(series, side="right")
+        known[self._is_rate.take(blocks)] |= provenance.METERED
+        for detail in details:
+            if detail.is_unread or not (detail.key or detail.labels):
+                continue
+            row = detail.row
+            name = detail.key[0] if detail.key else self._catalog.blocks[blocks.item(row) - 1].signal
+            if (signal := self._signals.get(name)) is None or signal.role != "sample":
+                continue
+            if signal.pattern:
+                text = detail.text or ""
+                known[row] = provenance.of_text(text, detail.labels, self._readers.finds_pattern(name, text))
+                if variants is not None:
+                    variants[row] = PLAIN
+            elif signal.rate_s:
+                known[row] |= provenance.METERED | provenance.LABELLED * bool(detail.labels)
+            elif detail.labels:
+                calm = self._calm.get(name, _NEVER_CALM)
+                if value.item(row) < calm.low or value.item(row) > calm.high:
+                    known[row] |= provenance.LABELLED
+        return variants, known if known.any() else None

@@ -1,0 +1,67 @@
+"""Stores a placed series' labels with few of its samples, and points the others at those.
+
+A sample carries its labels when the gateway has just read them afresh, which `SeriesReader.look_up` does:
+
+- for a series that is new to it, and then every quarter of an hour or sooner. So a reader of the log never
+  has to look far back, and a position that could not be confirmed is not relied on.
+- for a sample that meets some condition's `fires`. So the fold has the labels of a series when it fires, and
+  needs to keep none of a healthy one.
+
+No gateway can tell when a rate will fire. So the fold keeps a counter's labels all along, and gets them again
+within the silence limit, in case it has forgotten the series.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames.frame import Detail, Rows
+from galewatch.ingest import limits
+from galewatch.ingest.series import COUNTED, PLACED, Series, Traits, is_bad
+
+
+class Labelling:
+    """For one request."""
+
+    def __init__(self, series: Sequence[Series], traits: Traits) -> None:
+        self._series, self._traits = series, traits
+        self._announced: list[tuple[Series, int, float]] = []
+        """Each with the row that has its labels, and that row's `ts`."""
+
+    def added_to(self, rows: Rows) -> Rows:
+        traits, kinships, self._announced = self._traits, np.array(rows.kinships), []
+        labelled_at, is_fresh = traits["labelled_at"].copy(), traits["labelled_until"] == 0
+        is_wanted = is_bad(traits, rows.value)
+        own_rows, labels, room = dict[int, int](), dict[int, dict[str, str]](), limits.STORED_LABEL_BYTES_MAX
+        for row in np.flatnonzero(is_fresh)[
+            ::-1
+        ].tolist():  # A series' newest sample is the likeliest to count.
+            series = self._series[row]
+            own = own_rows.get(id(series))
+            if series.sent and (own is None or is_wanted[row]) and room > 0:
+                labels[row], room = series.sent, room - series.sent_bytes
+                if own is None:
+                    own = own_rows[id(series)] = row
+                    self._announced.append((series, row, rows.ts.item(row)))
+            labelled_at[row] = 0 if own is None else -1 - (own - row)
+        has_labels = np.zeros(len(traits), np.bool_)
+        has_labels[list(labels)] = True
+        kinships[has_labels & (is_wanted | (traits["flags"] & COUNTED != 0))] |= provenance.LABELLED
+        kinships[~has_labels & (traits["flags"] & PLACED != 0)] &= ~provenance.OF_LABELS
+        details = _with_labels(rows.details, labels) if labels else rows.details
+        return replace(
+            rows, details=details, kinships=kinships, labelled_at=labelled_at if labelled_at.any() else None
+        )
+
+    def confirm(self, first: int) -> None:
+        """The rows have been stored, from this position on."""
+        for series, row, ts in self._announced:
+            series.note_labelled(first + row, ts)
+
+
+def _with_labels(details: list[Detail], labels: dict[int, dict[str, str]]) -> list[Detail]:
+    by_row = {row: Detail(row, None, its) for row, its in labels.items()}
+    by_row.update((one.row, replace(one, labels=labels.get(one.row, one.labels))) for one in details)
+    return sorted(by_row.values(), key=lambda one: (one.key is not None, one.row))

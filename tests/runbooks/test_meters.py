@@ -1,0 +1,126 @@
+"""`rate_s` and `pattern`."""
+
+import random
+
+import pytest
+
+from tests.runbooks.gateway import ROUTES, Gateway
+from tests.runbooks.site import policy_of
+
+RATE = """
+signals: {errors: {of: host, metric: errors_total, rate_s: 60}}
+conditions: {bad: {signal: errors, fires: {above: 5}, clears: {below: 1}}}
+"""
+PATTERN = """
+signals: {kills: {of: host, metric: log, pattern: 'Out of mem(ory)?', within_s: 300}}
+conditions: {bad: {signal: kills, fires: {above: 2}, clears: {below: 1}, samples: 1}}
+"""
+KILL = "kernel: Out of memory: killed process 7"
+
+
+def count(gateway, *values, route="remote_write", gap_s=15, **how):
+    for value in values:
+        gateway.sample(route, "errors_total", value, gap_s, **how)
+
+
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize("gaps_s", [[0.5, 1], [15], [7, 8, 9], [1, 14, 16], [1, 5, 50, 110]])
+def test_a_rate_is_since_the_newest_sample_that_is_old_enough_or_one_a_little_older(route, gaps_s):
+    rng, gateway, counter, total, past = random.Random(1), Gateway(RATE), 10**6, 0, []
+    for step in range(250):
+        increase = rng.randrange(1, 500)
+        counter = increase if increase < counter and rng.random() < 0.05 else counter + increase
+        count(gateway, counter, route=route, gap_s=rng.choice(gaps_s))
+        total += increase
+        old = [(gateway.time - ts, then) for ts, then in past if gateway.time - ts >= 60]
+        allowed = [(total - then) / age_s for age_s, then in old if age_s <= 75 or age_s == old[-1][0]]
+        assert gateway.value() in (list(map(pytest.approx, allowed)) or [None])
+        past.append((gateway.time, total))
+        if step % 40 == 0:
+            gateway.restart()
+    assert not gateway.notices
+
+
+def test_a_counter_that_rests_at_a_high_value_is_clear_and_each_device_has_its_own():
+    gateway = Gateway(RATE)
+    for _ in range(10):
+        count(gateway, 10**9, device="a")
+        count(gateway, 7, gap_s=0, device="b")
+    assert (gateway.value(), gateway.states()) == (0, {"bad": "clear"})
+
+
+def test_a_rate_has_no_value_for_one_window_after_a_silence():
+    gateway = Gateway(RATE)
+    count(gateway, *range(0, 10_000, 1000))
+    count(gateway, 9000, gap_s=130)
+    count(gateway, 9000, 9000, 9000)
+    assert gateway.states() == {"bad": "unknown"}
+    count(gateway, 9000, 9000, 9000)
+    assert gateway.states() == {"bad": "clear"}
+
+
+def test_a_late_or_repeated_sample_is_no_reset():
+    gateway = Gateway(RATE.replace("below: 1}", "below: 1}, samples: 1"))
+    count(gateway, *range(10**6, 10**6 + 10))
+    for back in 1, 2, 1.5, 0:
+        count(gateway, 10**6 + 9 - back, gap_s=0, ago_s=15 * back)
+    count(gateway, 10**6 + 10)
+    assert (gateway.value(), gateway.notes.moves) == (pytest.approx(1 / 15), [])
+
+
+def test_no_rate_rests_on_a_retracted_sample():
+    gateway = Gateway(RATE)
+    count(gateway, *[10**6] * 9, 10**9)
+    wrong = gateway.head
+    count(gateway, 10**6, 10**6, 10**6)
+    assert gateway.states() == {"bad": "firing"}
+    gateway.retract([gateway.series("errors")], wrong, wrong)
+    for _ in range(8):
+        assert gateway.states() != {"bad": "firing"}
+        count(gateway, 10**6)
+    assert (gateway.value(), gateway.states()) == (0, {"bad": "clear"})
+
+
+def test_only_a_rate_reads_a_running_total_and_no_rate_reads_a_delta():
+    both = RATE.replace("errors_total, rate_s: 60}", "m, rate_s: 1}, m: {of: host}")
+    both = both.replace(
+        "conditions: {", "conditions: {high: {signal: m, fires: {above: 5}, clears: {below: 1}}, "
+    )
+    for temporality, fired, notice in (2, "bad", "otlp_totals"), (1, "high", "otlp_rates"):
+        gateway = Gateway(both)
+        for value in range(100, 600, 100):
+            gateway.sample("otlp", "m", value, sum_of=temporality)
+        assert gateway.states() == {"bad": "clear", "high": "clear"} | {fired: "firing"}
+        assert list(gateway.notices) == [notice]
+
+
+@pytest.mark.parametrize("route", ["lines", "otlp"])
+def test_a_pattern_counts_a_subjects_matches_in_its_window_whatever_their_labels(route):
+    rng, gateway, matches = random.Random(2), Gateway(PATTERN), []
+    for step in range(300):
+        texts = [rng.choice([KILL, "all is well", "all is well"]) for _ in range(rng.choice([1, 1, 3]))]
+        gateway.log(route, *texts, gap_s=rng.choice([1, 20, 50, 150]), request=str(step))
+        matches += [gateway.time] * texts.count(KILL)
+        assert gateway.value() == sum(gateway.time - ts < 300 for ts in matches)
+        gateway.expire()
+        if step % 40 == 0:
+            gateway.restart()
+
+
+@pytest.mark.parametrize("route", ["lines", "otlp"])
+def test_a_request_that_is_sent_again_adds_no_match(route):
+    gateway = Gateway(PATTERN)
+    for ago_s in range(4):
+        gateway.log(route, KILL, KILL, ago_s=ago_s)
+    gateway.log(route, "all is well")
+    assert (gateway.value(), gateway.states()) == (2, {"bad": "clear"})
+
+
+def test_matches_that_found_no_room_make_no_recovery_under_a_higher_threshold():
+    gateway = Gateway(PATTERN)
+    gateway.log("lines", *[KILL] * 200)
+    gateway.edit(policy_of(PATTERN.replace("above: 2", "above: 100")))
+    gateway.log("lines", "all is well")
+    assert (gateway.value(), gateway.states()) == (None, {"bad": "unknown"})
+    gateway.log("lines", *[KILL] * 110)
+    assert gateway.states() == {"bad": "firing"}

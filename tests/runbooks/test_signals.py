@@ -1,0 +1,118 @@
+"""`metric` and `where`, and the labels that a series keeps."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.label_book import LabelBook
+from galewatch.evidence.frames.samples import Samples
+from tests.runbooks.gateway import ROUTES, Gateway
+from tests.runbooks.site import policy_of
+
+UNITS = """
+signals:
+  unit: {of: host, where: [state=odd]}
+  failed: {of: host, metric: unit, where: [state=failed, name=~app-.*]}
+  not_active: {of: host, metric: unit, where: [state!=active]}
+  masked: {of: host, role: fact, metric: unit, where: [state=masked]}
+conditions:
+  odd: {signal: unit, fires: {above: 0.5}, clears: {below: 0.5}}
+  failed: {signal: failed, fires: {above: 0.5}, clears: {below: 0.5}}
+  not_active: {signal: not_active, fires: {above: 0.5}, clears: {below: 0.5}}
+"""
+
+
+def firing(gateway):
+    return [name for name, state in gateway.states().items() if state == "firing"]
+
+
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize(
+    ("metric", "labels", "fired"),
+    [
+        ("unit", {"state": "failed", "name": "app-a"}, ["failed", "not_active"]),
+        ("unit", {"state": "failed", "name": "my-app-a"}, ["not_active"]),
+        ("unit", {"state": "odd"}, ["odd", "not_active"]),
+        ("unit", {"state": "active", "name": "app-a"}, []),
+        ("unit", {}, ["not_active"]),
+        ("failed", {"state": "failed", "name": "app-a"}, []),
+    ],
+)
+def test_each_signal_reads_the_series_of_its_metric_that_match(route, metric, labels, fired):
+    gateway = Gateway(UNITS)
+    for _ in range(3):
+        gateway.sample(route, metric, 1, **labels)
+    assert firing(gateway) == fired
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_an_edit_that_overtakes_a_frame_gives_no_signal_what_it_does_not_read(route):
+    sender, gate = Gateway(UNITS), Gateway(UNITS)
+    gate.edit(gate.world.policy)
+    for _ in range(3):
+        sender.sample(route, "unit", 1, state="active")
+    gate.time = sender.time
+    gate.seen.fold(Samples.read(sender.entries))
+    assert firing(gate) == []
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_fact_may_share_a_metric_with_samples(route):
+    gateway = Gateway(UNITS)
+    gateway.sample(route, "unit", 1, state="masked")
+    assert gateway.seen.fact(gateway.series("masked")) == 1
+
+
+def test_a_number_stands_for_its_signals_metric():
+    gateway = Gateway(UNITS)
+    for _ in range(3):
+        gateway.time += 1
+        columns = np.array([gateway.series("failed")]), np.array([gateway.time]), np.ones(1)
+        gateway.store(gateway.index.rows_of_columns(*columns))
+    assert firing(gateway) == ["not_active"]
+
+
+@pytest.mark.parametrize("route", ROUTES[1:])
+def test_a_quiet_series_labels_are_stored_once_in_a_while_and_found_for_every_sample(route):
+    gateway = Gateway(UNITS)
+    for _ in range(100):
+        gateway.sample(route, "unit", 0, gap_s=15, state="failed", name="app-a")
+    frames = list(map(Frame, gateway.entries))
+    assert [at for at, frame in enumerate(frames) if frame.has_details] == [0, 61]
+
+    async def fetch(position):
+        return [entry for entry in gateway.entries if entry.first <= position <= entry.last]
+
+    for frame in frames:
+        book, places = LabelBook(), frame.labelled_at.tolist()
+        asyncio.run(book.look_up(places, fetch))
+        sent = {"__name__": "unit", "host": "h0", "state": "failed", "name": "app-a"}
+        assert [book.at(place).labels for place in places] == [sent, sent]
+
+
+@pytest.mark.parametrize(
+    ("signal", "message"),
+    [
+        ("where: [state]", r"signals.s.where\[0\]: 'state' is not LABEL"),
+        ("metric: errors_total", "signals.s.metric: .*`rate_s`"),
+        ("metric: 'rate(errors[5m])'", "signals.s.metric: .*like a query"),
+        ("metric: old", "signals.s.metric: .*give 'new'"),
+        ("rate_s: 60, query: up", "signals.s.query: it cannot go with rate_s"),
+        ("rate_s: 60, role: fact", "signals.s.rate_s: it needs the role sample"),
+        ("pattern: oom", "signals.s.within_s: give pattern and within_s"),
+        ("within_s: 5", "signals.s.within_s: give pattern and within_s"),
+        ("pattern: '(?=a)', within_s: 5", "signals.s.pattern: .*RE2"),
+        ("query: up, every_s: 0.5", "signals.s: .*every_s"),
+        ("every_s: 5", "signals.s.every_s: it is only for a query"),
+        ("rate_s: 60", "conditions.c.clears: .*never below 0"),
+    ],
+)
+def test_a_signal_that_cannot_work_is_refused(signal, message):
+    rest = (
+        "conditions: {c: {signal: s, fires: {above: 0}, clears: {below: 0}}}\nlabels: {signals: {old: new}}"
+    )
+    with pytest.raises(InvalidInput, match=message):
+        policy_of(f"signals: {{s: {{of: host, {signal}}}}}\n{rest}")
