@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import msgspec
+import xxhash
 
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.schema import Policy
@@ -18,7 +19,14 @@ class Change(msgspec.Struct, frozen=True):
 
 
 def policy_changes(old: Policy, new: Policy) -> list[Change]:
-    return list(_changes((), msgspec.to_builtins(old), msgspec.to_builtins(new)))
+    def readable(policy: Policy) -> object:
+        fields = msgspec.to_builtins(policy)
+        for rule in fields["rules"].values():
+            if "zone_data" in rule:
+                rule["zone_data"] = xxhash.xxh32_hexdigest(rule["zone_data"].encode())
+        return fields
+
+    return list(_changes((), readable(old), readable(new)))
 
 
 def inventory_changes(old: Inventory, new: Inventory) -> list[Change]:

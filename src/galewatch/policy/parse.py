@@ -16,12 +16,13 @@ from galewatch.policy.schema import (
     Action,
     Budget,
     Condition,
-    Exclusive,
     Keep,
     Policy,
     Rule,
     Signal,
+    Window,
 )
+from galewatch.policy.windows import with_zone_data, zone_names
 
 POLICY_BYTES_MAX = 1 << 20
 
@@ -90,7 +91,7 @@ def parse_accepted_policy(text: bytes) -> Policy:
     assert isinstance(policy, Policy)
     for place, cause in _problems(policy):
         raise InvalidInput(f"policy: {place}: {cause}")
-    return policy
+    return with_zone_data(policy)
 
 
 def _convert(part: object, shape: object, place: str) -> object:
@@ -279,12 +280,25 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         )
 
 
+def _window_problems(rule: Window) -> Problems:
+    if rule.zone_data:
+        yield "zone_data", "this is filled in from the zone, so leave it out"
+    if rule.zone not in zone_names():
+        yield "zone", f"{rule.zone!r} is not an IANA time zone, such as Europe/Oslo or UTC"
+    for place, clock in ("from", rule.opens), ("to", rule.closes):
+        if not re.fullmatch("([01]?[0-9]|2[0-3]):[0-5][0-9]", clock) and (place, clock) != ("to", "24:00"):
+            yield place, f"{clock!r} is not a time of day, such as 23:00"
+    yield from _matcher_problems("select", rule.select)
+
+
 def _rule_problems(policy: Policy, rule: Rule) -> Problems:
-    if isinstance(rule, Exclusive):
-        for kind in rule.actions:
+    if isinstance(rule, Window):
+        yield from _window_problems(rule)
+    if not isinstance(rule, Budget | Keep):
+        for kind in rule.actions or ():
             if kind not in policy.actions:
                 yield "actions", f"{kind!r} is not declared under actions"
-    elif isinstance(rule, Budget | Keep):
+    else:
         if rule.action not in policy.actions:
             yield "action", f"{rule.action!r} is not declared under actions"
         on_hosts = isinstance(rule, Keep) or rule.per == "rack"

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping
 from fractions import Fraction
 from functools import cache
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta, field
@@ -32,6 +32,8 @@ Span = Annotated[float, Meta(ge=0, le=SECONDS_MAX)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=1, le=COUNT_MAX)]
 MatcherTexts = Annotated[tuple[Text, ...], Meta(max_length=32)]
+Kinds = Annotated[tuple[str, ...], Meta(min_length=1, max_length=COUNT_MAX)]
+Day = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 
 
 @cache
@@ -170,6 +172,8 @@ class Action(Declared, frozen=True):
 
 class HoldDown(Declared, frozen=True, tag="hold_down"):
     seconds: Span
+    actions: Kinds | None = None
+    """The only kinds that it counts and blocks."""
 
 
 class Exclusive(Declared, frozen=True, tag="exclusive"):
@@ -195,9 +199,22 @@ class Rate(Declared, frozen=True, tag="rate"):
     times: Count
     per_s: Seconds
     same_params: bool = False
+    actions: Kinds | None = None
 
 
-Rule = HoldDown | Exclusive | Budget | Keep | Rate
+class Window(Declared, frozen=True, tag="window"):
+    actions: Kinds
+    zone: Name
+    days: Annotated[tuple[Day, ...], Meta(min_length=1, max_length=7)] = get_args(Day)
+    opens: Text = field(name="from", default="00:00")
+    closes: Text = field(name="to", default="00:00")
+    forbids: bool = False
+    select: MatcherTexts = ()
+    zone_data: bytes = b""
+    """Never in a file. See `windows.py`."""
+
+
+Rule = HoldDown | Exclusive | Budget | Keep | Rate | Window
 
 
 class Labels(Declared, frozen=True):
@@ -241,9 +258,9 @@ def bears_on(rule: Rule, kind: str, rules: Iterable[Rule]) -> bool:
     """`rules` are all of its policy's."""
     if isinstance(rule, Budget):
         return kind in counted_kinds(rule, rules)
-    if isinstance(rule, Exclusive):
-        return kind in rule.actions
-    return isinstance(rule, HoldDown | Rate) or kind == rule.action
+    if isinstance(rule, Keep):
+        return kind == rule.action
+    return rule.actions is None or kind in rule.actions
 
 
 class Policy(Declared, frozen=True):

@@ -75,8 +75,9 @@ class Needs:
     def __init__(self, policy: Policy, targets: dict[Target, dict[str, int]]) -> None:
         self.policy, self.targets, self.rules = policy, targets, rules_in_force(policy)
         self.hold_down_s = max(
-            (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown)), default=0
+            (r.seconds for r in policy.rules.values() if isinstance(r, HoldDown) and not r.actions), default=0
         )
+        """The longest of those that hold for every kind."""
         self.undos = {action.undoes: kind for kind, action in policy.actions.items() if action.undoes}
         """For each kind that stays in force until it is undone: its undo."""
         self.drains = [

@@ -10,7 +10,7 @@ from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
-from galewatch.policy.schema import Budget, Rate
+from galewatch.policy.schema import Budget, HoldDown, Rate
 from galewatch.policy.world import Need, split_key
 
 SHOULD_HELP_IN_S = 60.0
@@ -25,10 +25,12 @@ class Aftercare:
         self._outline, self._clock, self._targets, self._cases = outline, clock, targets, cases
         self._plans, rules = plans, outline.rules.values()
         self._remembered_s = max(
-            REMEMBERED_S_MIN,
-            outline.hold_down_s,
-            *(rule.per_s for rule in rules if isinstance(rule, Rate)),
-            *(rule.within_s or 0 for rule in rules if isinstance(rule, Budget)),
+            [
+                REMEMBERED_S_MIN,
+                *(rule.seconds for rule in rules if isinstance(rule, HoldDown)),
+                *(rule.per_s for rule in rules if isinstance(rule, Rate)),
+                *(rule.within_s or 0 for rule in rules if isinstance(rule, Budget)),
+            ]
         )
 
     def review(self, key: str) -> tuple[list[Cause], float]:

@@ -16,7 +16,9 @@ from galewatch.gate.levels import Persistence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
-from galewatch.policy.schema import HoldDown, Params, Rate, Target
+from galewatch.matchers import compiled
+from galewatch.policy import windows
+from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
 from galewatch.policy.world import Need
 
 STOP_QUEUE = "stop"
@@ -43,6 +45,7 @@ class Rules:
         self._controls, self._clock = controls, clock
         rules = outline.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
+        self._windows = [(name, rule) for name, rule in rules if isinstance(rule, Window)]
 
     def at_commit(
         self,
@@ -55,6 +58,8 @@ class Rules:
     ) -> Block | None:
         """`ticket` is as in `Ask`."""
         if block := self.objection(need, by_person):
+            return block
+        if not by_person and (block := self._closed_window(need)):  # First, since it pages nobody.
             return block
         state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need)
         if act := state.unfinished:
@@ -69,11 +74,21 @@ class Rules:
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
-        if act.by == AGENT and (block := self._other_cause(act.need, False)):
+        if act.by == AGENT and (block := self._closed_window(act.need) or self._other_cause(act.need, False)):
             return block
         taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
         block = self._on_target(act.need, act.params, taken, by_person := act.by != AGENT)
         return block or self._commons.ask(Ask(act.need, by_person=by_person))
+
+    def _closed_window(self, need: Need) -> Block | None:
+        time = self._clock.time
+        for name, rule in self._windows:
+            if need.kind in rule.actions and not windows.allows(rule, time):
+                of = self._outline.policy.actions[need.kind].target
+                if compiled(rule.select).match(self._outline.fleet.labels_of(of, need.target)):
+                    reason = f"{need.kind} may start {windows.in_words(rule)}"
+                    return Block(name, reason, wait_s=windows.unchanged_for_s(rule, time))
+        return None
 
     def _other_cause(self, need: Need, is_shadow: bool) -> Block | None:
         """An undo that returns a host to service waits while anything else should keep the host out.
@@ -106,10 +121,12 @@ class Rules:
     ) -> Block | None:
         block = None
         for name, rule in self._of_target if taken else ():
+            if rule.actions and need.kind not in rule.actions:
+                continue
             if isinstance(rule, Rate):
                 block = self._rate(name, rule, need, params, taken)
             elif not override_hold_down:
-                block = self._hold_down(name, rule, taken[-1])
+                block = self._hold_down(name, rule, taken)
             if block:
                 return block
         return None
@@ -136,11 +153,16 @@ class Rules:
             return Block("operator", reason)
         return None
 
-    def _hold_down(self, name: str, rule: HoldDown, last: Past) -> Block | None:
+    def _hold_down(self, name: str, rule: HoldDown, taken: list[Past]) -> Block | None:
+        """Replicas know when a hold-down of all kinds ends, and have votes ready only for that."""
+        counted = [past for past in taken if past.kind in rule.actions] if rule.actions else taken
+        if not counted:
+            return None
+        last = counted[-1]
         if last.finished is None or (left_s := self._clock.left_s(last.finished, rule.seconds)) <= 0:
             return None
         reason = f"{last.kind} finished less than {rule.seconds:g} s ago"
-        return Block(name, reason, wait_s=left_s, is_brief=True)
+        return Block(name, reason, wait_s=left_s, is_brief=not rule.actions)
 
     def _rate(self, name: str, rule: Rate, need: Need, params: Params, taken: list[Past]) -> Block | None:
         action, alike = self._outline.policy.actions[need.kind], [p for p in taken if p.kind == need.kind]

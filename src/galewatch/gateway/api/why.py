@@ -18,9 +18,10 @@ from galewatch.gateway.api.decisions import read_action, read_decision
 from galewatch.gateway.api.scan import PARTS, Found, Sought, entry_at, read_labels, scan
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response, query_number
+from galewatch.policy import windows
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import Key
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, bears_on
+from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, Window, bears_on
 
 SERIES_SHOWN_MAX = 8
 SAMPLES_BEFORE, SAMPLES_AFTER = 12, 12
@@ -115,6 +116,8 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
         rule = rules.get(name)
         if isinstance(rule, HoldDown) and is_overridden:
             checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
+        elif isinstance(rule, Window) and not by_agent:
+            continue
         elif rule is None or bears_on(rule, decision.kind, rules.values()):
             checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
     if decision.rule == "unless":
@@ -128,7 +131,11 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
 
 def _describe(rule: Rule) -> str:
     if isinstance(rule, HoldDown):
-        return f"{rule.seconds:g} s between actions on one target"
+        return f"{rule.seconds:g} s between actions on one target" + (
+            f", counting only {', '.join(rule.actions)}" if rule.actions else ""
+        )
+    if isinstance(rule, Window):
+        return f"on the targets that it selects, {windows.in_words(rule)}"
     if isinstance(rule, Exclusive):
         return f"no {rule.actions[0]} beside a related {rule.actions[1]}"
     if isinstance(rule, Budget):
