@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.evidence import fleet
-from galewatch.evidence.conditions import edits, forerunners, silence
+from galewatch.evidence.conditions import edits, forerunners, labels, silence
 from galewatch.evidence.conditions.conditions import Moment, Reading, State, reading_of
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys import backlog, repeats
@@ -30,6 +30,7 @@ from galewatch.evidence.deploys.holes import Hole
 from galewatch.evidence.deploys.ledger import BLANK
 from galewatch.evidence.deploys.releases import UNKNOWN, Notice
 from galewatch.evidence.deploys.rollouts import Rollouts
+from galewatch.evidence.event import NO_INSTANCE
 from galewatch.evidence.facts import facts, renames
 from galewatch.evidence.facts.absent import ABSENT_S_MAX, Absent, Absentees
 from galewatch.evidence.facts.doubles import Doubles
@@ -42,8 +43,9 @@ from galewatch.evidence.rations import Rations
 from galewatch.evidence.stored.capture import Capture
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.evidence.stored.observed import COMMON, OBSERVED_BULK, Observed
-from galewatch.native.fold import CHANGED, LATECOMER, REVISED, STATEMENT, Fold
+from galewatch.native.fold import CHANGED, KEEP_LABELS, LATECOMER, REVISED, STATEMENT, Fold
 from galewatch.native.library import Floats, Integers
+from galewatch.native.table import Table
 from galewatch.policy.catalog import STRAY, Key, needed_names
 from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.schema import Subject
@@ -87,6 +89,7 @@ class Observations:
         """By the slot of a service. -1 until a survey has worked it out."""
         self._watcher, self.numbers = watcher, numbers
         self.facts: dict[int, Facts] = {}
+        self._labels: dict[int, labels.Kept] = {}
         self._reviews: list[tuple[float, int]] = []
         """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
         self._waiting, self._absent = WaitingRoom(self.rations), Absentees(self.rations)
@@ -144,6 +147,24 @@ class Observations:
         """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return list(map(reading_of, table.read_pods(slot, self.time if time is None else time)))
+
+    def variants(self, series: int, condition: str) -> list[labels.Variant]:
+        """Each of a series' variants by itself, such as a host's disks. Those that fire have their labels."""
+        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
+        return labels.variants_of(self._labels.get(series, ()), table, slot, self.time)
+
+    def _keep_labels(self, samples: Samples, at: int) -> None:
+        series, (variant, pod) = (
+            samples.series.item(at),
+            (0 if its is None else its.item(at) for its in (samples.variants, samples.pods)),
+        )
+        kept, pod = self._labels.get(series, ()), 0 if pod == NO_INSTANCE else pod
+        self._labels[series] = labels.with_labels(kept, variant, pod, samples.labels_at(at))
+
+    def _drop_needless_labels(self, series: int) -> None:
+        tables, slot = self.tables.of_series(series).values(), self.tables.slots.item(series)
+        if kept := labels.still_needed(self._labels.pop(series), tables, slot):
+            self._labels[series] = kept
 
     def run_dated(self, series: int, condition: str) -> float:
         """`Reading.dated`, as it stood when the series last reported."""
@@ -360,6 +381,8 @@ class Observations:
     def note(self, series: int, position: int) -> None:
         """Records a change that has been made, and tells the watcher."""
         self._changed[series] = position
+        if series in self._labels:
+            self._drop_needless_labels(series)
         self.censuses.moved(series)
         self._watcher.moved(series, position)
 
@@ -394,7 +417,9 @@ class Observations:
             fold.aim(self.tables.routes, end)
             while why := fold.go():
                 at = cursor.next
-                if why & CHANGED:
+                if why & KEEP_LABELS:
+                    self._keep_labels(samples, at)
+                if why & CHANGED or (why & KEEP_LABELS and self.fires(numbers.item(at))):
                     self.note(numbers.item(at), positions.item(at))
                 if why & (CHANGED | REVISED) and not self._awaits_its_turn(numbers.item(at)):
                     self.deploys.changed(numbers.item(at), samples.ts.item(at))
@@ -491,14 +516,17 @@ class Observations:
         elif declared.role == "fact":
             self._waiting.add(needed_names(key, declared.of), event, self._holding.get(key[0], ()))
         elif origin_of(variant) == Origin.ALERT and math.isnan(value):
-            self._unjudge(key[0], time, position)
+            # A rule that cannot be evaluated has no series, and so no subject. All its alerts are unknown.
+            self._change_all(key[0], lambda table: table.unjudge_alerts(time, position), position)
+        elif declared.query and not any(key[1:]):  # This is the end of an answer. See `ingest/queries.py`.
+            self._change_all(key[0], lambda table: table.end_unanswered(sent_ts, time, position), position)
         return None
 
-    def _unjudge(self, signal: str, time: float, position: int) -> None:
-        """A rule that cannot be evaluated has no series, and so no subject. All its alerts are unknown."""
+    def _change_all(self, signal: str, change: Callable[[Table], Integers], position: int) -> None:
+        """`change` is made to each of a signal's tables, and returns the slots that may read otherwise."""
         changed = set[int]()
         for table in self.tables.by_signal[signal].values():
-            changed.update(self.world.series[signal][table.unjudge_alerts(time, position)].tolist())
+            changed.update(self.world.series[signal][change(table)].tolist())
         self._note_all(changed, position)
 
     def _key_of(self, series: int) -> Key | None:
@@ -544,6 +572,8 @@ class Observations:
                 self.facts = {one: its for one, its in self.facts.items() if old.signal_of(one) != signal}
         self._take(edits.carry_tables(self.tables, world, position))
         self.tables.set_time(self.time)
+        for series in list(self._labels):
+            self._drop_needless_labels(series)
         self.histories.carry(histories)
         self._go_by(self.survey() if self.stands_alone else self._saved_view())
         for series, its in doubts.items():
@@ -632,6 +662,8 @@ class Observations:
         if signal in self.tables.by_signal:
             self.tables.leave(signal, slots)
             self._changed[numbers] = 0
+            for series in numbers.tolist() if self._labels else ():
+                self._labels.pop(series, None)
             return
         for series in numbers.tolist():
             if self.facts.pop(series, None) or self.histories.forget(series):
@@ -655,6 +687,7 @@ class Observations:
         histories = self.histories
         rest = Observed(
             facts=self.facts.copy(),
+            labels=self._labels.copy(),
             notices=histories.by_series.copy(),
             ledgers=histories.ledgers.copy(),
             time=self.time,
@@ -682,6 +715,7 @@ class Observations:
             self.tables.set_time(saved.time)
             for series, its in self._owned(saved.facts):
                 self._keep_facts(series, its)
+            self._labels.update(self._owned(saved.labels))
             self.histories.by_series.update(self._owned(saved.notices))
             for series, ledger in self._owned(saved.ledgers):
                 self.histories.put(series, ledger)
@@ -715,5 +749,6 @@ class Observations:
             table.forget(np.flatnonzero(is_dropped[self.world.series[signal]]).tolist())
         for one in series.tolist():
             self.facts.pop(one, None)
+            self._labels.pop(one, None)
             self.histories.forget(one)
         self.censuses = Censuses(weakref.proxy(self))

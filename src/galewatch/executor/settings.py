@@ -27,7 +27,7 @@ def credential_files(settings: Mapping[Any, str | None]) -> dict[str, str]:
     urls = {
         credentials.name_in(receiver.parse(value).url if role_of(one) == "receiver" else value): one
         for one, value in settings.items()
-        if value and role_of(one) in ("actuator", "pager", "receiver", "inventory")
+        if value and role_of(one) in ("actuator", "pager", "receiver", "inventory", "prometheus")
     }
     files = {name: setting for name, setting in urls.items() if name}
     return files | dict.fromkeys(secret_names(settings.get("reasoner")), "reasoner")

@@ -26,6 +26,7 @@ from galewatch.gateway.api import (
     neighbours,
     openapi,
     overview,
+    promql,
     retractions,
     status,
     telemetry,
@@ -103,6 +104,7 @@ async def serve(site: Site) -> None:
         else:
             tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
             tasks.create_task(backend.found())
+            tasks.create_task(promql.Queries(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
         await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
 

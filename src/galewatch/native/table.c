@@ -22,6 +22,7 @@ struct question {
     int64_t slot;
     double time;
     bool has_pods;  // Whether any named pod counts.
+    const struct row *only;  // If it is about one variant.
 };
 
 static bool is_counted_pod(const struct table *t, const struct row *row, const struct question *q) {
@@ -65,6 +66,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
     int64_t cleared_at = series->recovered;
     int live = 0, firing = 0, unclear = 0, clearing = 0, paused = 0, doubted = 0, taking_over = 0, lost_for_good = 0;
     FOR_ROWS(row, t, q->slot) {
+        if (q->only && row != q->only) continue;
         const bool is_counted = is_counted_pod(t, row, q), is_silent = silent_after(t, row) < q->time;
         if (pod <= 0 || row->pod == pod) paused += !is_silent && (row->flags & ENDED || (row->pod && !is_counted));
         if (pod != ALL_THAT_COUNT && row->pod != pod) continue;
@@ -117,7 +119,7 @@ static struct reading combine(const struct table *t, const struct question *q, i
 }
 
 static struct question ask(const struct table *t, int64_t slot, double time) {
-    struct question q = {slot, time, false};
+    struct question q = {slot, time, false, NULL};
     FOR_ROWS(row, t, slot) q.has_pods |= is_counted_pod(t, row, &q);
     return q;
 }
@@ -143,6 +145,14 @@ int64_t read_pods(const struct table *t, int64_t slot, double time, struct readi
         while (known < count && out[known].pod != row->pod) known++;
         if (known == count && count <= VARIANTS_MAX) out[count++] = combine(t, &q, row->pod);
     }
+    return count;
+}
+
+// A reading for each row, as if it were the series' only one.
+int64_t read_variants(const struct table *t, int64_t slot, double time, struct reading *out) {
+    int64_t count = 0;
+    FOR_ROWS(row, t, slot)
+        if (count <= VARIANTS_MAX) out[count++] = combine(t, &(struct question){slot, time, false, row}, row->pod);
     return count;
 }
 
@@ -183,7 +193,7 @@ int64_t read_near(const struct table *t, const int64_t *slots, int64_t count, in
 }
 
 int64_t read_dates(const struct table *t, const int64_t *slots, int64_t count, const int64_t *pods, double time, double *out) {
-    for (int64_t at = 0; at < count; at++) out[at] = combine(t, &(struct question){slots[at], time, false}, pods[at]).dated;
+    for (int64_t at = 0; at < count; at++) out[at] = combine(t, &(struct question){slots[at], time, false, NULL}, pods[at]).dated;
     return count;
 }
 

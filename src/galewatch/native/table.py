@@ -119,6 +119,7 @@ def _of_slots(name: str, *arguments: type[Any]) -> Any:
 
 _read_series = _of_table("read_series", c_int64, c_double, c_void_p)
 _read_pods = _of_table("read_pods", c_int64, c_double, c_void_p)
+_read_variants = _of_table("read_variants", c_int64, c_double, c_void_p)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
 _read_pasts = _of_table("read_pasts", c_void_p, c_int64, c_void_p)
@@ -282,6 +283,11 @@ class Table:
 
     def read_pods(self, slot: int, time: float) -> Iterator[RawReading]:
         count = _read_pods(self.address, self._checked(slot), time, self._readings)
+        return _READING.iter_unpack(self._readings[: count * _READING.size])  # type: ignore[arg-type]
+
+    def read_variants(self, slot: int, time: float) -> Iterator[RawReading]:
+        """In the order of `copy_rows`."""
+        count = _read_variants(self.address, self._checked(slot), time, self._readings)
         return _READING.iter_unpack(self._readings[: count * _READING.size])  # type: ignore[arg-type]
 
     def next_change(self, slot: int, time: float) -> float:

@@ -9,8 +9,9 @@ from collections.abc import Iterable
 import msgspec
 import numpy as np
 
+from galewatch.evidence.conditions.conditions import Reading, reading_of
 from galewatch.evidence.frames.variants import identity_of
-from galewatch.native.layouts import FIRING, NAMED
+from galewatch.native.layouts import NAMED
 from galewatch.native.table import Table
 
 
@@ -39,11 +40,19 @@ def still_needed(kept: Kept, tables: Iterable[Table], slot: int) -> Kept:
     return tuple(one for one in kept if (one.identity, one.pod) in named)
 
 
-def of_firing(kept: Kept, table: Table, slot: int, time: float) -> list[dict[str, str] | None]:
-    rows, by_row = table.copy_rows(np.array([slot])), {(one.identity, one.pod): one.packed for one in kept}
-    rows = rows[(rows["state"] == FIRING) & (rows["heard"] + table.rule.unknown_after_s >= time)]
-    rows = rows[rows["since"].argsort(kind="stable")]
-    return [
-        msgspec.msgpack.decode(by_row[key]) if key in by_row else None if key[0] else {}
-        for key in zip(identity_of(rows["variant"]).tolist(), rows["pod"].tolist(), strict=True)
-    ]
+class Variant(msgspec.Struct, frozen=True, gc=False):
+    variant: int
+    reading: Reading
+    labels: dict[str, str] | None
+    """None if they are not kept. After an edit, one that fires may lack them until its next bad sample."""
+
+
+def variants_of(kept: Kept, table: Table, slot: int, time: float) -> list[Variant]:
+    by_row, found = {(one.identity, one.pod): one.packed for one in kept}, []
+    numbers = table.copy_rows(np.array([slot]))["variant"].tolist()
+    for variant, reading in zip(numbers, map(reading_of, table.read_variants(slot, time)), strict=False):
+        packed = by_row.get((identity_of(variant), reading.pod))
+        found.append(
+            Variant(variant, reading, msgspec.msgpack.decode(packed) if packed else None if variant else {})
+        )
+    return found

@@ -107,20 +107,25 @@ class Deploys:
                 if trace.pod <= 0 and trace.fired_ts < notice.ts:
                     fired.setdefault(name, []).append((trace.fired_ts, slot))
         return [
-            Echo("", min(its)[0], notice.ts + RULE_WINDOW_S, has_returned=True, condition=name)
+            Echo("", min(its)[0], notice.ts + self.lingers_s(name), has_returned=True, condition=name)
             for name, its in fired.items()
             if len({slot for _, slot in its}) > min(self.shares[name]) * len(slots)
         ]
 
+    def lingers_s(self, condition: str) -> float:
+        """For how long its values may go on showing errors that have stopped."""
+        return self._seen.tables.by_condition[condition].rule.window_s or RULE_WINDOW_S
+
     def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
-        """Those in which a recording rule shows an instance failing, each with its condition."""
+        """Those in which a recording rule or a meter shows an instance failing, each with its condition."""
         world, seen = self._world, self._seen
         for name in self.shares:
             signal = world.policy.conditions[name].signal
             if world.policy.signals[signal].of == "instance" and seen.fires(world.series[signal].item(slot)):
                 table = seen.tables.by_condition[name]
                 for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)))[slot]:
-                    if origin_of(trace.variant) == Origin.RULE and trace.fired_ts < math.inf:
+                    looks_back = origin_of(trace.variant) == Origin.RULE or table.rule.window_s
+                    if looks_back and trace.fired_ts < math.inf:
                         yield name, trace
 
     def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:

@@ -13,7 +13,7 @@ from galewatch.evidence.deploys.releases import Failure, History, Notice, Shares
 from galewatch.evidence.deploys.unlisted import Unlisted
 from galewatch.evidence.rations import Rations
 from galewatch.policy.partitions import partition_of
-from galewatch.policy.schema import Policy
+from galewatch.policy.schema import Condition, Policy
 from galewatch.policy.world import World
 
 T = TypeVar("T")
@@ -102,7 +102,7 @@ class Histories:
         conditions = before.policy.conditions, world.policy.conditions
         kept = was.keys() & now.keys()
         is_same = was == now and all(conditions[0][name] == conditions[1][name] for name in kept)
-        same_layout = {name for name in kept if conditions[0][name].samples == conditions[1][name].samples}
+        same_layout = {name for name in kept if _layout(conditions[0][name]) == _layout(conditions[1][name])}
         if world.deploy_signal == before.deploy_signal and is_same:
             self.by_series, self.ledgers, self._reviews = old.by_series, old.ledgers, old._reviews
             self._overdue = old._overdue
@@ -201,6 +201,11 @@ def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]
     traces, early = _renamed(stay.traces, names), _renamed(stay.early, names)
     rows = {name: its for name, its in stay.rows.items() if name in same_layout}
     return replace(stay, traces=traces, early=early, series=_renamed(stay.series, names), rows=rows)
+
+
+def _layout(condition: Condition) -> object:
+    """Conditions that agree in this have rows of one shape, so one's table can read copies of the other's."""
+    return condition.samples, condition.out_of, [one.clears.samples for one in condition.alternatives()]
 
 
 def _renamed(by_condition: dict[str, T], names: dict[str, list[str]]) -> dict[str, T]:

@@ -19,7 +19,6 @@ from galewatch.evidence.deploys.ledger import (
     BLANK,
     KEPT_S,
     NO_ROLLOUT,
-    RULE_WINDOW_S,
     Echo,
     Ledger,
     Lingering,
@@ -285,13 +284,14 @@ class Rollouts:
     ) -> Ledger:
         """A recording rule goes on averaging a failing pod's errors, and they pass to a successor that it
         calls the same, in one patch or in two. That has the pod's name, as in a StatefulSet, or its host."""
-        topology, until = self._topology, self._time + RULE_WINDOW_S
+        topology = self._topology
         lingering, echoes = [one for one in ledger.lingering if one.until > self._time], list(ledger.echoes)
         successors = [*move.joined, *reversioned]
         for slot in filter(topology.is_listed, (*move.left, *reversioned)):
             was = self._touched.reversioned.get(slot, topology.instance_version(slot))
             for condition, trace in self._deploys.fired_by_a_rule(slot):
                 name = self._names_in_rules(slot)[trace.by_host]
+                until = self._time + self._deploys.lingers_s(condition)
                 lingering.append(Lingering(name, bounded(was or ""), until, condition))
                 echoes += [Echo(name, trace.fired_ts, until, condition=condition)] * (
                     was is None and slot not in self._touched.reversioned

@@ -65,6 +65,7 @@ class Capture:
             tables=tables,
             records=records,
             facts=self._among(rest.facts, series),
+            labels=self._among(rest.labels, series),
             notices=self._among(rest.notices, series),
             ledgers=self._among(rest.ledgers, series),
             changes=memoryview(changes.tobytes()),

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 import msgspec
 
+from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import StoredTable
 from galewatch.evidence.deploys.ledger import Ledger
 from galewatch.evidence.deploys.releases import Notice
@@ -29,6 +30,7 @@ class Observed(msgspec.Struct, frozen=True):
     changes: memoryview = memoryview(b"")
     """Pairs of a series that has changed, and the position where it last did."""
     time: float = 0.0
+    labels: dict[int, Kept] = {}
 
     # What belongs to no series.
     awaited: list[Awaited] = []
@@ -58,5 +60,15 @@ class Observed(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, view=more.view or self.view, **both)
 
 
-OBSERVED_BULK = "records", "facts", "notices", "ledgers", "awaited", "absent", "changes", "newcomers"
+OBSERVED_BULK = (
+    "records",
+    "facts",
+    "notices",
+    "ledgers",
+    "awaited",
+    "absent",
+    "changes",
+    "newcomers",
+    "labels",
+)
 """The fields that a capture may encode later."""

@@ -1,4 +1,4 @@
-"""The cluster's settings: actuators, receivers, the pager, reasoner, archive and the inventory's source.
+"""The cluster's settings, such as its actuators, receivers, reasoner, archive and the inventory's source.
 
 They live in the log. `cluster.json` holds only those that a new cluster is founded with.
 """
@@ -42,6 +42,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
     if name == "archive":
         check_address(value)
         return value, None
+    if name == "prometheus" and re.search("/api/v1(/|$)", value.partition("?")[0]):
+        raise InvalidInput("the prometheus must be the server's base address, without /api/v1")
     if name == "inventory" and not _is_http(value):
         check_source(value)
         return value, None
