@@ -161,3 +161,8 @@ def test_stored_samples_are_read_afresh_by_the_files_signals(send, in_force, can
     found = findings(send, in_force[0], candidate[0])
     assert (len(found.decisions), found.doubts) == (candidate[1], [])
     assert changes(found).get("h5", 0) == candidate[1] - in_force[1]
+
+
+def test_it_says_that_the_log_has_no_answers_to_a_new_query():
+    found = findings(written("new", {"host": "h5"}), policy("new"), policy("new", {"query": "up"}))
+    assert not found.decisions and ["no answers" in doubt for doubt in found.doubts] == [True]

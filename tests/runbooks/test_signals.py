@@ -106,6 +106,9 @@ def test_a_quiet_series_labels_are_stored_once_in_a_while_and_found_for_every_sa
         ("within_s: 5", "signals.s.within_s: give pattern and within_s"),
         ("pattern: '(?=a)', within_s: 5", "signals.s.pattern: .*RE2"),
         ("query: up, every_s: 0.5", "signals.s: .*every_s"),
+        ("query: up, metric: up", "signals.s.metric: a query takes none"),
+        ("query: up, where: [a=b]", "signals.s.where: a query takes none"),
+        ("query: up, every_s: 300", "signals.s.every_s: .*fall silent"),
         ("every_s: 5", "signals.s.every_s: it is only for a query"),
         ("rate_s: 60", "conditions.c.clears: .*never below 0"),
     ],
@@ -116,3 +119,35 @@ def test_a_signal_that_cannot_work_is_refused(signal, message):
     )
     with pytest.raises(InvalidInput, match=message):
         policy_of(f"signals: {{s: {{of: host, {signal}}}}}\n{rest}")
+
+
+def firing_labels(gateway, condition="failed", signal="failed"):
+    variants = gateway.seen.variants(gateway.series(signal), condition)
+    return [one.labels and one.labels["name"] for one in variants if one.reading.state == "firing"]
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_the_fold_has_the_labels_of_what_fires_and_keeps_no_others(route):
+    gateway = Gateway(UNITS)
+    for values in [(0, 0, 0)] * 5 + [(1, 0, 1)] * 3:
+        for name, value in zip(("app-a", "app-b", "app-c"), values, strict=True):
+            gateway.sample(route, "unit", value, state="failed", name=name)
+    gateway.restart()
+    assert firing_labels(gateway) == ["app-a", "app-c"]
+    for name in ["app-a", "app-b", "app-c"] * 3:
+        gateway.sample(route, "unit", 0, state="failed", name=name)
+    assert gateway.seen.save().labels == {}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_the_fold_has_the_labels_of_a_rate_that_fires_after_a_silence(route):
+    gateway = Gateway(
+        "signals: {drops: {of: host, metric: drops_total, rate_s: 5}}\n"
+        "conditions: {bad: {signal: drops, fires: {above: 5}, clears: {below: 1}}}"
+    )
+    gateway.sample(route, "drops_total", 0, name="eth0")
+    gateway.expire(121)
+    assert gateway.seen.save().labels == {}
+    for value in [0] * 10 + [100, 200, 300]:
+        gateway.sample(route, "drops_total", value, name="eth0")
+    assert firing_labels(gateway, "bad", "drops") == ["eth0"]

@@ -147,8 +147,6 @@ def _signal_problems(policy: Policy, signal: Signal) -> Problems:
         renamed := policy.labels.signals.get(signal.metric or "", signal.metric)
     ) != signal.metric and signal.metric:
         yield "metric", f"labels.signals renames it first, so give {renamed!r}"
-    if signal.query is not None:
-        yield "query", "queries are not built yet"
     if signal.query is None:
         if signal.every_s is not None:
             yield "every_s", "it is only for a query"

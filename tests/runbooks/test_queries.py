@@ -1,0 +1,76 @@
+"""What the answers to a signal's `query` do to its series."""
+
+import json
+
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.ingest.directory import Directory
+from galewatch.ingest.queries import decode_answer, elements_of
+from tests.runbooks.gateway import Gateway
+
+DISKS = """
+signals: {free: {of: host, query: avail / size, every_s: 1}}
+conditions: {full: {signal: free, fires: {below: 0.05}, clears: {above: 0.2}}}
+scrape_interval_s: 60
+"""
+
+
+def answer(gateway, times=1, failure="", **by_mount):
+    result = [
+        {"metric": {"instance": "h0:9100", "mount": mount}, "value": [1, str(value)]}
+        for mount, value in by_mount.items()
+    ]
+    body = json.dumps({"status": "success", "data": {"resultType": "vector", "result": result}}).encode()
+    for _ in range(times):
+        gateway.time += 1
+        collected = decode_answer("free", elements_of(body), gateway.reader, gateway.time, failure)
+        assert not collected.rows(gateway.index, Directory()).unmatched
+        gateway.take(collected)
+    return gateway.states()["full"]
+
+
+def test_each_answer_is_one_reading_whatever_the_scrape_interval():
+    gateway = Gateway(DISKS)
+    assert [answer(gateway, var=0.01, boot=0.5, proc="NaN") for _ in range(3)] == ["clear", "clear", "firing"]
+    assert answer(gateway, 3, var=0.5, boot=0.5, proc="NaN") == "clear"
+
+
+@pytest.mark.parametrize("lacking", [{"boot": 0.5}, {}, {"failure": "no answer"}])
+def test_a_series_that_an_answer_lacks_is_unknown_at_once_and_resumes_as_it_was(lacking):
+    gateway = Gateway(DISKS)
+    answer(gateway, 3, var=0.01, boot=0.5)
+    gateway.restart()
+    assert answer(gateway, **lacking) == answer(gateway, 9, **lacking) == "unknown"
+    assert answer(gateway, var=0.1, boot=0.5) == "firing"
+
+
+def test_an_empty_answer_leaves_no_subject_healthy():
+    gateway = Gateway(DISKS)
+    assert (answer(gateway, 3, var=0.5), answer(gateway)) == ("clear", "unknown")
+
+
+@pytest.mark.parametrize("route", ["lines", "remote_write"])
+def test_nothing_that_is_sent_counts_for_a_query(route):
+    gateway = Gateway(DISKS.replace("scrape_interval_s: 60", ""))
+    for _ in range(4):
+        gateway.sample(route, "free", 0)
+    assert gateway.states() == {"full": "clear"}
+
+
+@pytest.mark.parametrize(
+    ("body", "cause"),
+    [
+        ({"status": "error", "error": "parse error"}, "says: parse error"),
+        (
+            {"status": "success", "data": {"resultType": "vector", "result": []}, "warnings": ["partial"]},
+            "partial",
+        ),
+        ({"status": "success", "data": {"resultType": "scalar", "result": [1, "2"]}}, "a scalar"),
+        ({"status": "success", "data": {"resultType": "matrix", "result": []}}, "a matrix"),
+        ([], "not Prometheus's"),
+    ],
+)
+def test_an_answer_that_may_not_be_a_whole_vector_is_a_failure(body, cause):
+    with pytest.raises(InvalidInput, match=cause):
+        elements_of(json.dumps(body).encode())
