@@ -42,8 +42,10 @@ class Profile:
     def _sample(self, _: int, frame: FrameType | None) -> None:
         stack = []
         while frame and self._watch.is_running:
+            if frame.f_code is Profile._sample.__code__:
+                return  # The last sample is still being taken.
             if not (path := frame.f_code.co_filename).startswith(_LEFT_OUT):
-                stack.append(f"{Path(path).stem}:{frame.f_code.co_qualname}")
+                stack.append(f"{path.rpartition('/')[2].removesuffix('.py')}:{frame.f_code.co_qualname}")
             frame = frame.f_back
         if stack:
             self._stacks[tuple(reversed(stack))] += 1

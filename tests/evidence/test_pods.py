@@ -81,7 +81,7 @@ def test_a_deploy_resets_every_pod_but_those_that_were_firing(late_s):
     scrape(stage, 2, a=0.5, b=0.5)
     moment = stage.time + 0.5, stage.head + 1
     scrape(stage, late_s, a=0.03, b=0.5)
-    stage.seen.reset([stage.series("error_rate")], moment, stage.head + 1)
+    stage.seen._changes.reset([stage.series("error_rate")], moment, stage.head + 1)
     assert scrape(stage, a=0.03, b=0.5) == {"a": "firing", "b": "firing" if late_s else "clear"}
     table, slots = (
         stage.seen.tables.by_condition["service_errors"],

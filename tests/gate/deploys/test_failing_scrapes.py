@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from galewatch.evidence.deploys import repeats
+from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.verdicts import Judge
 from tests.gate.pods import Web
 from tests.gate.rig import Rig
@@ -50,5 +50,5 @@ def test_a_repeat_that_is_only_noted_has_the_failures_that_judging_it_would_find
         return found
 
     noted = failures()
-    monkeypatch.setattr(repeats, "take_if_idle", lambda *_: False)
+    monkeypatch.setattr(Deploys, "take_if_idle", lambda *_: False)
     assert noted == failures()

@@ -2,7 +2,6 @@
 
 import pytest
 
-from galewatch.evidence.deploys import repeats
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.ledger import BLANK
 from galewatch.evidence.deploys.verdicts import Judge
@@ -70,17 +69,18 @@ def test_an_instance_that_moves_has_the_repeats_judged_only_if_it_was_failing(va
     "seed", [seed for seed in range(80) if "repeat" in str(histories.story(seed).events)]
 )
 def test_a_repeat_that_is_only_noted_leaves_the_timeline_and_the_rollback_as_they_would_be(seed, monkeypatch):
-    take_if_idle = repeats.take_if_idle
+    take_if_idle = Deploys.take_if_idle
 
-    def checked(series, new, position, seen):
-        if not take_if_idle(series, new, position, seen):
+    def checked(deploys, series, new, position):
+        seen = deploys._seen
+        if not take_if_idle(deploys, series, new, position):
             return False
         noted, ledger = seen.histories.by_series[series], seen.histories.ledgers.get(series, BLANK)
         seen.deploys.derive(series, noted, noted, ledger, position)
         assert seen.histories.by_series[series] == noted
         return True
 
-    monkeypatch.setattr(repeats, "take_if_idle", checked)
+    monkeypatch.setattr(Deploys, "take_if_idle", checked)
     outcome = histories.outcome(seed)
-    monkeypatch.setattr(repeats, "take_if_idle", lambda *_: False)
+    monkeypatch.setattr(Deploys, "take_if_idle", lambda *_: False)
     assert outcome == histories.outcome(seed)

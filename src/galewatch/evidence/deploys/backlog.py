@@ -4,20 +4,15 @@ A verdict costs several times what its notice did, and few are ever needed. One 
 of a late notice: until it comes, nothing goes back to that version. So a failing service is judged at once.
 """
 
-from __future__ import annotations
-
 import math
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.deploys import URGENTLY
 from galewatch.evidence.deploys.ledger import BLANK, KEPT_S
 from galewatch.evidence.deploys.releases import History, changes, is_mere_repeat
+from galewatch.evidence.readings import Readings
 from galewatch.policy.world import Need
-
-if TYPE_CHECKING:
-    from galewatch.evidence.observations import Observations
 
 JUDGED_WITHIN_S = KEPT_S - 30
 """Of a deploy's date. Later a verdict could tell less."""
@@ -25,7 +20,7 @@ VERDICTS_A_TURN = 4
 """A review takes each of a service's recent verdicts again, so one with many takes more turns."""
 
 
-def put_off(series: int, earlier_review_at: float, seen: Observations) -> None:
+def put_off(series: int, earlier_review_at: float, seen: Readings) -> None:
     """After a notice, which has asked for a review at once."""
     ledger, history = seen.histories.ledgers.get(series, BLANK), seen.histories.by_series.get(series)
     if history and history[-1].before is None and not is_mere_repeat(history):
@@ -37,18 +32,18 @@ def put_off(series: int, earlier_review_at: float, seen: Observations) -> None:
             seen.histories.put(series, replace(ledger, review_at=review_at))
 
 
-def _turn_for(series: int, history: History, seen: Observations) -> float:
+def _turn_for(series: int, history: History, seen: Readings) -> float:
     retaken = sum(one.ts + KEPT_S > seen.time for one in changes(history))
     partition = seen.histories.partition_of(series)
-    wait_s = seen.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
+    wait_s = seen.histories.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
     for _ in range(retaken // VERDICTS_A_TURN):
-        seen.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
+        seen.histories.rations.book(partition, "verdicts", seen.time, JUDGED_WITHIN_S)
     if (left_s := history[-1].ts + JUDGED_WITHIN_S - seen.time) > JUDGED_WITHIN_S - KEPT_S:
         wait_s = wait_s % left_s if left_s > 0 else 0.0
     return seen.time + wait_s
 
 
-def is_put_off(series: int, seen: Observations) -> bool:
+def is_put_off(series: int, seen: Readings) -> bool:
     """Of a series of deploys."""
     history = seen.histories.by_series.get(series)
     if not history or len(history) < 2 or history[-1].before is not None:
@@ -56,12 +51,19 @@ def is_put_off(series: int, seen: Observations) -> bool:
     return seen.histories.ledgers.get(series, BLANK).review_at > seen.time
 
 
-def hurry(series: int, seen: Observations) -> None:
+def awaits_its_turn(series: int, seen: Readings) -> bool:
+    """As `is_put_off`, and not merely because a wide service rests between verdicts."""
+    if not is_put_off(series, seen):
+        return False
+    return not seen.histories.rations.is_untouched(seen.histories.partition_of(series), "verdicts", seen.time)
+
+
+def hurry(series: int, seen: Readings) -> None:
     if is_put_off(series, seen):
         seen.histories.put(series, seen.histories.ledgers.get(series, BLANK).due_by(URGENTLY))
 
 
-def hurry_if_failing(need: Need, seen: Observations) -> None:
+def hurry_if_failing(need: Need, seen: Readings) -> None:
     """For whoever looks at a need."""
     world, policy = seen.world, seen.world.policy
     if not (action := policy.actions[need.kind]).reverts_deploy_within_s:
@@ -72,7 +74,7 @@ def hurry_if_failing(need: Need, seen: Observations) -> None:
             hurry(series, seen)
 
 
-def follows_a_deploy(need: Need, seen: Observations) -> bool:
+def follows_a_deploy(need: Need, seen: Readings) -> bool:
     """Whether it is a rollback of a service that has lately changed its version."""
     within_s = seen.world.policy.actions[need.kind].reverts_deploy_within_s
     deploys = changes(seen.notices(need.target)) if within_s else ()

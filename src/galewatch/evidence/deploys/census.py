@@ -10,12 +10,9 @@ series that have changed are read again.
 Invariant: a census that was kept says the same as a new one would. So none is ever stored.
 """
 
-from __future__ import annotations
-
 import math
 from bisect import bisect_left, insort
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -30,12 +27,10 @@ from galewatch.evidence.deploys.releases import (
     version_at,
     without_echoes,
 )
+from galewatch.evidence.readings import Readings
 from galewatch.policy.schema import Premise, share_of
 from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
-
-if TYPE_CHECKING:
-    from galewatch.evidence.observations import Observations
 
 NARROW_SERIES_MAX = 16
 
@@ -64,7 +59,7 @@ class Instance(msgspec.Struct, frozen=True, order=True, gc=False):
 
 
 class Census:
-    def __init__(self, need: Need, premise: Premise, seen: Observations) -> None:
+    def __init__(self, need: Need, premise: Premise, seen: Readings) -> None:
         world = seen.world
         action = world.policy.actions[need.kind]
         self.premise, self._seen, self._of, self._target = premise, seen, action.target, need.target
@@ -229,7 +224,7 @@ def _listing(slot: int, world: World) -> tuple[str | None, bool]:
 class Censuses:
     """Keeps those of wide targets. The fold tells it of every change."""
 
-    def __init__(self, seen: Observations) -> None:
+    def __init__(self, seen: Readings) -> None:
         self._seen = seen
         self._kept: dict[Need, list[Census]] = {}
         self._changed: dict[Need, set[int]] = {}

@@ -5,19 +5,17 @@ version that was lately replaced is judged afresh (`verdicts.py`). So their orde
 `rollouts.py` records what a patch says.
 """
 
-from __future__ import annotations
-
 import math
 from collections.abc import Callable, Iterator
 from itertools import pairwise
-from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.evidence.changes import Changes
 from galewatch.evidence.deploys import repeats, timeline
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing
-from galewatch.evidence.deploys.histories import rollback_symptoms
+from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
 from galewatch.evidence.deploys.holes import Hole, with_hole
 from galewatch.evidence.deploys.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger
 from galewatch.evidence.deploys.releases import (
@@ -32,13 +30,11 @@ from galewatch.evidence.deploys.releases import (
 )
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in
 from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of
+from galewatch.evidence.readings import Readings
 from galewatch.evidence.retraction import Retraction
 from galewatch.native.table import VARIANTS_MAX
-
-if TYPE_CHECKING:
-    from galewatch.evidence.frames.samples import Samples
-    from galewatch.evidence.observations import Observations
 
 POLL_S, IDLE_POLL_S = 1.0, 10.0
 """Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
@@ -50,7 +46,8 @@ RETRACTIONS_KEPT = 256
 
 
 class Deploys:
-    def __init__(self, seen: Observations) -> None:
+    def __init__(self, seen: Readings, changes: Changes) -> None:
+        self._changes = changes
         self._seen, self._histories, self._world = seen, seen.histories, seen.world
         policy = seen.world.policy
         self.is_unseen: Callable[[int], bool] = lambda series: False
@@ -63,7 +60,7 @@ class Deploys:
             if one.role == "sample" and one.of in ("instance", "service")
         ]
         """Those whose samples speak of a version."""
-        self.window_s = max((one.reverts_deploy_within_s or 0 for one in policy.actions.values()), default=0)
+        self.window_s = longest_window_s(policy)
 
     # The timeline
 
@@ -75,6 +72,14 @@ class Deploys:
             if echoes := self._echoes_in_place(service, new) if new.version != old[-1].version else []:
                 ledger = ledger.with_echoes([*ledger.echoes, *echoes], self._seen.time)
             self.derive(series, old, history, ledger, position)
+
+    def take_if_idle(self, series: int, new: Notice, position: int) -> bool:
+        """Takes a notice that only repeats the last, if nothing has happened since. Says if it did."""
+        shares = None if self.is_unseen(series) else self.shares
+        if history := repeats.with_idle_repeat(series, new, self._seen, shares):
+            self._histories.by_series[series] = history
+            self._changes.note(series, position)
+        return bool(history)
 
     def hole(self, series: int, new: Hole, position: int) -> None:
         """Takes the news that an unknown version ran, when the log is at `position`."""
@@ -140,7 +145,7 @@ class Deploys:
         if history == old and (series in self._histories.by_series or not ledger.shown):
             return
         self._histories.by_series[series] = history
-        self._seen.note(series, position)
+        self._changes.note(series, position)
         for moment in sorted(set(resets(history)).difference(resets(old))):
             for signal in self.signals:
                 if None in census or self._world.policy.signals[signal].of == "service":
@@ -152,9 +157,9 @@ class Deploys:
         An instance with a listed version is left out, since no notice changes what it runs.
         """
         if series and not listing(series[0], self._world)[1]:
-            self._seen.reset(series, moment, position)
+            self._changes.reset(series, moment, position)
         elif unversioned := [one for one in series if listing(one, self._world)[0] is None]:
-            self._seen.reset(unversioned, moment, position, spares_named=True)
+            self._changes.reset(unversioned, moment, position, spares_named=True)
 
     # What can change a verdict
 
@@ -230,7 +235,7 @@ class Deploys:
         if history != self._histories.by_series.get(series, ()):
             self._histories.by_series[series] = history
             if position is not None:
-                self._seen.note(series, position)
+                self._changes.note(series, position)
 
     # Judging
 
@@ -257,7 +262,9 @@ class Deploys:
             has_ailed
             and not is_urgent
             and is_mere_repeat(history)
-            and not repeats.has_fired_since((time - KEPT_S - LATE_S, 0), service, ledger, self._seen)
+            and not repeats.has_fired_since(
+                (time - KEPT_S - LATE_S, 0), service, ledger, self._seen, self.shares
+            )
         )
         # Only late samples, a retraction or a change of instances can alter what earlier repeats showed.
         only_repeats = not (is_urgent or ledger.departed or ledger.joined) and is_mere_repeat(history)

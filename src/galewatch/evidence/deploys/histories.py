@@ -39,11 +39,16 @@ def rollback_symptoms(policy: Policy) -> Shares:
     }
 
 
+def longest_window_s(policy: Policy) -> float:
+    """For how long after a deploy some kind of rollback may revert it."""
+    return max((one.reverts_deploy_within_s or 0 for one in policy.actions.values()), default=0)
+
+
 class Histories:
     """Each service's timeline and ledger, by its deploy series. One with nothing to tell has no entry."""
 
     def __init__(self, world: World, rations: Rations) -> None:
-        self.world, self._rations = world, rations
+        self.world, self.rations = world, rations
         self.by_series: dict[int, History] = {}
         self.ledgers: dict[int, Ledger] = {}
         self.unlisted = Unlisted(rations)
@@ -84,7 +89,7 @@ class Histories:
             heapq.heappush(self._overdue.setdefault(partition_of("service", review[1]), []), review)
         due: dict[int, None] = {}
         for partition, heap in list(self._overdue.items()):
-            end = len(due) + (self._rations.most(partition, "reviews") if is_rationed else len(heap))
+            end = len(due) + (self.rations.most(partition, "reviews") if is_rationed else len(heap))
             while heap and len(due) < end:
                 review_at, service = heapq.heappop(heap)
                 series = service in self.world.topology and self.series_of(service)

@@ -6,33 +6,28 @@ same instances were still failing. Late samples or a retraction have that judged
 other.
 """
 
-from __future__ import annotations
-
 import math
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys import timeline
 from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, Ledger
-from galewatch.evidence.deploys.releases import History, Notice, Verdict, is_mere_repeat
+from galewatch.evidence.deploys.releases import History, Notice, Shares, Verdict, is_mere_repeat
 from galewatch.evidence.deploys.traces import Trace, traces_of
+from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
 
-if TYPE_CHECKING:
-    from galewatch.evidence.observations import Observations
 
-
-def take_if_idle(series: int, new: Notice, position: int, seen: Observations) -> bool:
-    """Whether it was such a repeat. The log is at `position`."""
+def with_idle_repeat(series: int, new: Notice, seen: Readings, shares: Shares | None) -> History | None:
+    """The timeline with this notice, if it is such a repeat. With no `shares` it gets no verdict."""
     history, ledger = seen.histories.by_series.get(series, ()), seen.histories.ledgers.get(series, BLANK)
     if not (_follows_a_repeat(history, new) and _is_in_order(series, last := history[-1], ledger, seen)):
-        return False
+        return None
     verdict, service = None, seen.world.subject_name(series, "service")
-    if not (seen.deploys.is_unseen(series) or (verdict := _same_verdict(service, last, new, ledger, seen))):
-        return False
+    if shares is not None and not (verdict := _same_verdict(service, last, new, ledger, seen, shares)):
+        return None
     repeat = replace(
         new,
         before=verdict,
@@ -40,9 +35,7 @@ def take_if_idle(series: int, new: Notice, position: int, seen: Observations) ->
         crashed_at=last.crashed_at,
         counts_from=last.counts_from,
     )
-    seen.histories.by_series[series] = timeline.arranged((*history, repeat), ledger)[0]
-    seen.note(series, position)
-    return True
+    return timeline.arranged((*history, repeat), ledger)[0]
 
 
 def _follows_a_repeat(history: History, new: Notice) -> bool:
@@ -51,7 +44,7 @@ def _follows_a_repeat(history: History, new: Notice) -> bool:
     return not (last.sent_ts in (None, new.sent_ts) or last.last_ts >= new.ts or last.never_ready)
 
 
-def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Observations) -> bool:
+def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Readings) -> bool:
     """Whether its rollout is, and the inventory has kept to its version since that notice."""
     service, topology = seen.world.subject_name(series, "service"), seen.world.topology
     slot, rollout = topology.targets["service"][service], ledger.rollouts.get(last.version, NO_ROLLOUT)
@@ -65,18 +58,18 @@ def _is_in_order(series: int, last: Notice, ledger: Ledger, seen: Observations) 
 
 
 def _same_verdict(
-    service: str, last: Notice, new: Notice, ledger: Ledger, seen: Observations
+    service: str, last: Notice, new: Notice, ledger: Ledger, seen: Readings, shares: Shares
 ) -> Verdict | None:
     """For the new notice, if the service has stayed well since the last, or has gone on failing as it was."""
     if (verdict := last.before) is None or verdict.seeming or verdict.doubted:
         return None
     if not verdict.failing:
-        has_fired = has_fired_since((last.ts, last.position), service, ledger, seen)
+        has_fired = has_fired_since((last.ts, last.position), service, ledger, seen, shares)
         return None if has_fired else Verdict(new.version, verdict.start, new.ts)
     if ledger.departed or ledger.joined or verdict.is_final or verdict.settles_at > -math.inf:
         return None
     fired_at = {one.series: one.positions[1] for one in verdict.proofs}
-    for name in seen.deploys.shares:
+    for name in shares:
         for one in seen.world.series_about(seen.world.policy.conditions[name].signal, "service", service):
             its = seen.numbers.fleet_number(one)
             if seen.fires(one) != (its in fired_at) or seen.changed_at(one) > fired_at.get(
@@ -90,14 +83,14 @@ def _same_verdict(
     return replace(verdict, end=new.ts, proofs=proofs, unwell=unwell)
 
 
-def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Observations) -> bool:
+def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Readings, shares: Shares) -> bool:
     """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
     (ts, position), world = since, seen.world
     if ledger.departed or ledger.early:
         kept = [*ledger.early.values(), *(its for one in ledger.departed for its in (one.traces, one.early))]
         if _show_firing(ts, (traces for its in kept for traces in its.values())):
             return True
-    for name in seen.deploys.shares:
+    for name in shares:
         series = world.series_about(world.policy.conditions[name].signal, "service", service)
         if not (changed_at := max(map(seen.changed_at, series), default=0)):
             continue

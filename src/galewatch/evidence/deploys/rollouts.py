@@ -4,17 +4,16 @@ It runs once the series of those that joined are set up, and before those that l
 writes to the service's ledger, so it does the same whether or not a deploy's notice has come.
 """
 
-from __future__ import annotations
-
 import math
 from collections import defaultdict
-from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.evidence.changes import Changes
 from galewatch.evidence.conditions.conditions import State
 from galewatch.evidence.deploys.census import listing
+from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.ledger import (
     BLANK,
     KEPT_S,
@@ -30,10 +29,8 @@ from galewatch.evidence.deploys.releases import History, Notice, Waits, bounded,
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.deploys.traces import LATE_S, Trace
 from galewatch.evidence.deploys.verdicts import first_heard, stays_of
+from galewatch.evidence.readings import Readings
 from galewatch.policy.topology import Census, Count, Move, Touched
-
-if TYPE_CHECKING:
-    from galewatch.evidence.observations import Observations
 
 DEPARTED_MIN = 64
 """A ledger keeps so many instances that have left, or twice as many as the service had."""
@@ -57,9 +54,12 @@ def _with_rollout(ledger: Ledger, version: str, **fields: float | Waits) -> Ledg
 class Rollouts:
     """Follows one patch."""
 
-    def __init__(self, seen: Observations, touched: Touched, position: int, time: float) -> None:
+    def __init__(
+        self, seen: Readings, changes: Changes, deploys: Deploys, touched: Touched, position: int, time: float
+    ) -> None:
         self._seen, self._touched, self._position, self._time = seen, touched, position, time
-        self._world, self._topology, self._deploys = seen.world, seen.world.topology, seen.deploys
+        self._world, self._topology, self._deploys = seen.world, seen.world.topology, deploys
+        self._changes = changes
         self._rollouts = set(touched.rollouts)
         moved = (*touched.left["instance"], *touched.joined["instance"])
         ids = {self._world.catalog.instance_ids[slot] for slot in moved}
@@ -339,7 +339,7 @@ class Rollouts:
             for moment in moments:
                 self._deploys.reset(self._series(signal, move.joined), moment, position)
             if series := self._series(signal, passing):
-                self._seen.reset(series, (self._time, position), position)
+                self._changes.reset(series, (self._time, position), position)
 
     def _pass_on_failures(self, move: Move) -> None:
         """An instance that leaves while firing counts as failing in the place of one that joins on the same
@@ -353,7 +353,7 @@ class Rollouts:
                     successors[listing(joined, self._world)[0] or history[-1].version].append(joined)
                 for left in failing:
                     if waiting := successors.get(self._failing_version(left, condition, history)):
-                        self._seen.inherit(left, waiting.pop(), self._position, self._time)
+                        self._changes.inherit(left, waiting.pop(), self._position, self._time)
 
     def _failing_version(self, series: int, condition: str, history: History) -> str:
         """If its pods fail on several, the oldest of them."""

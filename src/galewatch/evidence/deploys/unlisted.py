@@ -6,14 +6,11 @@ version would leave no trace if the inventory lagged by most of its life.
 Keeping them and reading them are both rationed. What is left out makes its instance unclear, and never well.
 """
 
-from __future__ import annotations
-
 import math
 import struct
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
 from itertools import pairwise
-from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -22,16 +19,14 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.ledger import KEPT_S
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in, unknown_until_a_run, unread
 from galewatch.evidence.facts.early import NAME_CHARACTERS_MAX
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import MARKS, Origin, origin_of
 from galewatch.evidence.rations import COMMON, Rations
+from galewatch.evidence.retraction import Retraction
 from galewatch.native.table import VARIANTS_MAX, Table
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import World
-
-if TYPE_CHECKING:
-    from galewatch.evidence.frames.samples import Samples
-    from galewatch.evidence.retraction import Retraction
 
 SAMPLES_MAX = 128
 """Of one instance and signal. The oldest give way."""
@@ -172,8 +167,11 @@ class Unlisted:
         room[new.name] = new
         _drop_lapsed(room, new.time)
         if len(room) > self._rations.most(partition, "newcomers"):
-            _, oldest = room.popitem(last=False)
-            self._miss(partition, Gap(oldest.name[1], oldest.first, new.time))
+            self._push_out(partition, new.time)
+
+    def _push_out(self, partition: int, time: float) -> None:
+        _, oldest = self._newcomers[partition].popitem(last=False)
+        self._miss(partition, Gap(oldest.name[1], oldest.first, time))
 
     def _miss(self, partition: int, new: Gap) -> None:
         if old := self._gap(partition, new.service, new.time):

@@ -5,19 +5,18 @@ comes before its rollout or after. An instance whose last samples may still be o
 So is one that sent no sample, unless all those that did were well.
 """
 
-from __future__ import annotations
-
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import takewhile
 from operator import attrgetter
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
+from galewatch.evidence.deploys.histories import longest_window_s
 from galewatch.evidence.deploys.ledger import KEPT_S, Ledger, Stay
 from galewatch.evidence.deploys.releases import (
     UNKNOWN,
@@ -43,12 +42,10 @@ from galewatch.evidence.deploys.traces import (
     traces_at,
     word_of,
 )
+from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
 from galewatch.native.library import Integers
 from galewatch.native.table import Rule, Table
-
-if TYPE_CHECKING:
-    from galewatch.evidence.observations import Observations
 
 WHOLE_SERVICE = -1
 """In place of a slot, for the series that are about the service and not its instances."""
@@ -58,7 +55,7 @@ _BadTo = dict[tuple[str, int], float]
 """By condition and series: the `ts` of the last sample at which a verdict found it not well."""
 
 
-def stays_of(seen: Observations, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
+def stays_of(seen: Readings, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
     """Some of a service's instances as they are now, or the service itself for `[WHOLE_SERVICE]`."""
     world, is_whole = seen.world, slots == [WHOLE_SERVICE]
     of, topology = "service" if is_whole else "instance", world.topology
@@ -119,7 +116,7 @@ class Testimony(NamedTuple):
 class Judge:
     """Of one service, as things stand at one log time."""
 
-    def __init__(self, seen: Observations, service: int, ledger: Ledger, shares: Shares, time: float) -> None:
+    def __init__(self, seen: Readings, service: int, ledger: Ledger, shares: Shares, time: float) -> None:
         self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
         slots = seen.world.topology.instances_of("service", service).tolist()
         self._lists_instances = seen.world.topology.lists_instances(service)
@@ -196,7 +193,7 @@ class Judge:
         return [
             stay
             for stay in self._stays
-            if first.ts <= stay.since <= first.ts + self._seen.deploys.window_s
+            if first.ts <= stay.since <= first.ts + longest_window_s(self._seen.world.policy)
             and stay.since + MOMENT_S < end <= stay.left
         ]
 

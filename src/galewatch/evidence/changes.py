@@ -1,0 +1,92 @@
+"""Records each change to the evidence, and passes it on at once to the kept censuses and to a watcher."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+import numpy as np
+
+from galewatch.evidence.conditions import labels
+from galewatch.evidence.conditions.conditions import Moment
+from galewatch.evidence.deploys.census import Censuses
+from galewatch.evidence.event import NO_INSTANCE
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.frames.variants import UNLABELLED
+from galewatch.evidence.readings import Readings
+from galewatch.native.library import Integers
+from galewatch.native.table import Table
+
+
+class Watcher(Protocol):
+    def moved(self, series: int, position: int) -> None:
+        """Called at the position where a reading, a fact or a service's notices may have changed. A run that
+        merely begins or breaks is no change."""
+
+
+class Changes:
+    def __init__(self, seen: Readings, watcher: Watcher) -> None:
+        self._seen, self._watcher, self.censuses = seen, watcher, Censuses(seen)
+        self.labels: dict[int, labels.Kept] = {}
+        """By series. A variant's are kept until a change makes them needless."""
+
+    def note(self, series: int, position: int) -> None:
+        """Records a change that has been made, and tells the watcher."""
+        self._seen.changed[series] = position
+        if series in self.labels:
+            self.drop_needless_labels(series)
+        self.censuses.moved(series)
+        self._watcher.moved(series, position)
+
+    def note_all(self, changed: set[int], position: int) -> None:
+        """The watcher may take a census at each note, and a kept one must then say the same as a new one."""
+        for series in changed:
+            self.censuses.moved(series)
+        for series in sorted(changed, key=self._seen.numbers.fleet_number):
+            self.note(series, position)
+
+    def change_all(self, signal: str, change: Callable[[Table], Integers], position: int) -> None:
+        """`change` is made to each of a signal's tables, and returns the slots that may read otherwise."""
+        changed = set[int]()
+        for table in self._seen.tables.by_signal[signal].values():
+            changed.update(self._seen.world.series[signal][change(table)].tolist())
+        self.note_all(changed, position)
+
+    def reset(self, series: Sequence[int], deploy: Moment, position: int, spares_named: bool = False) -> None:
+        """Gives series of one signal a deploy, when the log is at `position`. A named pod that was firing
+        at the deploy is not reset. With `spares_named`, each of these series is a named pod."""
+        chosen = np.array(series, np.int64)
+        changed: set[int] = set()
+        signal = self._seen.world.signal_of(chosen.item(0)) or "" if len(chosen) else ""
+        for table in self._seen.tables.by_signal.get(signal, {}).values():
+            slots = table.add_reset(self._seen.tables.slots_of(chosen), deploy, spares_named, position)
+            changed.update(self._seen.world.series[signal][slots].tolist())
+        self.note_all(changed, position)
+
+    def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
+        """An instance that left while firing counts as failing in its successor's place, until that has had
+        enough samples for a run. Otherwise a service that keeps replacing its instances would never fail."""
+        # What is held against a host or a tenant must have been seen there.
+        actions = (
+            action for action in self._seen.world.policy.actions.values() if action.target != "service"
+        )
+        elsewhere, slots = {p.condition for action in actions for p in action.when}, self._seen.tables.slots
+        passed_on = [
+            table.stand_in(slots.item(left), slots.item(joined), UNLABELLED, time, position)
+            for name, table in self._seen.tables.of_series(left).items()
+            if name not in elsewhere
+        ]
+        if any(passed_on):
+            self.note(joined, position)
+        return any(passed_on)
+
+    def keep_labels(self, samples: Samples, at: int) -> None:
+        series, (variant, pod) = (
+            samples.series.item(at),
+            (0 if its is None else its.item(at) for its in (samples.variants, samples.pods)),
+        )
+        kept, pod = self.labels.get(series, ()), 0 if pod == NO_INSTANCE else pod
+        self.labels[series] = labels.with_labels(kept, variant, pod, samples.labels_at(at))
+
+    def drop_needless_labels(self, series: int) -> None:
+        tables, slot = self._seen.tables.of_series(series).values(), self._seen.tables.slots.item(series)
+        if kept := labels.still_needed(self.labels.pop(series), tables, slot):
+            self.labels[series] = kept

@@ -1,0 +1,83 @@
+"""The facts of the subjects that are in the inventory. Each change returns what it may have altered."""
+
+import heapq
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from galewatch.evidence.facts import facts
+from galewatch.evidence.facts.doubles import Doubles
+from galewatch.evidence.facts.early import Early
+from galewatch.evidence.facts.facts import Facts
+from galewatch.evidence.frames.variants import family_of
+from galewatch.policy.world import World
+
+LOOKS_PER_WAIT = 5
+"""How often in `resolved_for_s` a subject that is out of touch is looked at, while a resolved alert holds."""
+
+
+def _count_unsure(its: Facts) -> int:
+    return sum(one.is_unsure for one in its)
+
+
+class FactBook:
+    def __init__(self, world: World, kept: Iterable[tuple[int, Facts]] = ()) -> None:
+        self._world, self.rules = world, facts.rules_of(world.policy)
+        self.holding: dict[str | None, set[float]] = {name: one.holding for name, one in self.rules.items()}
+        """The values of each fact that hold an action back."""
+        self.facts: dict[int, Facts] = {}
+        self._reviews: list[tuple[float, int]] = []
+        """A heap of each fact's `unsure_until`, with its series. Some may be outdated."""
+        self._doubles = Doubles()
+        for series, its in kept:
+            self.keep(series, its)
+
+    def put(self, series: int, new: Facts) -> bool:
+        """Returns whether a decision could now differ."""
+        old = self.facts.get(series, ())
+        self.keep(series, new)
+        return facts.gist(new) != facts.gist(old) or _count_unsure(new) != _count_unsure(old)
+
+    def hear(self, series: int, signal: str, event: Early, time: float) -> bool:
+        """Likewise."""
+        new, may_differ = event.added_to(self.facts.get(series, ()), self.rules_for(signal, event, time))
+        if new and not may_differ:
+            self.facts[series] = new
+            self._note_doubles(series, new)
+        return may_differ and self.put(series, new)
+
+    def review(self, time: float, is_in_touch: Callable[[int, float], bool]) -> set[int]:
+        """Returns the series of which a resolved alert is believed from now on."""
+        changed = set[int]()
+        while self._reviews and self._reviews[0][0] <= time:
+            if old := self.facts.get(series := heapq.heappop(self._reviews)[1]):
+                again_at = time + max(self._world.policy.resolved_for_s / LOOKS_PER_WAIT, 1.0)
+                self.keep(series, new := facts.reviewed(old, time, partial(is_in_touch, series), again_at))
+                if _count_unsure(new) != _count_unsure(old):
+                    changed.add(series)
+        return changed
+
+    def keep(self, series: int, new: Facts) -> None:
+        planned = {0.0, *(one.unsure_until for one in self.facts.get(series, ()))}
+        for until in {one.unsure_until for one in new} - planned:
+            heapq.heappush(self._reviews, (until, series))
+        self.facts[series] = new
+        self._note_doubles(series, new)
+
+    def outlived(self, time: float) -> list[int]:
+        """The series that hold an action back only by variants that seem to be over."""
+        signal_of, silent_before = self._world.signal_of, time - self._world.policy.unknown_after_s
+        return sorted(
+            series
+            for series, its in self.facts.items()
+            if (len(its) > 1 or any(one.has_ended or one.in_doubt or one.lost_touch for one in its))
+            and facts.is_outlived(its, self.holding.get(signal_of(series), ()), silent_before)
+        )
+
+    def rules_for(self, signal: str, event: Early, time: float) -> facts.Rules:
+        rules = self.rules[signal]
+        is_doubled = self._doubles.has(signal, family_of(event.variant), self.facts, rules, time)
+        return rules._replace(holds_move=False) if is_doubled else rules
+
+    def _note_doubles(self, series: int, its: Facts) -> None:
+        if len(its) > 1 and (signal := self._world.signal_of(series) or "") in self.rules:
+            self._doubles.note(signal, series, its, self.rules[signal])

@@ -1,0 +1,127 @@
+"""What the folded samples and deploy notices say, for whoever only reads them."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from galewatch.evidence.conditions import silence
+from galewatch.evidence.conditions.conditions import Reading, reading_of
+from galewatch.evidence.conditions.tables import Tables
+from galewatch.evidence.deploys.histories import Histories
+from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.rations import Rations
+from galewatch.evidence.stored.numbers import SAME, FleetNumbers
+from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import STRAY
+
+FEW_SERIES = 4
+"""For so many a loop is quicker than calls into NumPy."""
+
+
+class Readings:
+    def __init__(self, tables: Tables, rations: Rations, numbers: FleetNumbers) -> None:
+        self.world, self.tables, self.numbers = tables.world, tables, numbers
+        self.histories = Histories(tables.world, rations)
+        self.time = 0.0
+        """The log time at which series are read, unless another is given."""
+        self.changed = np.zeros(0, np.int64)
+        """`changed_at`, by series."""
+
+    # Conditions
+
+    def reading(self, series: int, condition: str, time: float | None = None) -> Reading:
+        """All of a series' pods that count, taken together."""
+        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
+        return reading_of(table.read(slot, self.time if time is None else time))
+
+    def pods(self, series: int, condition: str, time: float | None = None) -> list[Reading]:
+        """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
+        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
+        return list(map(reading_of, table.read_pods(slot, self.time if time is None else time)))
+
+    def run_dated(self, series: int, condition: str) -> float:
+        """`Reading.dated`, as it stood when the series last reported."""
+        newest = self.newest(series)
+        return self.reading(series, condition, 0.0 if math.isnan(newest) else newest).dated
+
+    def run_dates(self, series: Integers, pods: Integers, condition: str) -> Floats:
+        """`Reading.dated` of many pods at once."""
+        pods = np.ascontiguousarray(pods, np.int64)
+        return self.tables.by_condition[condition].dates(self.tables.slots_of(series), pods, self.time)
+
+    def _any_reading(self, series: int, time: float) -> Reading:
+        table = self.tables.any_of(self.world.signal_of(series) or "")
+        return reading_of(table.read(self.tables.slots.item(series), time))
+
+    def newest(self, series: int) -> float:
+        """The greatest `ts` that came with a value, or NaN if the series has never reported."""
+        heard = self._any_reading(series, self.time).heard
+        return heard if heard > -math.inf else math.nan
+
+    def firing(self, series: Iterable[int]) -> list[int]:
+        """Those with a variant that was firing when it was last heard. All must be of one signal."""
+        if isinstance(series, list) and len(series) <= FEW_SERIES:
+            return list(filter(self.fires, series))
+        chosen = np.fromiter(series, np.int64)
+        slots, fires = self.tables.slots_of(chosen), np.zeros(len(chosen), np.bool_)
+        for table in self.tables.of_series(chosen.item(0)).values() if len(chosen) else ():
+            fires |= table.firing[slots] > 0
+        found: list[int] = chosen[fires].tolist()
+        return found
+
+    def fires(self, series: int) -> bool:
+        """As `firing`, for one."""
+        slot = self.tables.slots.item(series)
+        return any(table.firing.item(slot) for table in self.tables.of_series(series).values())
+
+    def notable(self) -> list[int]:
+        """The series on which some condition is firing, unknown other than by silence, or turning."""
+        found = set[int]()
+        for signal, _, table in self.tables:
+            found.update(self.world.series[signal][table.unwell()].tolist())
+        return sorted(found)
+
+    # Silence
+
+    def next_silence(self, series: int, time: float) -> float:
+        """When it may next read otherwise with no event."""
+        slot = self.tables.slots.item(series)
+        return min(table.next_change(slot, time) for table in self.tables.of_series(series).values())
+
+    def silent_hosts(self, time: float) -> set[str]:
+        return set(self.world.named("host", np.flatnonzero(silence.hosts_heard(self.tables, time)[1])))
+
+    def silence(self, time: float) -> dict[str, tuple[int, int]]:
+        return silence.silent_series(self.tables, time)
+
+    def lost_firing(self, time: float) -> list[int]:
+        """The series with a variant that fell silent while it was firing, and has no successor."""
+        return silence.lost_firing(self.tables, time)
+
+    def crowded(self, time: float) -> list[int]:
+        """The series whose bad samples can make no run: a label differs on each, or there is no room."""
+        return silence.crowded(self.tables, time)
+
+    # Deploys and changes
+
+    def notices(self, service: str) -> tuple[Notice, ...]:
+        """In order of `ts`, and never empty: a service starts with the version that it joined with."""
+        return self.histories.of(service)
+
+    def changed_at(self, series: int) -> int:
+        """The position at which a reading, a fact's value or a service's notices last changed."""
+        return self.changed.item(series)
+
+    # The fleet's numbers
+
+    def own_series(self, fleet_series: Iterable[int]) -> list[int]:
+        """Of those that this fold has, in the same order."""
+        own = self.numbers.own_numbers(np.fromiter(fleet_series, np.int64))
+        return [one for one in own.tolist() if one != STRAY]
+
+    def fleet_instances(self, own_slots: list[int]) -> list[int]:
+        if self.numbers is SAME or not own_slots:
+            return own_slots
+        slots: list[int] = self.numbers.fleet_slots("instance", np.array(own_slots, np.int64)).tolist()
+        return slots

@@ -1,0 +1,68 @@
+"""A fold's part in the surveys of the whole fleet: what it adds to them, and the view that it goes by."""
+
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from galewatch.evidence.conditions import silence
+from galewatch.evidence.conditions.tables import Tables
+from galewatch.evidence.fleet import FleetView
+from galewatch.evidence.rations import Rations
+from galewatch.evidence.stored.observed import COMMON
+from galewatch.policy.catalog import lengthened
+from galewatch.policy.partitions import partition_of
+from galewatch.policy.topology import Touched
+
+
+class Surveyor:
+    def __init__(self, rations: Rations, stands_alone: bool) -> None:
+        self._rations, self._stands_alone = rations, stands_alone
+        self._view, self.signs = FleetView(), silence.SignsOfLife({})
+        self._partitions = np.zeros(0, np.int8)
+        """By the slot of a service. -1 until a survey has worked it out."""
+
+    def survey(self, tables: Tables, kept: Mapping[str, Mapping[int, int]]) -> FleetView:
+        """`kept` says how much each partition keeps under each limit on memory."""
+        world, by_signal = tables.world, tables.by_signal.items()
+        services = world.topology.live("service")
+        self._partitions = lengthened(self._partitions, world.catalog.subjects("service"), -1)
+        for slot in services[self._partitions.take(services) < 0].tolist():
+            self._partitions[slot] = partition_of("service", world.catalog.services[slot])
+        partitions = self._partitions.take(services)
+        widths = world.topology.instances["service"].counts.take(services)
+        counts = {
+            **self._rations.wanted(),
+            "services": dict(enumerate(np.bincount(partitions).tolist())),
+            "instances": dict(enumerate(np.bincount(partitions, widths).astype(np.int64).tolist())),
+            **kept,
+        }
+        return FleetView(
+            {
+                name: {one: count for one, count in sorted(its.items()) if count and one != COMMON}
+                for name, its in counts.items()
+            },
+            {signal: sum(one.native.further for one in its.values()) for signal, its in by_signal},
+            {
+                signal: sorted({family for one in its.values() for family in one.doubled_families()})
+                for signal, its in by_signal
+            },
+            {} if self._stands_alone else silence.signs_of_life(tables),
+        )
+
+    def go_by(self, view: FleetView, tables: Tables) -> None:
+        surveyed = {} if self._stands_alone else view.signs_of_life or {"host": b"", "tenant": b""}
+        self._view, self.signs = view, silence.SignsOfLife(surveyed)
+        self._rations.resize(view.counts)
+        for signal, its in tables.by_signal.items():
+            is_full = view.further_rows.get(signal, 0) >= len(its) * self._rations.most(COMMON, "variants")
+            for table in its.values():
+                table.follow_fleet(view.doubled.get(signal, []), is_full)
+
+    def follow(self, touched: Touched) -> None:
+        if services := touched.joined["service"]:
+            self._partitions[[slot for slot in services if slot < len(self._partitions)]] = -1
+        self.signs.follow(touched)
+
+    def save(self) -> FleetView:
+        return msgspec.structs.replace(self._view, signs_of_life=self.signs.save())
