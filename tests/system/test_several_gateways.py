@@ -6,6 +6,7 @@ import psutil
 
 from galewatch.cluster.config import PROCESSES
 from tests.cluster import running_cluster
+from tests.ingest.decoding import write_request
 from tests.programs import eventually
 
 
@@ -46,3 +47,22 @@ def test_they_keep_a_producers_order_and_count_as_one_machine_through_a_restart(
         for _ in range(12):
             cluster.json("POST", "/v1/events", event.replace(b"h1", b"nowhere"), on="n1")
         eventually(lambda: all(cluster.status("n1")["unmatched"]["events"] == 12 for _ in range(12)), "a sum")
+
+
+def test_an_up_that_came_to_one_gateway_settles_its_targets_labels_at_all(tmp_path, monkeypatch):
+    def write(name, **labels):
+        body = write_request((name, {"job": "j", "instance": "i:1", "host": "h1", **labels}, [0]))
+        return cluster.ask("POST", "/api/v1/write", body, on="n1")[0]
+
+    def hosts():
+        start = cluster.json("GET", "/v1/head")["position"] + 1
+        for _ in range(30):
+            write("hw_errors", node="h2")
+        return {one["event"].get("host") for one in cluster.lines(f"/v1/log?from={start}") if "event" in one}
+
+    monkeypatch.setenv(PROCESSES, "gateways=3")
+    with running_cluster(tmp_path) as cluster:
+        port = int(cluster.access["urls"]["n1"].rpartition(":")[2])
+        eventually(lambda: len(listening(cluster, port)) == 3, "three gateways")
+        assert (hosts(), write("up")) == ({None}, 204)
+        eventually(lambda: hosts() == {"h2"}, "every gateway to read the series alike")

@@ -101,6 +101,7 @@ async def serve(site: Site) -> None:
         if site.number:
             await backend.until_ready()  # Until then, the others serve its share of the connections better.
             tasks.create_task(siblings.keep_reporting(lambda: meters.counts(intake.events_stored)))
+            await siblings.is_informed.wait()
         else:
             tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
             tasks.create_task(backend.found())

@@ -8,7 +8,7 @@ does not say which series are rules, but there are three signs of one:
 - Where `up` is not sent: it keeps one beat for several targets. Prometheus spreads their scrapes apart.
 
 A rule's timestamps are a whole interval apart to the millisecond, which a late scrape's are not. To take a
-scrape for a rule only delays an action. Each gateway goes by the requests that it has seen itself.
+scrape for a rule only delays an action. Each machine goes by the requests that it has seen itself.
 """
 
 from collections.abc import Hashable, Iterable
@@ -50,6 +50,11 @@ class RuleDetector:
         """Of a target's samples of one metric that were out of step with its `up`."""
         self._shared = _Timeline()
         """Of a metric's samples that several targets had at once."""
+
+    def hear_up(self, labels: dict[str, str], ts: float) -> None:
+        """Of a sample that came to another gateway."""
+        if all(target := (labels.get("job"), labels.get("instance"))):
+            self._scrapes.note(hash(target), round(min(max(ts, 0), 1e12) * 1000))
 
     def mark(self, variants: Integers, traits: Traits, ts: Floats) -> None:
         """Changes the origin in the variants of those rows that are rules."""

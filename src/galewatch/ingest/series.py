@@ -110,6 +110,8 @@ class Series(Event, gc=False):
     traits: bytes = _Fields(flags=WRONG).packed(set())
     """One item of `TRAITS`. A request's are joined, and read as columns."""
     dispute: Dispute | None = None
+    labels_of_up: dict[str, str] | None = None
+    """As they came, if this is a target's `up`."""
     copies: tuple["Series", ...] = ()
     """The same series, for each further signal that reads it."""
     sent: dict[str, str] | None = None
@@ -210,6 +212,10 @@ class SeriesReader:
         calm = calm_values(policy.signals, policy.conditions)
         return ours == (policy.labels, policy.signals, calm, policy.unknown_after_s)
 
+    def hear_up(self, labels: dict[str, str]) -> None:
+        if self.referee.hear_up(labels):
+            self._forget()
+
     def kinships(self, traits: Traits) -> Integers:
         """With their `provenance`. Intervals change as jobs come and go, so they are not kept."""
         kinships: Integers = traits["kinship"] | self._intervals.of(traits["job"])
@@ -291,8 +297,8 @@ class SeriesReader:
         """
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
-        if name == "up" and self.referee.hear_up(labels):
-            self._forget()
+        if labels_of_up := dict(labels) if name == "up" else None:
+            self.hear_up(labels)
         if signals is None:
             signals = self.readers_of(name, labels, origin, text, known)
         record = _Record(
@@ -321,7 +327,7 @@ class SeriesReader:
             return wrong(name, f"has over {limits.EVENT_BYTES_MAX >> 20} MiB of text and labels")
         if len(buckets) > NAMES_MAX:
             buckets, fields.version = set(), _NEVER
-        series.traits = fields.packed(buckets)
+        series.traits, series.labels_of_up = fields.packed(buckets), labels_of_up
         return series
 
     def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> _Meaning:

@@ -9,6 +9,7 @@ import re
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import compress, repeat
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -21,6 +22,7 @@ from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportM
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.ups import Up
 from galewatch.gateway.http.bodies import encoding_of, media_type_of, read_body
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, authorize_sender, current_names
 from galewatch.gateway.intake.intake import Intake
@@ -128,7 +130,16 @@ def reader_of(backend: Backend) -> SeriesReader:
     known = backend.settings.policy, backend.names.directory, backend.settings.controls.scrape_intervals_s
     if backend not in _readers or not _readers[backend].follow(*known):
         _readers[backend] = SeriesReader(*known)
+        backend.siblings.ups.start_over(backend.site.number)
+    for up in backend.siblings.ups.take(backend.site.number):
+        _readers[backend].hear_up(up.labels)
+        _rules.hear_up(up.labels, up.ts)
     return _readers[backend]
+
+
+def _ups_in(collected: Collected) -> list[Up]:
+    labels = list(map(getattr, collected.series, repeat("labels_of_up"), repeat(None)))
+    return list(map(Up, filter(None, labels), compress(collected.ts.tolist(), labels)))
 
 
 async def _take(
@@ -156,6 +167,8 @@ async def _take(
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
+    if intake.pace.gateways > 1:
+        backend.siblings.ups.hear(_ups_in(collected), backend.site.number)
     await store(backend, intake, sender, collected)
     return collected
 

@@ -17,6 +17,7 @@ import msgspec
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.gateway.backend.unmatched import Unmatched, UnmatchedView, joined
+from galewatch.gateway.backend.ups import Up, Ups
 from galewatch.wire.machine import MachineClient
 from galewatch.wire.rpc import Link, Method, Server
 
@@ -25,8 +26,9 @@ log = logging.getLogger(__name__)
 REPORT_EVERY_S = 0.5
 MISSED_REPORTS_MAX = 30
 """A gateway that hangs keeps its share of new connections, so it is restarted after so many."""
+_UPS_AT_ONCE = 2000
 _PATIENCE_S = 0.5
-_METRICS_PATIENCE_S = 10.0
+_LONG_PATIENCE_S = 10.0
 
 Counts = dict[tuple[str, ...], float]
 """Numbers that only rise, by a name and its labels."""
@@ -39,9 +41,12 @@ class Report(msgspec.Struct, frozen=True):
     """By the machine's monotonic clock. It tells one run of a gateway from the next."""
     counts: Counts
     unmatched: UnmatchedView
+    ups: list[Up] = []
+    starts_over: bool = False
+    """It is this gateway's first, or the last one got no answer."""
 
 
-REPORT: Method[Report, None] = Method("gateway.report", Report, None)
+REPORT: Method[Report, list[Up]] = Method("gateway.report", Report, list[Up])
 UNMATCHED: Method[bool, UnmatchedView] = Method("gateway.unmatched", bool, UnmatchedView)
 METRICS: Method[None, bytes] = Method("gateway.metrics", None, bytes)
 
@@ -72,7 +77,9 @@ class Siblings:
         self._are_several = asyncio.Event()
         self._count = 0
         """That the supervisor was last told to run."""
-        self.tally = Tally(self._started_at)
+        self.tally, self.ups = Tally(self._started_at), Ups()
+        self.is_informed = asyncio.Event()
+        """Set once another gateway has been told all that the first knows."""
 
     async def unmatched(self, with_examples: bool) -> UnmatchedView:
         """The machine's. While the first gateway is down, it is only this one's."""
@@ -94,9 +101,13 @@ class Siblings:
         server.on(METRICS, lambda _: scrape())
         await server.serve(Port.FIRST_GATEWAY)
 
-    async def _on_report(self, report: Report) -> None:
+    async def _on_report(self, report: Report) -> list[Up]:
         self.tally.add(report)
         self._missed_reports[report.number] = 0
+        if report.starts_over:
+            self.ups.start_over(report.number)
+        self.ups.hear(report.ups, report.number)
+        return self.ups.take(report.number, _UPS_AT_ONCE)
 
     async def keep(self, count: int) -> None:
         """Has the supervisor run so many. Call it once for each report that is due."""
@@ -115,12 +126,22 @@ class Siblings:
     # The others
 
     async def keep_reporting(self, counts: Callable[[], Counts]) -> NoReturn:
+        starts_over = True
         while True:
-            view = self._unmatched.view(with_examples=True)
-            report = Report(self._site.number, self._started_at, counts() | {_UNMATCHED: view.events}, view)
-            with contextlib.suppress(Unavailable):
-                await self._first.call(REPORT, report, _PATIENCE_S)
+            view, ours = self._unmatched.view(with_examples=True), self.ups.take(0, _UPS_AT_ONCE)
+            counted = counts() | {_UNMATCHED: view.events}
+            report = Report(self._site.number, self._started_at, counted, view, ours, starts_over)
+            try:
+                theirs, starts_over = await self._first.call(REPORT, report, _LONG_PATIENCE_S), False
+            except Unavailable:
+                starts_over = True
+                self.ups.start_over(0)
+            else:
+                self.ups.hear(theirs, 0)
+                if _UPS_AT_ONCE in (len(ours), len(theirs)):
+                    continue
+                self.is_informed.set()
             await asyncio.sleep(REPORT_EVERY_S)
 
     async def metrics(self) -> bytes:
-        return await self._first.call(METRICS, None, _METRICS_PATIENCE_S)
+        return await self._first.call(METRICS, None, _LONG_PATIENCE_S)

@@ -1,0 +1,53 @@
+"""Shares scrape targets' `up` series among a machine's gateways. It does no IO.
+
+A target's `up` settles what its other series' labels mean, and tells its scrapes from recording rules. But
+Prometheus spreads one target's series over several connections, which may lead to different gateways.
+"""
+
+from itertools import islice
+
+import msgspec
+
+TARGETS_MAX = 100_000
+LABELS_BYTES_MAX = 3000
+"""An `up` whose labels take more memory is not shared."""
+RETOLD_AFTER_S = 30.0
+"""One scrape's time is enough to tell whether later samples are in step with it."""
+
+_Key = tuple[tuple[str, str], ...]
+
+
+class Up(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    labels: dict[str, str]
+    ts: float
+
+
+class Ups:
+    """A *listener* is a gateway's number. This gateway's own stands for its reader of series."""
+
+    def __init__(self) -> None:
+        self._known: dict[_Key, Up] = {}
+        self._untold: dict[int, dict[_Key, Up]] = {}
+
+    def hear(self, ups: list[Up], source: int) -> None:
+        for up in ups:
+            known = self._known.get(key := tuple(up.labels.items()))
+            if known is not None and abs(up.ts - known.ts) < RETOLD_AFTER_S:
+                continue
+            if sum(len(name) + len(value) + 64 for name, value in key) > LABELS_BYTES_MAX:
+                continue
+            for table in self._known, *(its for listener, its in self._untold.items() if listener != source):
+                if table.pop(key, None) is None and len(table) >= TARGETS_MAX:
+                    table.clear()
+                table[key] = up  # Last, so that a target's newest labels outlast its former ones.
+
+    def take(self, listener: int, most: int = TARGETS_MAX) -> list[Up]:
+        """What it has not been told. A new listener is told everything."""
+        if listener not in self._untold:
+            self._untold[listener] = dict(self._known)
+        untold = self._untold[listener]
+        return [untold.pop(key) for key in list(islice(untold, most))]
+
+    def start_over(self, listener: int) -> None:
+        """For a listener that may have lost what it was told."""
+        self._untold.pop(listener, None)
