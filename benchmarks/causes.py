@@ -17,16 +17,21 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
+from galewatch.cluster.workers import worker_name
 from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate import records
 from galewatch.lab.bench.causes import Score, score
 from galewatch.lab.bench.figures import spread
 from galewatch.lab.fleet.feed import Feed
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Burst, Workload
-from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.lab.replay.rehearsal import NAME, Rehearsal
+from galewatch.lab.replay.zone import Zone, fetch_witnesses
 from galewatch.log.entries import Batch, Kind
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.replica.server.worker import FETCH_GAP_S
 
 START, STEP_S, DURATION_S, UNTIL_S = 1_800_000_000.0, 0.1, 100.0, 190.0
 SIZES = {
@@ -53,6 +58,43 @@ class Cluster(Rehearsal):
         self._append(Kind.EVENTS, pack_frame([self.series.rows_of_lines(body)]), count, [Batch(count)], [])
 
 
+class Divided(Cluster):
+    """Each machine has a feeder and several workers with slices."""
+
+    def divide(self, workers):
+        names, self._zones, self._entries, self._replicas = list(self._replicas), [], [], {}
+        for name in names:
+            self._record(records.Join(name, "sizing", 1 + workers))
+        for name in (worker_name(name, number) for name in names for number in range(1 + workers)):
+            self._record(records.Join(name, NAME))
+        self._apply()
+        self._entries = []
+        for number, name in enumerate(names):
+            feed = self._feeds.open(name, NAME, remote=True)
+            self._zones.append((feed, zone := Zone(self._gate, feed.collect(), number)))
+            for worker in (worker_name(name, 1 + one) for one in range(workers)):
+                self._replicas[worker] = feed, zone.start(worker)
+
+    def _append(self, *arguments):
+        super()._append(*arguments)
+        getattr(self, "_entries", []).append(self._unapplied[-1])
+
+    def _catch_up(self):
+        entries, self._entries = self._entries, []
+        for feed, zone in self._zones:
+            zone.deal(feed.take(), Samples.read(entries))
+            for name in zone.workers:
+                zone.deliver(name)
+                zone.give_past(name)
+            for stances in list(zone.workers.values()) * round(STEP_S / FETCH_GAP_S):
+                if stances.beliefs.surroundings.wants_summaries:
+                    fetch_witnesses(stances, list(zone.workers.values()))
+        for name, (_, stances) in self._replicas.items():
+            if not self._gate.view.roster.in_session(name, NAME):  # Its groups have moved.
+                self._record(records.Join(name, NAME))
+                stances.tell_again()
+
+
 def run(options, seed):
     scale, outages, incidents_per_s = SIZES[options.size]
     fleet_wide = seed % 6 == 0 and not options.calm
@@ -77,7 +119,10 @@ def run(options, seed):
     }
     reasoner = ReasonerSettings(error=options.error, correlation=options.correlation, seed=seed)
     inventory = parse_inventory(msgspec.json.encode(script.fleet.inventory()))
-    cluster = Cluster(replace(policy, rules=rules, actions=actions), inventory, START, reasoner)
+    policy = replace(policy, rules=rules, actions=actions)
+    cluster = (Divided if options.workers > 1 else Cluster)(policy, inventory, START, reasoner)
+    if options.workers > 1:
+        cluster.divide(options.workers)
     cluster._reasoner = counted = Counted(cluster._reasoner)
     switches = dict.fromkeys(options.without, False) | ({"calls": options.calls} if options.calls else {})
     for _, stances in cluster._replicas.values() if switches else ():
@@ -142,6 +187,7 @@ def main():
     parser.add_argument("--seeds", default="1-6")
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=1, help="in each zone")
     for flag in "storm", "rare", "examples":
         parser.add_argument(f"--{flag}", action="store_true")
     parser.add_argument("--calm", action="store_true", help="no outages")

@@ -1,12 +1,12 @@
 """What one worker costs, on a recording of all that its gate sent it in a hard storm.
 
     python -m benchmarks.beliefs.replay record TAPE [--seed N] [--scale S] [--outages N]
-    python -m benchmarks.beliefs.replay play TAPE [--share N] [--profile ordinary|storm]
-    python -m benchmarks.beliefs.replay race TAPE SRC SRC... [--share N] [--cores 0,1,2]
+    python -m benchmarks.beliefs.replay play TAPE [--profile ordinary|storm]
+    python -m benchmarks.beliefs.replay race TAPE SRC SRC... [--cores 0,1,2]
 
 `record` runs the real gate and five replicas on virtual time, in rounds of 25 ms, with noise and churn.
 `play` gives the tape to a new worker. Its votes do not reach the gate, and sockets and the event loop are
-left out. With `--share N` it runs one group in N, and a whole worker that is not timed answers for its peers.
+left out. `zone.py` does the same for workers with slices.
 
 `race` compares checkouts' `src` folders with the first. In each run they share one core, and take turns at
 each 0.2 s of log, so that a busy host slows them alike.
@@ -30,15 +30,13 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from benchmarks.replay.race import Turns, run_in_turns
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api, records
-from galewatch.gate.dealer.opening import captured, compress, opening, read_opening
+from galewatch.gate.dealer.opening import opening
 from galewatch.lab.fleet.churn import Churn
 from galewatch.lab.fleet.feed import Feed
 from galewatch.lab.fleet.script import Script
@@ -49,7 +47,6 @@ from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
 from galewatch.replica.reasoner import SeededReasoner
-from galewatch.replica.repair import exchange
 from galewatch.replica.voting.stances import Stances
 
 START, ROUND_S, BATCHES_PER_ROUND = 1_800_000_000.0, 0.025, 5
@@ -100,7 +97,7 @@ def record(options):
     cluster = Rehearsal(policy, inventory, START, ReasonerSettings(error=0.05))
     names, (taped, _) = Names(cluster._gate.world), cluster._replicas["n1"]
     with options.tape.open("wb") as tape:
-        pickle.dump(compress(captured(opening(cluster._gate, taped))), tape)
+        pickle.dump(msgspec.msgpack.encode(opening(cluster._gate, taped)), tape)
 
         def take(plain=taped.take):
             pickle.dump(msgspec.msgpack.encode(update := plain()), tape)
@@ -123,83 +120,63 @@ def record(options):
     print(Counter(decision.outcome for decision in cluster.decisions))
 
 
-class Peers:
-    """A whole worker that does not vote. It plays the feeder and the rest of the zone."""
-
-    def __init__(self, packed, groups):
-        self._whole, self._groups = Stances(1), set(groups)
-        self._whole.recheck = lambda: None
-        self._whole.start_from(read_opening(packed))
-
-    def deal(self, update):
-        self._whole.absorb(update)
-        world = self._whole.beliefs.world
-        is_wanted = world.series_read_by(self._groups) | world.is_deploy | ~world.present
-        runs = (run.select(is_wanted[run.series]) for run in map(Samples.unpack, update.samples))
-        pieces = [piece for run in runs if len(run.series) for piece in run.pack([len(run.series)])]
-        return replace(update, samples=pieces, groups=None)
-
-    def offer(self, series):
-        return exchange.offer(self._whole.beliefs, self._whole.prefix, series.tobytes())
-
-
 class Player:
-    def __init__(self, packed, share):
-        start = read_opening(packed)
-        start = replace(start, groups=start.groups[::share], update=replace(start.update, groups=None))
-        self.peers = Peers(packed, start.groups) if share > 1 else None
-        self.stances, self.reasoner = Stances(0), SeededReasoner(ReasonerSettings(error=0))
-        self.stances.start_from(start)
-        self.votes, self.counts, self.untimed_s = [], Counter(), 0.0
+    """Plays a worker's reasoner and its reports."""
+
+    def __init__(self, stances):
+        self.stances, self.reasoner = stances, SeededReasoner(ReasonerSettings(error=0))
+        self.votes, self.counts = [], Counter()
         self._thinking, self._ties, self._reported_at = [], itertools.count(), 0.0
         self._delays_s = np.random.default_rng(1).lognormal(np.log(2), np.log(4) / 2.326, 997).tolist()
         """By seat, so that two variants' votes differ by what they believe, and not by their dice."""
 
+    @classmethod
+    def of(cls, start):
+        (stances := Stances(0)).start_from(start)
+        return cls(stances)
+
     def round(self, update):
-        stances = self.stances
-        while self._thinking and self._thinking[0][0] <= update.time:
+        self.end_calls(update.time)
+        self.stances.absorb(update)
+        self.end_pass(update.time)
+
+    def end_calls(self, now):
+        while self._thinking and self._thinking[0][0] <= now:
             _, _, question, conclusion = heapq.heappop(self._thinking)
-            stances.conclude(question, conclusion.bounded())
-        stances.absorb(update)
-        if stances.beliefs.surroundings.wants_summaries:
-            wanted, began = stances.beliefs.surroundings.take_wanted(), time.thread_time()
-            offer = self.peers.offer(wanted)
-            self.untimed_s += time.thread_time() - began
-            exchange.graft(stances.beliefs, offer)
-            stances.fetched()
+            self.stances.conclude(question, conclusion.bounded())
+
+    def end_pass(self, now):
+        stances = self.stances
         calls, stances.calls = stances.calls, {}
         for question in filter(None, calls.values()):
             delay_s = self._delays_s[zlib.crc32(repr(question.seat).encode()) % len(self._delays_s)]
             _, conclusion = self.reasoner.think(question)
-            heapq.heappush(self._thinking, (update.time + delay_s, next(self._ties), question, conclusion))
+            heapq.heappush(self._thinking, (now + delay_s, next(self._ties), question, conclusion))
             self.counts["calls"] += 1
-        if stances.urgent or update.time >= self._reported_at + stances.report_every_s:
-            self._reported_at, report = update.time, stances.report("n1", "session", 1)
+        if stances.urgent or now >= self._reported_at + stances.report_every_s:
+            self._reported_at, report = now, stances.report("n1", "session", 1)
             self.counts["bytes"] += len(records.pack_record(report))
-            self.votes += [
-                (*one.need, one.second, one.act, str(one.cause), update.time) for one in report.proposals
-            ]
+            self.votes += [(*one.need, one.second, one.act, str(one.cause), now) for one in report.proposals]
 
 
 def play(options):
     tape, decode = options.tape.open("rb"), msgspec.msgpack.Decoder(api.Update).decode
-    player, spent, profile = Player(pickle.load(tape), options.share), Counter(), cProfile.Profile()
+    player = Player.of(msgspec.msgpack.decode(pickle.load(tape), type=api.Opening))
+    spent, profile = Counter(), cProfile.Profile()
     wait_for_turn = Turns()
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
     while tape.peek(1):
         update = decode(encoded := pickle.load(tape))
-        if player.peers:
-            encoded = msgspec.msgpack.encode(player.peers.deal(update))
         time_s = update.time - START
         part = next((name for name, (first, stop) in PARTS.items() if first <= time_s < stop), "rest")
         if options.in_turns:
             wait_for_turn(time_s)
         if part == options.profile:
             profile.enable()
-        began, player.untimed_s = time.thread_time(), 0.0
+        began = time.thread_time()
         player.round(decode(encoded))
-        spent[part] += time.thread_time() - began - player.untimed_s
+        spent[part] += time.thread_time() - began
         profile.disable()
     if options.profile:
         pstats.Stats(profile).strip_dirs().sort_stats("cumtime").print_stats(150).sort_stats(
@@ -212,7 +189,7 @@ def play(options):
 
 
 def race(options):
-    command = [sys.executable, "-m", __spec__.name, "play", str(options.tape), f"--share={options.share}"]
+    command = [sys.executable, "-m", __spec__.name, "play", str(options.tape)]
     sources, cores = [*map(Path, options.sources)], [*map(int, options.cores.split(","))]
     raced = run_in_turns([*command, "--in-turns"], sources, cores)
     runs = [dict(zip(options.sources, run, strict=True)) for run in raced]
@@ -238,7 +215,6 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1.0)
     parser.add_argument("--outages", type=int)
-    parser.add_argument("--share", type=int, default=1)
     parser.add_argument("--profile", choices=PARTS)
     parser.add_argument("--cores", default="0,1,2")
     parser.add_argument("--in-turns", action="store_true", help=argparse.SUPPRESS)

@@ -48,10 +48,10 @@ class Replica:
         self._fingerprints = Fingerprints(self.stances.beliefs)
 
     def view(self) -> View:
-        return self._fingerprints.view(self.stances.prefix, self.stances.groups)
+        return self._fingerprints.view(self.stances.prefix)
 
     def compare(self, view: View) -> Comparison | None:
-        return self._fingerprints.compare(view, self.stances.prefix, self.stances.groups)
+        return self._fingerprints.compare(view, self.stances.prefix)
 
 
 class Stage:

@@ -6,7 +6,7 @@
     python -m benchmarks.replay tile LOG 10 LARGER_LOG
 
 PART is gate, shard, arbiter or worker, or else only a gate's patches or its shard's levels.
-With `--of N`, a shard has one partition of N, and a worker one group in N.
+With `--of N`, a shard has one partition of N. `benchmarks/beliefs/zone.py` has workers with slices.
 `race` compares checkouts' `src` folders with the first. Times are the thread's CPU time, without
 sockets or an event loop. A change that is only for speed must leave the digests as they were.
 """

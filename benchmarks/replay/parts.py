@@ -22,7 +22,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api, records
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.dealer.dealer import Dealer
-from galewatch.gate.dealer.opening import captured, compress, opening
+from galewatch.gate.dealer.opening import opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
 from galewatch.gate.shard.shard import Layout, Shard
@@ -92,7 +92,7 @@ class WorkerAlone(WholeGate):
         logged = (records.unpack_record(entry.payload) for entry in entries if entry.holds_record)
         joins = list(dict.fromkeys(record for record in logged if isinstance(record, records.Join)))
         self._join = min({join.worker: join for join in joins}.values(), key=joins.index)
-        self._number, self._of, self._feeds = number, of, Feeds(self.gate.view)
+        self._feeds = Feeds(self.gate.view)
         self._player: Player | None = None
         self._decode = msgspec.msgpack.Decoder(api.Update).decode
 
@@ -101,12 +101,10 @@ class WorkerAlone(WholeGate):
         if self._player is None:
             self._open_when_placed()
         elif feed := self._feeds.get(self._join.worker):
-            update = self._player.peers.deal(feed.take()) if self._player.peers else feed.take()
-            sent, self._player.untimed_s = msgspec.msgpack.encode(update), 0.0
+            sent = msgspec.msgpack.encode(feed.take())
             self.watch.start()
             self._player.round(self._decode(sent))
             self.watch.stop()
-            self.watch.spent_s -= self._player.untimed_s
         else:
             raise SystemExit(f"{self._join.worker}'s session ends at entry {entries[-1].index}: record again")
         return output
@@ -115,8 +113,7 @@ class WorkerAlone(WholeGate):
         worker = self.gate.memory.roster.in_session(self._join.worker, self._join.session)
         if worker and worker.groups:
             start = opening(self.gate, self._feeds.open(self._join.worker, self._join.session))
-            start = msgspec.structs.replace(start, groups=start.groups[self._number :])  # It takes every Nth.
-            self._player = Player(compress(captured(start)), self._of)
+            self._player = Player.of(start)
 
     def digests(self) -> dict[str, str]:
         return {"votes": xxhash.xxh3_64_hexdigest(repr(self._player.votes).encode())}

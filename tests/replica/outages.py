@@ -7,10 +7,13 @@ from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need, World
+from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.causes.suspects import Surveyor
 from galewatch.replica.causes.weighing import weigh
+from galewatch.replica.graph.graph import Graph
 
 POLICY = parse_policy(default_policy_text())
 STEP_S, BAD, WEAK = 0.1, 0.3, 0.035
@@ -56,7 +59,7 @@ class Scene:
         fleet = Inventory([Host(f"h{n}", f"r{n // 5}") for n in range(hosts)], [Tenant("t")], items)
         self.world = world = World.of(policy, fleet)
         self.seen, self.summaries = Observations(world, self), Summaries(world, seed)
-        self.surveyor = Surveyor(self.seen, self.summaries, seed)
+        self.new_surveyor(seed)
         self.time, self._position, self._noise = 1e9, 0, noise
         slots = world.topology.live("instance")
         self._series = world.series["error_rate"][slots]
@@ -68,6 +71,13 @@ class Scene:
         self.errors = np.zeros(len(slots))
         """By instance. 0 is healthy."""
         self.run(8 * (longest := float(self._period.max())), step_s=longest / 4)
+
+    def new_surveyor(self, seed):
+        graph, part = Graph.of(self.world.topology), Slice.whole(self.world)
+        self.sources = {
+            one: Sources(self.seen, self.summaries, part, graph, one) for one in self.summaries.symptoms
+        }
+        self.surveyor = Surveyor(self.seen, graph, self.sources, seed)
 
     def moved(self, series, position):
         """Nobody here watches the fold."""

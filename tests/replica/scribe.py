@@ -14,6 +14,7 @@ from galewatch.gate.records import Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need, World
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.repair.deltas import Delta, Excerpt
@@ -26,15 +27,18 @@ class Replica:
     """Beliefs that start from the gate's fold of the log so far."""
 
     def __init__(self, log, zone):
-        self.beliefs, self.position = Beliefs(World.unpack(log.world.pack()), zone), log.head
-        self.beliefs.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(log.seen.save()), type=Observed))
+        self.beliefs, self.position = Beliefs(Slice.whole(World.unpack(log.world.pack())), zone), log.head
+        self.beliefs.seen.restore(
+            msgspec.msgpack.decode(msgspec.msgpack.encode(log.seen.save()), type=Observed)
+        )
+        self.beliefs.start_afresh(None)
         self._fingerprints = Fingerprints(self.beliefs)
 
     def view(self):
-        return self._fingerprints.view(self.position, self.beliefs.world.groups)
+        return self._fingerprints.view(self.position)
 
     def compare(self, view):
-        return self._fingerprints.compare(view, self.position, self.beliefs.world.groups)
+        return self._fingerprints.compare(view, self.position)
 
 
 class Scribe:

@@ -3,19 +3,19 @@
 import random
 
 import msgspec
-import numpy as np
 import pytest
 
-from galewatch.evidence.deploys.releases import changes
+from galewatch.evidence.event import Event
+from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
-from galewatch.gate.dealer.opening import captured, compress, opening, read_opening
+from galewatch.gate.dealer.opening import opening
 from galewatch.gate.view.feed import Feeds
+from galewatch.log.entries import Kind
 from galewatch.policy import slots
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
 from galewatch.replica.reasoner import Conclusion, Seat
-from galewatch.replica.server.shares import Dealer, Share
 from galewatch.replica.voting.stances import Stances
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
@@ -26,9 +26,9 @@ DRAIN, THROTTLE = Need("drain_host", "h1"), Need("throttle_tenant", "t1")
 class Followed(Rig):
     """A gate with feeds."""
 
-    def __init__(self):
+    def __init__(self, hosts=8):
         self.feeds = None
-        super().__init__(inventory=small_inventory(8))
+        super().__init__(inventory=small_inventory(hosts))
         self.feeds = Feeds(self.gate.view)
 
     def take(self, output):
@@ -38,8 +38,18 @@ class Followed(Rig):
 
     def worker(self, name="n1", remote=False, stances=None):
         feed, stances = self.feeds.open(name, "s", remote), stances or Stances(int(name[1]) - 1)
-        stances.start_from(read_opening(compress(captured(opening(self.gate, feed)))))
+        stances.start_from(over_the_wire(opening(self.gate, feed)))
         return feed, stances
+
+    def send_all(self, signal, by_service):
+        """One sample of each instance."""
+        topology = self.gate.world.topology
+        events = [
+            Event(self.time, signal, name, host, value=value)
+            for name, value in by_service.items()
+            for host in topology[name].hosts
+        ]
+        self.append(Kind.EVENTS, pack_frame([self.index().rows(events)]), len(events))
 
     def retune(self, old, new):
         policy = parse_policy(default_policy_text().replace(old, new))
@@ -87,85 +97,27 @@ def known(seen, series):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_worker_with_some_groups_knows_which_series_it_reads_after_each_patch(seed):
-    rig, draw = Followed(), random.Random(seed)
-    feed, worker = rig.worker()
-    worker.groups, kept = set(rig.gate.world.groups[:2]), 0
-    for number in range(60):
-        change(rig, draw, number)
-        worker.absorb(msgspec.structs.replace(feed.take(), groups=None))
-        world, surroundings = worker.beliefs.world, worker.beliefs.surroundings
-        kept += surroundings._is_read is not None
-        found = surroundings.reads(np.arange(world.catalog.size))
-        assert np.array_equal(found, world.series_read_by(worker.groups))
-    assert kept > 30
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_of_other_groups_services_a_worker_keeps_only_when_they_were_deployed(seed):
-    rig, draw = Followed(), random.Random(seed)
-    (feed, worker), others = rig.worker(), set(rig.gate.world.groups[:2])
-    for number in range(61):
-        own = [group for group in rig.gate.world.groups if group not in others]
-        worker.absorb(msgspec.structs.replace(feed.take(), groups=own))
-        if number < 60:
-            change(rig, draw, number)
-            chatter(rig, draw, rig.index())
-    world, ours, gates = rig.gate.world, worker.beliefs.seen, rig.gate.seen
-    for seen in ours, gates:
-        seen.expire(rig.time, rig.head)
-    its = world.series_read_by(own)
-    assert known(ours, its) == known(gates, its)
-    foreign = [name for name in world.topology if world.topology[name].group in others]
-
-    def deploys(seen):
-        return [(one.ts, one.progress) for name in foreign for one in changes(seen.notices(name))]
-
-    def details(seen):
-        ledgers = (seen.histories.ledgers.get(seen.histories.series_of(name)) for name in foreign)
-        verdicts = [one for name in foreign for one in changes(seen.notices(name)) if one.before]
-        return len(verdicts) + sum(len(ledger.departed) for ledger in ledgers if ledger)
-
-    assert deploys(ours) == deploys(gates)
-    assert details(ours) == 0 < details(gates)
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_local_and_remote_workers_know_what_the_gate_does(seed, monkeypatch):
-    """Gateways lag, and so does the feeder's world. Tables are small, so that they grow and reuse slots."""
+def test_a_whole_worker_knows_what_the_gate_does(seed, monkeypatch):
+    """Gateways lag. Tables are small, so that they grow and reuse slots."""
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 12))
     rig, draw = Followed(), random.Random(seed)
-    others = rig.gate.world.groups[:2]
     (local_feed, local), (remote_feed, remote) = rig.worker(), rig.worker("n2", remote=True)
-    share, dealt_to, index = Share("s", others, 0), len(rig.entries), rig.index()
-    dealer = Dealer(remote.beliefs.world, [share])
-
-    def follow(world, touched):
-        nonlocal dealer
-        dealer = dealer if touched and dealer.follow(touched) else Dealer(world, [share])
-
-    remote.on_edit = follow
+    read_to, index = len(rig.entries), rig.index()
     for number in range(60):
         change(rig, draw, number)
         index = rig.index() if draw.random() < 0.5 else index
         chatter(rig, draw, index)
         if draw.random() < 0.5 or number == 59:
             local.absorb(over_the_wire(local_feed.take()))
-            pieces, dealt_to = dealer.deal(rig.entries[dealt_to:]).values(), len(rig.entries)
-            runs = [Samples.unpack(piece) for piece in pieces]
-            remote.absorb(over_the_wire(remote_feed.take()), runs)
+            run, read_to = Samples.read(rig.entries[read_to:]), len(rig.entries)
+            remote.absorb(over_the_wire(remote_feed.take()), [run])
     world = rig.gate.world
     assert world.catalog.epoch_start and len(world.groups) > 4
-    assert (
-        local.groups == set(world.groups)
-        and local.beliefs.world.topology.inventory() == world.topology.inventory()
-    )
+    assert local.groups == set(world.groups)
+    assert local.beliefs.world.topology.inventory() == world.topology.inventory()
     for seen in rig.gate.seen, local.beliefs.seen, remote.beliefs.seen:
         seen.expire(rig.time, rig.head)  # Versions are judged at steps, and each takes its own.
-    assert known(local.beliefs.seen, None) == known(rig.gate.seen, None)
-    its = world.series_read_by([group for group in world.groups if group not in others])
-    assert known(remote.beliefs.seen, its) == known(rig.gate.seen, its)
-    assert known(remote.beliefs.seen, ~its) != known(rig.gate.seen, ~its)
+    assert known(local.beliefs.seen, None) == known(remote.beliefs.seen, None) == known(rig.gate.seen, None)
 
 
 @pytest.fixture

@@ -112,9 +112,9 @@ def test_a_bad_retraction_is_refused_with_its_cause(cluster, body, cause):
 FORGETFUL = """
 import pathlib, sys
 if "replicas" in sys.orig_argv and pathlib.Path(__file__).with_name("forget").exists():
-    from galewatch.replica.beliefs.beliefs import Beliefs
-    restore = Beliefs.restore
-    Beliefs.restore = lambda beliefs, saved, *more: (saved.facts.clear(), restore(beliefs, saved, *more))
+    from galewatch.evidence.observations import Observations
+    restore = Observations.restore
+    Observations.restore = lambda seen, saved: (saved.facts.clear(), restore(seen, saved))
 """
 
 

@@ -7,7 +7,6 @@ from galewatch.evidence.causes import Culprit
 from galewatch.gate.dealer.opening import opening
 from galewatch.lab.replay.rehearsal import NAME
 from galewatch.replica.causes.summaries import Summaries
-from galewatch.replica.causes.suspects import Surveyor
 from galewatch.replica.voting.stances import Stances
 from tests.replica.causes.test_causes import Shop
 from tests.replica.outages import Scene
@@ -20,7 +19,7 @@ def restart(scene):
     """Returns the summaries that it had."""
     old, scene.summaries = scene.summaries, Summaries(scene.world, 0)
     scene.summaries.seed_from(scene.seen)
-    scene.surveyor = Surveyor(scene.seen, scene.summaries, 0)
+    scene.new_surveyor(0)
     return old
 
 

@@ -1,6 +1,7 @@
 """A worker goes on joining, whatever ended its last session, and reports in step with the rounds."""
 
 import asyncio
+from collections import deque
 from types import SimpleNamespace
 
 import pytest
@@ -16,27 +17,22 @@ class Rebuffed(Worker):
     """Two sessions end at once, and the third join stops the test."""
 
     def __init__(self):
-        self._name, self._waiting_for = "n6", None
-        self._site = SimpleNamespace(machine=SimpleNamespace(holds_log=False))
-        self._gates = SimpleNamespace(append=self._join)
+        self._name, self._waiting_for, self._feeder = "n6", None, None
         self.cancellations_at_join = []
 
-    async def _join(self, _):
+    async def _join(self):
         self.cancellations_at_join.append(asyncio.current_task().cancelling())
         if len(self.cancellations_at_join) == 3:
             raise EOFError
-        return SimpleNamespace(index=1)
+        return SimpleNamespace(groups=1)
 
     async def _follow(self, *_):
         raise Unavailable("n6's session has ended")
 
-    async def _keep_reporting(self, _):
+    async def _keep_reporting(self):
         pass
 
-    async def _keep_comparing(self):
-        pass
-
-    async def _keep_fetching(self):
+    async def _keep_asking(self, _):
         pass
 
 
@@ -52,8 +48,11 @@ class Eager(Worker):
 
     def __init__(self):
         self._waiting_for, self._bell, self._report_gap_s, self.reported = None, Bell(), 0, []
-        self._stances = SimpleNamespace(urgent=True, index=0, report_every_s=3600, report=lambda *_: None)
+        self._stances = SimpleNamespace(
+            urgent=True, groups={"g"}, index=0, report_every_s=3600, report=lambda *_: None
+        )
         self._gates = SimpleNamespace(append=self._append)
+        self._name, self._session, self._unseen = "n1", Session("n1", "s"), deque()
 
     async def _append(self, _):
         self.reported.append(self._stances.index)
@@ -65,7 +64,7 @@ def test_it_reports_once_in_each_round_however_much_is_urgent(monkeypatch):
     monkeypatch.setattr(serving, "BEHIND_AFTER_S", 3600)
 
     async def run(worker):
-        reporting = asyncio.create_task(worker._keep_reporting(Session("n1", "s")))
+        reporting = asyncio.create_task(worker._keep_reporting())
         for worker._stances.index in 10, 20, 30:
             for _ in range(20):
                 worker._bell.ring()

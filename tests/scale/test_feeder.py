@@ -1,4 +1,4 @@
-"""A real feeder and real subscribers, over a log that the test writes."""
+"""Real feeders and real subscribers, over a gate and a log that the test drives."""
 
 import asyncio
 import random
@@ -11,46 +11,65 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api as gate_api
-from galewatch.policy.world import World
+from galewatch.gate.dealer import opening
+from galewatch.policy.world import Need
 from galewatch.replica import api
+from galewatch.replica.server import streams
 from galewatch.replica.server.feeder import Feeder
-from galewatch.replica.server.subscriber import Subscriber
-from tests.cluster import small_inventory
-from tests.gate.rig import Rig
+from galewatch.wire import parcels
+from tests.scale.test_shares import HOSTS, Zone
 
 
 class Member:
-    """A feeder's server, and a link to it."""
+    """A feeder's server and a link to it. To the feeder, it is also its gate."""
 
-    def __init__(self):
-        self.handlers, self.down, self.pulls = {}, False, 0
+    machine = SimpleNamespace(on_loopback=False)
+
+    def __init__(self, scene, name):
+        self.handlers, self.down, self.gate_down, self.pulls = {}, False, False, 0
+        self._scene, self._parcels = scene, parcels.Parcels()
+        self.feeder = Feeder(self, scene)
+        self.feeder.session = gate_api.Session(name, "s")
 
     def on(self, method, handler):
         self.handlers[method] = handler
 
-    async def call(self, method, request, _=None):
+    async def call(self, method, request, timeout_s=None):
         if self.down:
             raise Unavailable("down")
         self.pulls += method is api.PULL_SHARE
         return method.reply.decode(msgspec.msgpack.encode(await self.handlers[method](request)))
 
+    async def ask(self, method, request, timeout_s=None):
+        rig = self._scene.rig
+        if self.gate_down:
+            raise Unavailable("the gate is down")
+        if method is gate_api.OPEN_FEED:
+            self._feed = rig.feeds.open(request.worker, "s", True, request.reader)
+            first = self._feed.collect()
+            self._scene.before_the_world_is_taken()
+            ticket = self._parcels.offer(opening.start(opening.world_pieces(rig.gate.world), first))
+            return gate_api.Parcel(ticket, len(rig.entries), rig.head)
+        if method is parcels.PIECE:
+            return await self._parcels.piece(request)
+        await asyncio.sleep(0)
+        return self._feed.take() if method is gate_api.PULL_FEED else None
 
-class Scene(Rig):
+
+class Scene:
     def __init__(self, seed=0, members=1):
-        super().__init__()
-        self.random, self.world = random.Random(seed), World.unpack(self.gate.world.pack())
-        self.members = [Member() for _ in range(members)]
+        self.rig, self.random = Zone(), random.Random(seed)
+        self.members = [Member(self, f"n{number + 1}") for number in range(members)]
+
+    def before_the_world_is_taken(self):
+        """A dealer may be ahead of its history."""
+        self.rig.patch(hosts=[{"id": "passing", "rack": "r0"}])
+        self.rig.patch(remove={"hosts": ["passing"]})
 
     def play(self, script):
         async def main():
-            async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-                log = SimpleNamespace(entries=self._read)
-                self.feeders = [Feeder(log) for _ in self.members]
-                running = [
-                    tasks.create_task(f.run(m)) for f, m in zip(self.feeders, self.members, strict=True)
-                ]
-                for feeder in self.feeders:
-                    feeder.follow(self.world, None)
+            async with asyncio.timeout(300), asyncio.TaskGroup() as tasks:
+                running = [tasks.create_task(member.feeder.run(member)) for member in self.members]
                 await asyncio.sleep(0)
                 await script()
                 for task in running:
@@ -58,133 +77,146 @@ class Scene(Rig):
 
         asyncio.run(main())
 
-    async def _read(self, first, *_):
+    async def entries(self, first, *_):
         await asyncio.sleep(0)
-        return self.entries[first - 1 :][: self.random.randint(1, 9)]
+        return self.rig.entries[first - 1 :][: self.random.randint(1, 9)]
 
-    def update(self):
-        for feeder in self.feeders:
-            feeder.reached(len(self.entries))
-        return gate_api.Update(len(self.entries), self.head, self.time, [], {}, [])
-
-    async def subscribe(self, worker, groups, session="s"):
-        others = [group for group in self.world.groups if group not in groups]
-        wanted = api.Subscription(worker, session, others, len(self.entries))
-        self.update()
-        subscriber = Subscriber(self.members, wanted)
-        assert await subscriber.subscribe() <= len(self.entries)
-        subscriber.start_after(len(self.entries), self.head)
+    async def subscribe(self, worker):
+        subscriber = streams.Subscriber(self.members, api.Subscription(worker, len(self.rig.entries)))
+        subscriber.reached = (await subscriber.open())[2].update.index
+        assert subscriber.reached == len(self.rig.entries)
         return subscriber
+
+    async def catch_up(self, subscriber):
+        """Its deliveries."""
+        taken = []
+        while subscriber.reached < len(self.rig.entries):
+            if delivery := await subscriber.next():
+                subscriber.reached = delivery.update.index
+                assert all(run.positions[-1] <= delivery.update.position for run in delivery.runs)
+                taken.append(delivery)
+        return taken
 
     def chatter(self):
         for number in self.random.choices(range(40), k=self.random.randint(0, 6)):
-            self.send("latency_ms", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
-            self.send("deploy", None, service=f"s{number}", text=f"v{self.head}")
-            self.wait(0.01)
+            self.rig.send("latency_ms", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
+            self.rig.send("deploy", None, service=f"s{number}", text=f"v{self.rig.head}")
+            self.rig.wait(0.01)
+
+    def rows_for(self, worker, after):
+        world = self.rig.gate.world
+        whole = Samples.read(self.rig.entries[after:]).resolved(world)
+        return rows([whole.select(world.series_read_by(self.rig.groups(worker))[whole.series])])
 
 
 def rows(runs):
     return [
-        (*row, run.versions.get(row[0]))
+        repr((*row, run.versions.get(row[0])))
         for run in runs
         for row in zip(*(column.tolist() for column in run.columns), strict=True)
     ]
 
 
+def rows_in(deliveries):
+    return rows(run for delivery in deliveries for run in delivery.runs)
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins(seed, monkeypatch):
     monkeypatch.setattr("galewatch.evidence.frames.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
-    monkeypatch.setattr("galewatch.replica.server.shares.READERS_MAX", [1, 32][seed // 2 % 2])
-    monkeypatch.setattr("galewatch.log.passes.THREAD_EVENTS_MIN", [0, 10**6][seed // 4])
+    monkeypatch.setattr("galewatch.replica.feeding.shares.CONSUMERS_MAX", [1, 64][seed // 2 % 2])
+    monkeypatch.setattr(parcels, "PIECE_BYTES", [500, 10**6][seed // 4])
     scene = Scene(seed)
 
     async def script():
         workers, compared = {}, 0
-        for turn in range(60):
-            name = scene.random.choice("abc")
+        for _ in range(60):
+            name = scene.random.choice("ab")
             if name not in workers or scene.random.random() < 0.1:
-                groups = scene.random.sample(scene.world.groups, 2)
-                workers[name] = await scene.subscribe(name, groups, str(turn)), groups, len(scene.entries)
-            subscriber, groups, after = workers[name]
+                workers[name] = await scene.subscribe(name)
             scene.chatter()
-            update = scene.update()
-            scene.chatter()
-            whole = Samples.read(scene.entries[after : update.index]).resolved(scene.world)
-            wanted = whole.select((scene.world.series_read_by(groups) | scene.world.is_deploy)[whole.series])
-            assert repr(rows(await subscriber.events_to(update))) == repr(rows([wanted]))
-            workers[name], compared = (subscriber, groups, update.index), compared + len(wanted.series)
+            wanted = scene.rows_for(name, workers[name].reached)
+            assert rows_in(await scene.catch_up(workers[name])) == wanted
+            compared += len(wanted)
         assert compared > 300
 
     scene.play(script)
 
 
-@pytest.mark.parametrize(("limit", "value"), [("QUEUED_BYTES_MAX", 5000), ("QUEUED_S_MAX", 0.5)])
+def test_each_worker_hears_its_own_groups_questions_whether_they_came_before_it_or_after():
+    scene = Scene()
+    rig, needs = scene.rig, [Need("drain_host", host) for host in HOSTS]
+
+    async def script():
+        early = await scene.subscribe("a")
+        rig.fail(*HOSTS)
+        rig.wait(0.1)
+        late = streams.Subscriber(scene.members, api.Subscription("b", len(rig.entries)))
+        for name, deliveries in ("a", await scene.catch_up(early)), ("b", (await late.open())[2:]):
+            asked = {question.need for one in deliveries for question in one.update.questions}
+            own = {
+                need
+                for need in {*needs, *asked}
+                if set(rig.gate.world.deciders(need)) & set(rig.groups(name))
+            }
+            assert asked == own and own.intersection(needs)
+
+    scene.play(script)
+
+
+@pytest.mark.parametrize(("limit", "value"), [("QUEUED_BYTES_MAX", 20_000), ("QUEUED_S_MAX", 0.5)])
 def test_a_worker_that_stops_pulling_loses_its_share_and_no_other_does(limit, value, monkeypatch):
-    monkeypatch.setattr(f"galewatch.replica.server.shares.{limit}", value)
+    monkeypatch.setattr(f"galewatch.replica.feeding.shares.{limit}", value)
     scene = Scene()
 
     async def script():
-        idle, busy = [await scene.subscribe(name, scene.world.groups) for name in "ab"]
+        idle, busy = [await scene.subscribe(name) for name in "ab"]
+        scene.rig.wait(0)
+        await scene.catch_up(idle)
         for _ in range(60):
             scene.chatter()
-            await busy.events_to(scene.update())
+            await scene.catch_up(busy)
         with pytest.raises(Unavailable, match="closed"):
-            await idle.events_to(scene.update())
+            await idle.next()
 
     scene.play(script)
 
 
-def test_a_new_session_closes_the_old_one_s_share():
+def test_a_new_subscription_closes_the_worker_s_old_share():
     scene = Scene()
 
     async def script():
-        old, _ = [await scene.subscribe("a", scene.world.groups, session) for session in ("old", "new")]
-        scene.fail("h1")
+        old, _ = [await scene.subscribe("a") for _ in range(2)]
+        scene.rig.fail("h1")
         with pytest.raises(Unavailable, match="closed"):
-            await old.events_to(scene.update())
+            await old.next()
 
     scene.play(script)
 
 
-def test_a_subscription_that_arrives_late_ends_the_share_and_leaves_no_gap():
+def test_an_answer_that_is_lost_ends_the_share_and_leaves_no_gap():
     scene = Scene()
-    (member,) = scene.members
 
     async def script():
-        neighbour, subscriber = [await scene.subscribe(name, scene.world.groups) for name in "ba"]
-        late = api.Subscription("a", "s", [], len(scene.entries))
-        scene.fail("h1")
-        await neighbour.events_to(scene.update())
-        await member.call(api.SUBSCRIBE, late)
-        scene.fail("h2")
-        with pytest.raises(Unavailable, match="starts after"):
-            await subscriber.events_to(scene.update())
+        subscriber = await scene.subscribe("a")
+        scene.rig.fail("h1")
+        assert await scene.members[0].call(api.PULL_SHARE, api.Pull(subscriber._token, subscriber.reached))
+        scene.rig.fail("h2")
+        with pytest.raises(Unavailable, match="lost on the way"):
+            await subscriber.next()
 
     scene.play(script)
 
 
-def test_a_worker_leaves_a_feeder_that_answers_and_deals_nothing(monkeypatch):
-    monkeypatch.setattr(gate_api, "WAIT_S", 0.01)
-    scene = Scene()
+def test_shares_end_with_the_feeder_s_own_feed_and_nobody_waits_for_it_while_its_gate_is_down():
+    scene = Scene(members=2)
 
     async def script():
-        subscriber = await scene.subscribe("a", scene.world.groups)
-        unread = msgspec.structs.replace(scene.update(), index=len(scene.entries) + 1)
-        with pytest.raises(Unavailable, match="fallen behind"):
-            await subscriber.events_to(unread)
-
-    scene.play(script)
-
-
-def test_a_feeder_whose_world_lags_gives_everyone_the_events_that_it_cannot_place():
-    scene = Scene()
-
-    async def script():
-        subscribers = [await scene.subscribe(name, [group]) for name, group in (("a", "g0"), ("b", "g1"))]
-        scene.configure(inventory=small_inventory(80))
-        scene.fail("h70")
-        for subscriber in subscribers:
-            assert len(rows(await subscriber.events_to(scene.update()))) == 3
+        subscriber = await scene.subscribe("a")
+        scene.members[0].gate_down = True
+        with pytest.raises(Unavailable, match="closed"):
+            await subscriber.next()
+        assert (await scene.subscribe("a")).feeder is scene.members[1]
 
     scene.play(script)
 
@@ -194,10 +226,9 @@ def test_a_feeder_that_is_behind_takes_no_newcomer(monkeypatch):
     scene = Scene()
 
     async def script():
-        await scene.subscribe("a", scene.world.groups)
-        ahead = api.Subscription("b", "s", [], len(scene.entries) + 1)
-        with pytest.raises(Unavailable, match="catching up"):
-            await scene.members[0].call(api.SUBSCRIBE, ahead)
+        await scene.subscribe("a")
+        ahead = api.Subscription("b", len(scene.rig.entries) + 1)
+        assert await scene.members[0].call(api.SUBSCRIBE, ahead) is None
 
     scene.play(script)
 
@@ -207,12 +238,12 @@ def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
 
     async def script():
         await scene.members[0].call(gate_api.REACH, 10**6)
-        await scene.subscribe("a", scene.world.groups)
-        reaching = asyncio.create_task(scene.members[0].call(gate_api.REACH, len(scene.entries) + 1))
+        await scene.subscribe("a")
+        reaching = asyncio.create_task(scene.members[0].call(gate_api.REACH, len(scene.rig.entries) + 1))
         for _ in range(20):
             await asyncio.sleep(0)
         assert not reaching.done()
-        scene.fail("h1")
+        scene.rig.fail("h1")
         await reaching
 
     scene.play(script)
@@ -220,23 +251,20 @@ def test_gateways_wait_for_a_feeder_only_while_it_has_shares():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_a_worker_borrows_a_feeder_and_goes_home_with_no_event_lost_or_repeated(seed, monkeypatch):
-    monkeypatch.setattr("galewatch.replica.server.subscriber.GO_HOME_EVERY_S", 0)
+    monkeypatch.setattr(streams, "GO_HOME_EVERY_S", 0)
     scene = Scene(seed, members=3)
     home, broken, away = scene.members
 
     async def script():
-        await scene.subscribe("neighbour", scene.world.groups)
-        home.down, broken.down, start, got = True, True, len(scene.entries), []
-        subscriber = await scene.subscribe("a", scene.world.groups)
+        await scene.subscribe("b")
+        home.down, broken.down, start, got = True, True, len(scene.rig.entries), []
+        subscriber = await scene.subscribe("a")
         going = asyncio.create_task(subscriber.go_home())
         for turn in range(20):
             scene.chatter()
-            update, home.down = scene.update(), turn < 5
-            scene.chatter()
-            got += await subscriber.events_to(update)
+            home.down = turn < 5
+            got += await scene.catch_up(subscriber)
         assert going.done() and home.pulls and away.pulls
-        assert repr(rows(got)) == repr(
-            rows([Samples.read(scene.entries[start : update.index]).resolved(scene.world)])
-        )
+        assert rows_in(got) == scene.rows_for("a", start)
 
     scene.play(script)

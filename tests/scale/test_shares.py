@@ -1,10 +1,11 @@
-"""With several workers in a zone, each hears all of its own share, and nothing else."""
+"""A gate's feeds, and its executors' shares of the actions, with several workers in a zone."""
 
 import pytest
 
 from galewatch.cluster.config import Machine
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records, work
+from galewatch.gate.api import Seat
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.feed import Feeds
 from galewatch.policy.world import Need
@@ -59,15 +60,19 @@ def positions(update):
     return [at for piece in update.samples for at in Samples.unpack(piece).positions]
 
 
-def test_a_remote_feed_holds_every_question_and_no_events(zone):
-    feeds = [zone.feeds.open(name, "s", remote=True) for name in PAIR]
+def test_a_remote_feed_holds_every_question_and_each_change_of_seats_and_no_events(zone):
+    feed = zone.feeds.open("n1", "s", remote=True, reader="feeder")
+    assert feed.collect().seats["a"] == Seat("s", list(zone.groups("a")))
     zone.fail(*HOSTS)
     zone.wait(0.1)
-    for feed in feeds:
-        update = feed.take()
-        asked = {question.need for question in update.questions if question.need.kind == "drain_host"}
-        assert asked == {Need("drain_host", host) for host in HOSTS}
-        assert (update.position, update.samples) == (zone.head, [])
+    update = feed.take()
+    assert {question.need for question in update.questions} >= {Need("drain_host", host) for host in HOSTS}
+    assert (update.position, update.samples) == (zone.head, [])
+    zone.record(records.Join("a", "next"))
+    assert feed.take().seats == {"a": Seat("next", list(zone.groups("a")))}
+    zone.record(records.Enlist(without=["a"]))
+    seats = feed.take().seats
+    assert (seats["a"], seats["b"]) == (Seat(None, []), Seat(None, list(zone.groups("b"))))
 
 
 def test_an_update_ends_where_it_was_cut(zone):

@@ -250,8 +250,8 @@ BUGS = [
         "start a session without the gate's evidence",
         "system",
         "beliefs differ",
-        "replica/voting/stances.py",
-        {"        self.beliefs.restore(opening.observed, earlier)\n": ""},
+        "replica/feeding/starting.py",
+        {"for part in past:": "for part in ():"},
     ),
     Bug(
         "admit whoever gives a member's name",
@@ -417,8 +417,8 @@ BUGS = [
         "drop the rest of a share's pass",
         "feeders_stall",
         "beliefs differ|a prefix was restamped",
-        "replica/server/subscriber.py",
-        {"[late] if len(late.series) else []": "[]"},
+        "replica/feeding/portions.py",
+        {"self.runs + later.runs": "self.runs"},
     ),
     Bug(
         "keep the session of a worker whose groups moved",

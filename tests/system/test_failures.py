@@ -10,11 +10,13 @@ import pytest
 from galewatch.cluster.config import ReasonerSettings, Site
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
-from galewatch.gate.dealer.opening import read_opening
 from galewatch.gate.records import Join
 from galewatch.log.client import LogClient
 from galewatch.policy.parse import default_policy_text
 from galewatch.replica.reasoner import SeededReasoner
+from galewatch.replica.server.loading import load
+from galewatch.replica.server.source import Source
+from galewatch.replica.server.streams import WholeStream
 from galewatch.replica.voting.stances import Stances
 from tests.cluster import QUICK, running_cluster, samples, webhook
 from tests.programs import eventually
@@ -59,7 +61,7 @@ class HeldReplica:
     async def catch_up_and_reason(self):
         session = api.Session(self.name, "held", (await self.gates.append(Join(self.name, "held"))).index)
         self.stances = Stances(self.site.machine.zone)
-        self.stances.start_from(read_opening(await self.gates.ask(api.OPEN_FEED, session, 30)))
+        await load(self.stances, WholeStream(Source(self.gates, self.log, session), "held"), self.gates)
         for question in filter(None, self.stances.calls.values()):
             self.stances.conclude(question, SeededReasoner(QUICK).think(question)[1])
 

@@ -39,12 +39,24 @@ def not_folding(machine: str, cause: str) -> Unavailable:
 
 
 class Assignment(msgspec.Struct, frozen=True):
-    groups: list[str]
-    others: list[str]
-    """The groups that are not this worker's. One that is in neither list may yet become so."""
-    machines: list[Machine]
+    groups: int
+    workers: list[tuple[Machine, int]]
+    """All that have groups, each with its number on its machine."""
+    crew: int
+    """How many workers its own machine has."""
+    series: int
+    share: float
+    """These two are for `sizing.processes`."""
+    position: int
     reasoner: str | None = None
     """The cluster's setting."""
+
+
+class Seat(msgspec.Struct, frozen=True, array_like=True):
+    """One worker's place in the roster."""
+
+    session: str | None
+    groups: list[str]
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
@@ -59,13 +71,13 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Update(msgspec.Struct, frozen=True):
-    """Everything for one worker's groups since its last update, up to `position`."""
+    """Everything since the last update, up to `position`."""
 
     index: int
     position: int
     time: float
     samples: list[PackedSamples]
-    """Empty for a remote worker."""
+    """Empty for a reader in another process, which takes them from the log."""
     standings: dict[str, Standing]
     questions: list[Question]
     edits: list[Edit | Retracted] = []
@@ -76,18 +88,40 @@ class Update(msgspec.Struct, frozen=True):
     """For the targets in `standings`: each kind that would be pretended there, if it is to heed shadows."""
     unheeded: dict[str, tuple[Standard, ...]] | None = None
     """`Standing.unheeded`, for each kind that has any. None if it does not say."""
+    seats: dict[str, Seat] = {}
+    """Those that may have changed, by worker."""
+    is_whole: bool = False
+    """No standing or question stands but those that it has."""
+
+    def then(self, later: "Update") -> "Update":
+        earlier = Update(0, 0, 0, [], {}, []) if later.is_whole else self
+        shadows = {key: its for key, its in earlier.shadow_standings.items() if key not in later.standings}
+        return Update(
+            later.index,
+            later.position,
+            later.time,
+            self.samples + later.samples,
+            earlier.standings | later.standings,
+            list({one.need: one for one in earlier.questions + later.questions}.values()),
+            self.edits + later.edits,
+            self.groups if later.groups is None else later.groups,
+            shadows | later.shadow_standings,
+            self.unheeded if later.unheeded is None else later.unheeded,
+            self.seats | later.seats,
+            self.is_whole or later.is_whole,
+        )
 
 
 class Session(msgspec.Struct, frozen=True):
     worker: str
     session: str
     index: int = 0
-    remote: bool = False
-    """Its machine has no log member, so it takes its events from a feeder."""
+    reader: str = ""
+    """Tells apart the feeds of one session: a member's worker may have one, and its feeder another."""
 
 
 class Opening(msgspec.Struct, frozen=True):
-    """All that a worker needs at the position where its feed opens."""
+    """All that a worker in the gate's own process needs at the position where its feed opens."""
 
     world: bytes
     groups: list[str]
@@ -96,9 +130,27 @@ class Opening(msgspec.Struct, frozen=True):
     """It has no samples, and all standings and questions."""
 
 
-ASSIGNMENT: Method[Session, Assignment] = Method("assignment", Session, Assignment)
-OPEN_FEED: Method[Session, bytes] = Method("open_feed", Session, bytes)
-"""Answers with an `Opening`, as MessagePack in a zstd frame."""
+class EvidenceWanted(msgspec.Struct, frozen=True):
+    index: int
+    targets: dict[Target, list[str]] | None
+    """A service comes with its instances. None stands for all."""
+    with_common: bool = False
+    """Also what every slice holds alike: the facts of all hosts and tenants, and what waits for a subject."""
+
+
+class Parcel(msgspec.Struct, frozen=True):
+    """A part of the gate's state at the end of a round. `parcels.fetch` gets its pieces."""
+
+    ticket: str
+    index: int
+    position: int
+
+
+ASSIGNMENT: Method[Session, Assignment | None] = Method("assignment", Session, Assignment | None)
+"""None if the session has ended."""
+OPEN_FEED: Method[Session, Parcel] = Method("open_feed", Session, Parcel)
+"""The whole world, and an update with all standings, questions and seats. The world may be the later."""
+EVIDENCE: Method[EvidenceWanted, Parcel] = Method("evidence", EvidenceWanted, Parcel)
 PULL_FEED: Method[Session, Update] = Method("pull_feed", Session, Update)
 """`index` is that of the last update. If any was lost, the feed is closed."""
 

@@ -27,6 +27,8 @@ the last that was more than noise ended. Values are turned so that higher is wor
 A summary that began in the middle of a series, as after a restart, may take a failure for usual if that
 began before `blind_to`. `high` has the bits that `elevated` could have had with the past known."""
 
+BLANK_ROW = (*[-math.inf] * 4, *[0] * 9)
+
 SPREADS, RISE_MIN = 3.5, 0.2
 """A sample is elevated if it exceeds the usual by so many mean deviations, and by this share of the way from
 there to the firing threshold. One that would fire always is."""

@@ -1,6 +1,7 @@
 // What a survey reads of one signal's summaries. replica/causes/witnesses.py asks the questions.
 //
-// Each function returns -1 if it is given a slot that is out of range. `now` is the fold's log time.
+// Slots are the whole fleet's. Each function returns -1 if it is given one that is out of range.
+// `now` is the fold's log time.
 
 #include "summaries.h"
 #include "table.h"
@@ -12,19 +13,22 @@ enum { RECENT = 8 };  // How many samples a summary remembers, each as one bit.
 #define LEAD_S_MAX 300.0
 #define UNLEARNT_LEAD_S_MAX 20.0
 
-// When another worker last spoke of a series' condition, or 0, and the `fired_ts` that it gave.
+// What one worker tells another of a series, at the log time `at`.
 struct told {
-    double at, fired_ts;
+    struct summary row;
+    double fired_ts, at;
 };
 
 struct witnesses {
-    const struct summary *rows;  // By slot, as are the next two.
-    const struct told *told;
+    // By slot: the worker's own slot, or the complement of a place among the guests. NULL if all are its own.
+    const int32_t *places;
+    const struct told *guests;
+    const struct summary *rows;  // By own slot, as is the next.
     const int64_t *series;
     const bool *present;  // By series.
     const struct table *table;  // Of the condition that a rollback rests on.
     const double (*ratios)[1 << RECENT];  // By the samples since the onset, and by the bits of the recent ones.
-    int64_t slots;
+    int64_t slots, own_slots, guest_count;
     double time, unknown_after_s, floor, surely, no_alert;
 };
 
@@ -38,29 +42,37 @@ struct onset {
     bool is_wary, as_of_now;
 };
 
+static inline int64_t place_of(const struct witnesses *w, int64_t slot) {
+    return w->places ? w->places[slot] : slot;
+}
+
+static inline const struct summary *row_of(const struct witnesses *w, int64_t slot) {
+    const int64_t place = place_of(w, slot);
+    return place < 0 ? &w->guests[~place].row : &w->rows[place];
+}
+
 static bool are_in_range(const struct witnesses *w, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) {
         if ((uint64_t)slots[at] >= (uint64_t)w->slots) return false;
-        __builtin_prefetch(&w->rows[slots[at]]), __builtin_prefetch(&w->rows[slots[at]].learnt);
+        if (place_of(w, slots[at]) >= w->own_slots || ~place_of(w, slots[at]) >= w->guest_count) return false;
+        __builtin_prefetch(row_of(w, slots[at])), __builtin_prefetch(&row_of(w, slots[at])->learnt);
     }
     return true;
-}
-
-static inline bool is_told(const struct witnesses *w, int64_t slot, double now) {
-    return w->told[slot].at > 0 && w->told[slot].at > now - w->unknown_after_s;
 }
 
 // Infinity where the condition does not fire, and NaN where nothing is known. A series that only alerts speak of
 // has no summary, and then this says since when it fires. Any other that fires has minus infinity.
 static double fired_ts(const struct witnesses *w, int64_t slot, double now) {
-    if (is_told(w, slot, now)) return w->told[slot].fired_ts;
-    if (!w->table->firing[slot]) return w->table->first[slot] ? INFINITY : NAN;
-    return w->rows[slot].heard > -INFINITY ? -INFINITY : smaller(fired_since(w->table, slot, now), now);
+    const int64_t own = place_of(w, slot);
+    if (own < 0) return w->guests[~own].at > now - w->unknown_after_s ? w->guests[~own].fired_ts : NAN;
+    if (!w->table->firing[own]) return w->table->first[own] ? INFINITY : NAN;
+    return w->rows[own].heard > -INFINITY ? -INFINITY : smaller(fired_since(w->table, own, now), now);
 }
 
-int64_t read_fired(const struct witnesses *w, const int64_t *slots, int64_t count, double now, double *out) {
+int64_t read_told(const struct witnesses *w, const int64_t *slots, int64_t count, double now, struct told *out) {
     if (!are_in_range(w, slots, count)) return -1;
-    for (int64_t at = 0; at < count; at++) out[at] = fired_ts(w, slots[at], now);
+    for (int64_t at = 0; at < count; at++)
+        out[at] = (struct told){*row_of(w, slots[at]), fired_ts(w, slots[at], now), now};
     return count;
 }
 
@@ -72,12 +84,12 @@ static inline bool is_doubted(const struct witnesses *w, const struct summary *r
 int64_t count_doubted(const struct witnesses *w, const int64_t *slots, int64_t count, double onset_ts) {
     if (!are_in_range(w, slots, count)) return -1;
     int64_t doubted = 0;
-    for (int64_t at = 0; at < count; at++) doubted += is_doubted(w, &w->rows[slots[at]], onset_ts);
+    for (int64_t at = 0; at < count; at++) doubted += is_doubted(w, row_of(w, slots[at]), onset_ts);
     return doubted;
 }
 
 static struct testimony testify(const struct witnesses *w, int64_t slot, double now, const struct onset *onset) {
-    struct summary row = w->rows[slot];
+    struct summary row = *row_of(w, slot);
     if (onset->is_wary && is_doubted(w, &row, onset->ts)) row.elevated = row.high, row.rose_at = onset->ts;
     const double heard = row.heard, period = row.period, fired = fired_ts(w, slot, now);
     const bool has_recovered = !(row.elevated & 7) && row.calm_at > row.rose_at;
@@ -119,13 +131,13 @@ int64_t read_witnesses(
     return count;
 }
 
-// Of the whole fleet, in order: each slot that fires or whose newest sample is elevated. It is doubled, with 1
+// In order: each own slot that fires or whose newest sample is elevated. It is doubled, with 1
 // added if it fires or its two newest are. `out` has room for all.
 int64_t find_trouble(const struct witnesses *w, double now, int64_t *out) {
     int64_t found = 0;
-    for (int64_t slot = 0; slot < w->slots; slot++) {
+    for (int64_t slot = 0; slot < w->own_slots; slot++) {
         const struct summary *row = &w->rows[slot];
-        const bool fires = is_told(w, slot, now) ? w->told[slot].fired_ts < INFINITY : w->table->firing[slot] > 0;
+        const bool fires = w->table->firing[slot] > 0;
         if (!(fires || row->elevated & 1) || !w->present[w->series[slot]]) continue;
         if (w->time - row->heard <= w->unknown_after_s || row->heard == -INFINITY)
             out[found++] = 2 * slot + (fires || (row->elevated & 3) == 3);
@@ -143,7 +155,7 @@ int64_t read_rises(const struct witnesses *w, const int64_t *slots, int64_t coun
     if (!are_in_range(w, slots, count)) return -1;
     int64_t found = cited[0] = cited[1] = 0;
     for (int64_t at = 0; at < count; at++) {
-        const struct summary *row = &w->rows[slots[at]];
+        const struct summary *row = row_of(w, slots[at]);
         if (row->first > cited[0]) cited[0] = row->first;
         if (row->last > cited[1]) cited[1] = row->last;
         if (row->elevated & 3) out[found++] = (struct rise){slots[at], row->rose_at, row->heard, row->period, row->learnt};

@@ -1,6 +1,7 @@
 """Reads one signal's summaries together with its condition, through `witnesses.c`."""
 
 import ctypes
+import math
 from ctypes import c_bool, c_char_p, c_double, c_int64, c_void_p
 from typing import Any
 
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers, address, kernel
+from galewatch.native.summaries import BLANK_ROW, ROW
 from galewatch.native.table import Table
 
 RECENT = 8
@@ -18,8 +20,12 @@ SURELY = 1e4
 NO_ALERT = 0.1
 """The ratio of a series that speaks only when it fails, and is quiet."""
 
-TOLD = np.dtype([("at", "<f8"), ("fired_ts", "<f8")])
-"""When another worker last spoke of a series' condition, or 0, and the `fired_ts` that it gave."""
+TOLD = np.dtype([("row", ROW), ("fired_ts", "<f8"), ("at", "<f8")])
+"""What one worker tells another of a series, at the log time `at`.
+
+`fired_ts` is infinity where the condition does not fire, and NaN where nothing is known. Where it fires and
+there is no summary, it says since when. With one, which has that, it is minus infinity."""
+UNTOLD = np.array((BLANK_ROW, math.nan, -math.inf), TOLD)
 
 Slots = bytes
 """As 64-bit numbers. A survey asks about a few at a time, and passing an array costs more than that."""
@@ -29,18 +35,17 @@ def _of_slots(name: str, *arguments: type[Any]) -> Any:
     return kernel(name, c_void_p, c_char_p, c_int64, *arguments, brief=True)
 
 
-_read_fired = _of_slots("read_fired", c_double, c_void_p)
+_read_told = _of_slots("read_told", c_double, c_void_p)
 _count_doubted = _of_slots("count_doubted", c_double)
 _read_witnesses = _of_slots("read_witnesses", c_double, c_double, c_double, c_bool, c_bool, c_void_p)
 _read_rises = _of_slots("read_rises", c_void_p, c_void_p)
 _find_trouble = kernel("find_trouble", c_void_p, c_double, c_void_p, brief=True)
-_FIELDS_MAX = 6
 
 
 class _Native(ctypes.Structure):
     _fields_ = (
-        *((name, c_void_p) for name in ("rows", "told", "series", "present", "table", "ratios")),
-        ("slots", c_int64),
+        *((name, c_void_p) for name in ("places", "guests", "rows", "series", "present", "table", "ratios")),
+        *((name, c_int64) for name in ("slots", "own_slots", "guest_count")),
         *((name, c_double) for name in ("time", "unknown_after_s", "floor", "surely", "no_alert")),
     )
 
@@ -51,24 +56,32 @@ class Reader:
     def __init__(
         self,
         rows: Records,
-        told: Records,
         series: Integers,
         present: NDArray[np.bool_],
         table: Table,
+        hearsay: tuple[NDArray[np.int32], Records] | None,
         ratios: Floats,
         time: float,
         floor: float,
     ) -> None:
-        """The first three are by slot, and `present` is by series."""
-        self._count = count = min(len(rows), len(told), len(series), len(table.first))
-        self._kept_alive = rows, told, series, present, table, ratios
+        """The first two are by own slot, and `present` is by series. A worker that has only a slice brings
+        `hearsay`: the `places` and `guests` of `struct witnesses`."""
+        self._own_count = count = min(len(rows), len(series), len(table.first))
+        self._count, self._guests = len(hearsay[0]) if hearsay else count, hearsay[1] if hearsay else None
+        self._series, self._kept_alive = series, (rows, present, table, hearsay, ratios)
         self._native = _Native(
-            *(rows.ctypes.data, told.ctypes.data, address(series, np.int64, count)),
+            *((address(hearsay[0], np.int32, 0), hearsay[1].ctypes.data) if hearsay else (None, None)),
+            *(rows.ctypes.data, address(series, np.int64, count)),
             *(address(present, np.bool_, 0), table.address, address(ratios, np.float64, RECENT << RECENT)),
-            *(count, time, table.rule.unknown_after_s, floor, SURELY, NO_ALERT),
+            *(self._count, count, len(hearsay[1]) if hearsay else 0),
+            *(time, table.rule.unknown_after_s, floor, SURELY, NO_ALERT),
         )
         self._address, self._cited = ctypes.addressof(self._native), (c_int64 * 2)()
         self._out, self._out_at = np.empty(0), 0
+
+    def is_of(self, time: float, series: Integers, guests: Records | None) -> bool:
+        """Whether it is of this moment, and of these very arrays."""
+        return bool(self._native.time == time) and series is self._series and guests is self._guests
 
     def _call(self, function: Any, slots: Slots, *arguments: Any) -> int:
         found: int = function(self._address, slots, len(slots) // 8, *arguments)
@@ -78,17 +91,16 @@ class Reader:
 
     def _table(self, function: Any, width: int, slots: Slots, *arguments: Any) -> Floats:
         """The next call overwrites it."""
-        if len(self._out) < (size := len(slots) // 8 * _FIELDS_MAX):
+        if len(self._out) < (size := len(slots) // 8 * width):
             self._out = np.empty(2 * size)
             self._out_at = self._out.ctypes.data
         return self._out[: width * self._call(function, slots, *arguments, self._out_at)].reshape(-1, width)
 
-    def fired_ts(self, slots: Slots, now: float) -> Floats:
-        """Infinity where the condition does not fire, and NaN where nothing is known.
-
-        Where it fires and there is no summary: since when. With one, which has that, it is minus infinity.
-        """
-        return self._table(_read_fired, 1, slots, now).flatten()
+    def told(self, slots: Slots, now: float) -> bytes:
+        """What it knows of each, as records of `TOLD`."""
+        out = np.empty(len(slots) // 8 * TOLD.itemsize // 8)
+        self._call(_read_told, slots, now, address(out, np.float64, 0))
+        return out.tobytes()
 
     def has_doubts(self, slots: Slots, onset_ts: float) -> bool:
         return self._call(_count_doubted, slots, onset_ts) > 0
@@ -105,9 +117,8 @@ class Reader:
         columns = self._table(_read_rises, 5, slots, self._cited).T.tolist()
         return columns, (self._cited[0], self._cited[1])
 
-    def in_trouble(self, now: float) -> tuple[Integers, Integers]:
-        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are.
-        One that fires is among both."""
-        out = np.empty(self._count, np.int64)
-        found = out[: _find_trouble(self._address, now, out.ctypes.data)]
-        return found >> 1, found[found & 1 == 1] >> 1
+    def in_trouble(self, now: float) -> Integers:
+        """Each own slot that fires, or whose newest sample is elevated. It is doubled, with 1 added if it
+        fires or its two newest are."""
+        out = np.empty(self._own_count, np.int64)
+        return out[: _find_trouble(self._address, now, out.ctypes.data)]

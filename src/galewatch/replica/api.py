@@ -2,13 +2,23 @@
 
 import msgspec
 
+from galewatch.replica.reasoner import Conclusion, Question
 from galewatch.replica.repair.divergence import Comparison, View
-from galewatch.replica.repair.exchange import Offer
+from galewatch.replica.repair.exchange import Offer, Wanted
 from galewatch.trouble import Trouble
-from galewatch.wire.rpc import Method
+from galewatch.wire.rpc import Method, Topic
+
+
+class WorkerLine(msgspec.Struct, frozen=True):
+    name: str
+    groups: int
+    prefix: int
+    waiting_for: str | None
 
 
 class WorkerStatus(msgspec.Struct, frozen=True):
+    """A machine's first worker answers for all of them."""
+
     waiting_for: str | None
     prefix: int
     groups: int
@@ -22,40 +32,40 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     model_calls: dict[str, int] = {}
     """By how each ended. The stand-in's are not among them."""
     model_tokens: dict[str, int] = {}
+    workers: list[WorkerLine] = []
 
 
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 """Waits a moment for the replicas to reach the given position."""
 COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | None)
-SUMMARIES: Method[bytes, Offer | None] = Method("summaries", bytes, Offer | None)
-"""Of some series, as 64-bit numbers."""
+SUMMARIES: Method[Wanted, Offer | None] = Method("summaries", Wanted, Offer | None)
+
+# For the other workers of its machine.
+
+REASON: Method[tuple[str, Question], Conclusion] = Method("reason", tuple[str, Question], Conclusion)
+CANCEL: Topic[str] = Topic("cancel", str)
+"""Both take an id that the caller chose."""
 
 # The feeder. It also answers the gate's `REACH`, for how far it has dealt.
 
 
 class Subscription(msgspec.Struct, frozen=True):
     worker: str
-    session: str
-    others: list[str]
-    """The groups that it does not run. It gets the events of any other, since a new group may fall to it."""
     index: int
-    """Where to start, unless the feeder is already under way."""
+    """The share starts at this entry or later."""
+    with_opening: bool = True
+    """Without, it is for a worker that has its slice from another feeder."""
+    is_far: bool = False
 
 
-class Pull(msgspec.Struct, frozen=True):
-    worker: str
-    session: str
+class Pull(msgspec.Struct, frozen=True, array_like=True):
+    token: str
     after: int
-    to: int
 
 
-class Dealt(msgspec.Struct, frozen=True):
-    index: int
-    """Where the pieces end. It is short of what was asked if the feeder is behind."""
-    pieces: list[bytes]
-
-
-SUBSCRIBE: Method[Subscription, int] = Method("subscribe", Subscription, int)
-"""Answers the index after which the share starts."""
-PULL_SHARE: Method[Pull, Dealt] = Method("pull_share", Pull, Dealt)
-"""What it answers is gone from the share, so a worker that loses an answer must subscribe anew."""
+SUBSCRIBE: Method[Subscription, str | None] = Method("subscribe", Subscription, str | None)
+"""Answers with the share's token, which is also its opening's ticket. None if the feeder is starting."""
+RESUME: Method[Pull, bool] = Method("resume", Pull, bool)
+"""Drops what the worker has had from another feeder. Answers whether the share goes on exactly there."""
+PULL_SHARE: Method[Pull, list[bytes]] = Method("pull_share", Pull, list[bytes])
+"""The portions that it answers are gone from the share, so a worker that loses them must subscribe anew."""

@@ -8,6 +8,7 @@ import pytest
 from galewatch.errors import Refusal
 from galewatch.gate.output import Edit
 from galewatch.gateway.intake.columns import Columns, numbers_of
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import World
 from galewatch.replica.beliefs.beliefs import Beliefs
 from tests.gate.rig import Rig, policy_with
@@ -45,7 +46,7 @@ def test_edits_that_swap_a_signal_leave_the_number_of_series_bounded():
 @pytest.mark.parametrize("seed", range(6))
 def test_a_reused_number_brings_nothing_of_its_old_meaning(seed):
     draw, rig, meanings, trials, indexes = random.Random(seed), Rig(), {}, [], []
-    replica = Beliefs(World.unpack(rig.gate.world.pack()), 0)
+    replica = Beliefs(Slice.whole(World.unpack(rig.gate.world.pack())), 0)
     take, edits = rig.take, list[Edit]()
     rig.take = lambda output: (take(output), edits.extend(output.edits))
     rig.fail("h1")
@@ -71,7 +72,7 @@ def test_a_reused_number_brings_nothing_of_its_old_meaning(seed):
                 assert meanings.setdefault(number, key) == key
 
     for edit in edits:
-        list(replica._edit(edit))
+        list(replica._change(edit))
     assert any(block.freed for block in catalog.blocks)
     assert replica.world.catalog == reopened(rig.entries)[0].world.catalog == catalog
     rig.do("drain_host", "h1")

@@ -9,12 +9,12 @@ import pytest
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
-from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.state.memory import Retracted
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
+from galewatch.lab.replay.zone import fetch_witnesses
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import Need
@@ -22,6 +22,7 @@ from galewatch.replica.beliefs.texts import read_texts
 from galewatch.replica.repair import exchange
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.stances import Stances
+from tests.replica.mates import Mates
 
 USERS = [f"user{number}" for number in range(12)]
 OTHERS = [f"other{number}" for number in range(48)]
@@ -144,35 +145,34 @@ def test_a_schedule_trades_calls_for_speed(calls, made):
 
 
 def over_the_wire(offer):
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(offer), type=exchange.Offer)
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(offer), type=exchange.Offer | None)
 
 
-def offer_of(stances, series):
-    return over_the_wire(exchange.offer(stances.beliefs, stances.prefix, series.tobytes()))
+def offer_of(stances, slots):
+    return over_the_wire(
+        exchange.offer(stances.beliefs, stances.prefix, exchange.Wanted("error_rate", slots.tobytes()))
+    )
+
+
+def worker(shop, *groups, has_peers=False):
+    """One that starts now, and follows the shop with a slice of these groups, unless it is `frozen`."""
+    shop._apply()
+    zone, absorb = Mates(shop._gate, shop._feeds, NAME, it=groups), shop.stances().absorb
+    stances = zone.workers["it"] = Stances(0)
+    stances.frozen, stances.beliefs.surroundings.has_peers = False, has_peers
+    shop.stances().absorb = lambda update: (absorb(update), stances.frozen or zone.catch_up())
+    return zone.start("it")
 
 
 def test_a_worker_with_some_groups_surveys_only_once_it_has_fetched_the_others_summaries():
-    shop, partial = Shop(), Stances(0)
-    world, feed = shop._gate.world, shop._replicas["n1"][0]
-    start = opening(shop._gate, feed)
-    mask = world.series_read_by(["shop"]) | world.is_deploy
-    partial.start_from(msgspec.structs.replace(start, groups=["shop"], observed=shop._gate.seen.save(mask)))
-    absorb = shop.stances().absorb
-
-    def also_to_partial(update):
-        absorb(update)
-        runs = [run.select(mask[run.series]) for run in map(Samples.unpack, update.samples)]
-        partial.absorb(msgspec.structs.replace(update, groups=None), [run for run in runs if len(run.series)])
-
-    shop.stances().absorb = also_to_partial
+    shop = Shop()
+    partial = worker(shop, "shop")
     shop.deploy("user0")
     shop.run(2, failing=["db", *USERS])
     shop.run_until(shop.time + 0.2)
     assert partial.beliefs.surroundings.wants_summaries and not partial.calls
     for _ in range(3):
-        wanted = partial.beliefs.surroundings.take_wanted()
-        exchange.graft(partial.beliefs, offer_of(shop.stances(2), wanted))
-        partial.fetched()
+        fetch_witnesses(partial, [shop.stances(2)])
     (question,) = partial.calls.values()
     assert [str(one.cause) for one in question.suspects if one.is_implicated] == ["the dependency db"]
 
@@ -187,7 +187,7 @@ def test_grafting_brings_a_wiped_workers_summaries_back_within_the_bound():
     shop = Shop()
     shop.run(40)
     new = wiped(shop)
-    offer = offer_of(shop.stances(2), exchange.summarised(new.beliefs, new.groups))
+    offer = offer_of(shop.stances(2), new.beliefs.surroundings.sources["error_rate"].read_slots())
     assert exchange.distance(new.beliefs, [offer]) > 16
     assert len(exchange.graft(new.beliefs, offer)) == 2 * len(shop.names)
     assert exchange.distance(new.beliefs, [offer]) == 0
@@ -196,7 +196,8 @@ def test_grafting_brings_a_wiped_workers_summaries_back_within_the_bound():
 def test_summaries_outlast_a_session_and_obey_a_retraction_that_a_peer_has_yet_to():
     shop = Shop()
     stances, series = shop.stances(), shop.series_of("db")
-    stale = offer_of(shop.stances(2), series)
+    stale = offer_of(shop.stances(2), np.array(shop._gate.world.instances_of("db")))
+    assert len(exchange.graft(stances.beliefs, stale)) == 2
     stances.start_from(opening(shop._gate, shop._feeds.open("n1", NAME)))
     surroundings = stances.beliefs.surroundings
     assert (surroundings.summaries.of(series)["learnt"] > 15).all()

@@ -3,18 +3,15 @@
 import asyncio
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
-from galewatch.evidence.frames.samples import Samples
-from galewatch.gate.dealer.opening import opening
 from galewatch.replica.reasoner import Conclusion
 from galewatch.replica.repair import exchange
 from galewatch.replica.server.peers import Peers
-from galewatch.replica.voting.stances import Stances
-from tests.replica.causes.test_causes import USERS, Shop, over_the_wire
+from tests.replica.causes.test_causes import USERS, Shop, over_the_wire, worker
 from tests.replica.outages import alerts
 
 
@@ -23,6 +20,9 @@ class Peer:
 
     def __init__(self, stances):
         self.stances = stances
+
+    def start(self, *arguments):
+        return asyncio.ensure_future(self.call(*arguments))
 
     async def call(self, _method, wanted, _timeout_s):
         if self.stances is None:
@@ -40,31 +40,14 @@ def shop():
 
 def peers_of(by_zone):
     """For a worker of zone 0."""
-    site = SimpleNamespace(machine=Machine("me", "", 0, 0, False))
+    site = SimpleNamespace(machine=Machine("me", "", 0, 0, False), number=0)
     peers = Peers(site, None, None)
-    peers._links = {Machine(f"p{zone}", "", 0, zone, False): Peer(one) for zone, one in by_zone.items()}
+    peers._links = {(Machine(f"p{zone}", "", 0, zone, False), 0): Peer(one) for zone, one in by_zone.items()}
     return peers
 
 
-def worker(shop, *groups, peers=None):
-    """One that starts now, and follows the shop with the events of these groups."""
-    stances, gate = Stances(0), shop._gate
-    mask = gate.world.series_read_by(groups) | gate.world.is_deploy
-    start = opening(gate, shop._replicas["n1"][0])
-    start = replace(start, groups=list(groups), observed=gate.seen.save(mask))
-    if peers:
-        peers.begin_session(stances, start.groups)
-    stances.start_from(replace(start, update=replace(start.update, groups=None)))
-    absorb = shop.stances().absorb
-
-    def also(update):
-        absorb(update)
-        runs = [run.select(mask[run.series]) for run in map(Samples.unpack, update.samples)]
-        if stances.options.summaries:
-            stances.absorb(replace(update, groups=None), [run for run in runs if len(run.series)])
-
-    shop.stances().absorb = also
-    return stances
+def series_of(stances, service):
+    return np.array(stances.beliefs.world.series_about("error_rate", "service", service))
 
 
 def fetch(stances, by_zone):
@@ -82,7 +65,7 @@ def implicated(stances):
 def test_it_abstains_until_another_zone_answers_for_what_its_own_cannot(shop, mate):
     ours = worker(shop, "shop")
     mates = {"dead": None, "frozen": worker(shop, "rest"), "of other groups": worker(shop, "shop")}
-    mates["frozen"].options = replace(ours.options, summaries=False)
+    mates["frozen"].frozen = True
     shop.deploy("user0")
     shop.run(4, failing=["db", *USERS])
     fetch(ours, {0: mates[mate]})
@@ -97,10 +80,9 @@ def test_it_hears_of_alerts_in_its_zone_mates_groups():
     ours, mate = worker(shop, "shop"), worker(shop, "rest")
     shop.names.remove("db")
     shop.run(1)
-    for one in ours, mate:
-        one.beliefs.surroundings.summaries.forget(shop.series_of("db"))
+    mate.beliefs.surroundings.summaries.forget(series_of(mate, "db"))
     shop.deploy("user0")
-    mate.beliefs.seen.fold(alerts(shop.series_of("db"), shop.position, shop.time))
+    mate.beliefs.seen.fold(alerts(series_of(mate, "db"), shop.position, shop.time))
     shop.run(4, failing=["user0"])
     fetch(ours, {0: mate})
     assert implicated(ours) == [["the dependency db"]]
@@ -132,11 +114,11 @@ def test_a_yes_is_taken_back_while_its_witnesses_cannot_be_heard_and_needs_no_ne
 def test_a_new_worker_abstains_until_it_has_what_others_have_learnt(shop, old, new, votes):
     shop.deploy("user0")
     shop.run(4, failing=["user0"])
-    others = [worker(shop, "shop", "rest", peers=peers_of({})) for _ in range(new)]
+    others = [worker(shop, "shop", "rest", has_peers=True) for _ in range(new)]
     peers = peers_of(dict(zip((2, 3, 4, 1), [*others, *[shop.stances(2)] * old], strict=False)))
-    ours = worker(shop, "shop", "rest", peers=peers)
+    ours = worker(shop, "shop", "rest", has_peers=True)
     shop.run(1, failing=["user0"])
     assert not ours.calls
     asyncio.run(peers.catch_up(ours))
     assert bool(ours.calls) == votes
-    assert (ours.beliefs.surroundings.summaries.of(shop.series_of("db"))["learnt"] > 15).all() == bool(old)
+    assert (ours.beliefs.surroundings.summaries.of(series_of(ours, "db"))["learnt"] > 15).all() == bool(old)

@@ -12,7 +12,8 @@ from galewatch.evidence.premises import Standing
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Patch, Service
 from galewatch.policy.world import Need
-from galewatch.replica.causes.witnesses import Draws, reader_of
+from galewatch.replica.causes.witnesses import Draws
+from galewatch.replica.graph.graph import Graph, Rewirer
 from galewatch.replica.voting.plans import Plans
 from tests.replica.outages import POLICY, Scene
 
@@ -33,16 +34,19 @@ def test_only_a_rollbacks_signal_has_summaries_and_they_outlast_the_catalogs_gro
 
 def test_draws_of_instances_follow_each_move():
     world, draw = Scene().world, random.Random(0)
-    kept, compared = Draws(world, 3), 0
+    graph, rewirer = Graph.of(world.topology), Rewirer(world.topology)
+    kept, compared = Draws(graph, 3), 0
     for _ in range(30):
         hosts = [f"h{host}" for host in draw.sample(range(20), 3)]
-        touched = world.apply(Patch(services=[Service(f"s{draw.randrange(40)}", "g", "t", hosts, "v1")]))
+        patch = Patch(services=[Service(f"s{draw.randrange(40)}", "g", "t", hosts, "v1")])
+        rewirer.note(patch, touched := world.apply(patch))
+        rewired = graph.follow(rewirer.take())
         if touched.grew or touched.closed:
-            kept = Draws(world, 3)
+            kept = Draws(graph, 3)
         else:
-            kept.follow(touched)
+            kept.follow(rewired)
             compared += 1
-        new = Draws(world, 3)
+        new = Draws(Graph.of(world.topology), 3)
         assert [kept.instances(one) for one in range(40)] == [new.instances(one) for one in range(40)]
         assert [kept.neighbours(one, 0) for one in range(20)] == [new.neighbours(one, 0) for one in range(20)]
     assert compared > 20
@@ -70,4 +74,4 @@ def test_a_kept_plan_ends_on_time_and_follows_the_standing():
 def test_a_slot_that_is_out_of_range_is_refused(slot):
     scene = Scene()
     with pytest.raises(IndexError):
-        reader_of(scene.seen, scene.summaries, "error_rate").fired_ts(np.array([slot]).tobytes(), scene.time)
+        scene.sources["error_rate"].reader().told(np.array([slot]).tobytes(), scene.time)

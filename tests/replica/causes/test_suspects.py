@@ -219,7 +219,7 @@ def test_a_survey_of_a_dense_graph_that_fails_reads_a_bounded_number_of_series()
     scene.run(3)
     survey = scene.survey(0)
     assert survey.bearing is not None
-    assert len(survey.series) < 1500
+    assert sum(len(slots) for _, slots in survey.heard) < 1500
 
 
 @seeds

@@ -1,12 +1,12 @@
 """Which series go into which part."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 
 import numpy as np
 
 from galewatch.evidence.stored.observed import COMMON
-from galewatch.policy.catalog import Numbers
+from galewatch.policy.catalog import SUBJECTS, Numbers
 from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.schema import Policy, Subject, Target
 from galewatch.policy.topology import TARGETS
@@ -47,6 +47,20 @@ def _split(
     order = owners.argsort(kind="stable")
     runs = np.split(order, owners[order].searchsorted(np.arange(PARTITIONS + 1, dtype=np.int8)))
     return {number: run for number, run in enumerate(runs[:-1], COMMON) if len(run)}
+
+
+def of_targets(world: World, targets: Mapping[Target, Collection[str]]) -> Numbers:
+    """The series of those that the world has. A service's include its instances', also of those that left."""
+    chosen = {of: np.zeros(world.catalog.subjects(of), np.bool_) for of in SUBJECTS}
+    for of, names in targets.items():
+        slots = world.targets[of]
+        chosen[of][[slots[name] for name in names if name in slots]] = True
+    # A blank instance's service is -1, which takes the last place.
+    chosen["instance"] = np.append(chosen["service"], False)[world.catalog.instances["service"]]
+    signals = world.policy.signals.items()
+    return np.concatenate(
+        [np.zeros(0, np.int64), *(world.series[name][chosen[one.of]] for name, one in signals)]
+    )
 
 
 def in_pieces(series: Numbers) -> Iterator[Numbers]:

@@ -97,8 +97,8 @@ class Dealer:
 
     def set_aside(self, entry: Entry) -> Dealt:
         """Passes an entry that gates have failed to fold, and assumes the worst of it."""
-        if self._editor.salvage(entry):
-            self.roster.end_sessions()  # Workers are fed nothing of it, so they fetch the evidence.
+        if self._editor.salvage(entry) or entry.kind is Kind.EVENTS:
+            self.roster.end_sessions()  # Workers read all of it, so they take the evidence afresh.
         self.round_index = entry.index
         if worker := self.roster.workers.get(records.reporter(entry) or ""):
             worker.session = None  # Its report may have withdrawn a vote.
@@ -310,7 +310,7 @@ class Dealer:
         self.roster.enlist(enlist, self.clock)
         self.roster.place(self.world.groups, self.clock)
         self._share_seats(are_machines_new=True)
-        self._lasting.note("noted", "machines", [worker.machine for worker in self.roster.workers.values()])
+        self._lasting.note("noted", "machines", self.roster.machines)
 
     def _retract(self, order: records.Retract) -> Retraction | None:
         """Returns what it has retracted."""
@@ -375,9 +375,7 @@ class Dealer:
     def _edit(self, policy: Policy | None, patch: Patch | None, is_founding: bool = False) -> None:
         clock, numbering, has_freed = self.clock, None, False
         if policy:
-            read_before, has_freed = set(self.world.reading_rules()), self._editor.follow_policy(policy)
-            if not set(self.world.reading_rules()) <= read_before:
-                self.roster.end_partial_sessions(len(self.world.groups))
+            has_freed = self._editor.follow_policy(policy)
             self._tell(cues.Adopt(policy, is_founding))
         if patch:
             touched = self._editor.follow_patch(patch)

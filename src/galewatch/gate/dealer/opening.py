@@ -1,29 +1,59 @@
-"""What a worker's session starts from: the gate's world, and its fold of the series that the worker reads."""
+"""What workers and feeders start from: the gate's world, and its fold of some targets' evidence."""
+
+from collections.abc import Iterable, Iterator
+from itertools import chain, takewhile
 
 import msgspec
+import numpy as np
 import zstandard
 
-from galewatch.capture import Parts, capture
-from galewatch.evidence.observations import OBSERVED_BULK
-from galewatch.gate.api import Opening
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.stored import split
+from galewatch.evidence.stored.observed import COMMON, Observed
+from galewatch.gate.api import EvidenceWanted, Opening, Update
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.feed import Feed
+from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.slices.cutter import SHARED
+from galewatch.policy.world import World
+from galewatch.wire import parcels
+
+_decoder = msgspec.msgpack.Decoder(Observed)
 
 
 def opening(gate: Gate, feed: Feed) -> Opening:
     """For a feed that has just been opened."""
-    observed = gate.seen.save(gate.world.series_read_by(feed.groups) | gate.world.is_deploy)
-    return Opening(gate.world.pack(), list(feed.groups), observed, feed.collect())
+    return Opening(gate.world.pack(), list(feed.groups), gate.seen.save(), feed.collect())
 
 
-def captured(state: Opening) -> Parts:
-    """To be encoded on another thread while the gate goes on."""
-    return capture(state, ["world", *(f"observed.{name}" for name in OBSERVED_BULK)])
+def world_pieces(world: World) -> Iterator[bytes]:
+    """Of this moment. The pieces may be read later, on any thread."""
+    return parcels.in_pieces(pack() for pack in [world.pack_later()])
 
 
-def compress(parts: Parts) -> bytes:
-    return zstandard.compress(b"".join(parts), 1)
+def start(world: Iterator[bytes], first: Update) -> Iterator[bytes]:
+    """An empty piece ends the world's."""
+    return chain(world, [b""], parcels.in_pieces([msgspec.msgpack.encode(first)]))
 
 
-def read_opening(packed: bytes) -> Opening:
-    return msgspec.msgpack.decode(zstandard.decompress(packed), type=Opening)
+def read_start(pieces: Iterable[bytes]) -> tuple[World, Update]:
+    rest = iter(pieces)
+    world = World.unpack(parcels.joined(takewhile(bool, rest)))
+    return world, msgspec.msgpack.decode(parcels.joined(rest), type=Update)
+
+
+def evidence(seen: Observations, wanted: EvidenceWanted) -> Iterator[bytes]:
+    """What one fold has of it, at this moment. The pieces may be read later, on any thread."""
+    world = seen.world
+    is_wanted = np.full(world.catalog.size, wanted.targets is None)
+    is_wanted[split.of_targets(world, wanted.targets or {})] = True
+    for signal, declared in world.policy.signals.items() if wanted.with_common else ():
+        is_wanted[world.series[signal]] |= declared.role != "sample" and declared.of in SHARED
+    capture, rooms = seen.capture(is_wanted), range(COMMON, PARTITIONS) if wanted.with_common else ()
+    pieces = enumerate(split.in_pieces(np.flatnonzero(is_wanted)))
+    parts = (capture.part(series, () if number else rooms) for number, series in pieces)
+    return (zstandard.compress(msgspec.msgpack.encode(part), 1) for part in parts)
+
+
+def read_evidence(piece: bytes) -> Observed:
+    return _decoder.decode(zstandard.decompress(piece))

@@ -4,18 +4,19 @@
 """
 
 import asyncio
+from collections.abc import Iterator
 
 import msgspec
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from galewatch.gate import api
+from galewatch.gate.dealer import opening
 from galewatch.gate.dealer.names import RecentNames
-from galewatch.gate.dealer.opening import captured, compress, opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.output import Output
 from galewatch.gate.retractions import series_about
-from galewatch.gate.view.feed import Feeds
+from galewatch.wire.parcels import Parcels
 
 
 class Drafted(msgspec.Struct, frozen=True):
@@ -32,6 +33,7 @@ class Drafted(msgspec.Struct, frozen=True):
 class Desk:
     def __init__(self, gate: Gate, epoch: int) -> None:
         self._gate, self._names = gate, RecentNames(gate, epoch)
+        self.parcels = Parcels()
 
     def publish(self, output: Output) -> None:
         self._names.publish(output)
@@ -57,10 +59,19 @@ class Desk:
             encode(series_about(world, about.signal, about.subject)), *self._place, self._names.changed_index
         )
 
-    async def opening(self, session: api.Session, feeds: Feeds) -> bytes:
-        """Opens the session's feed, at the very entry of the evidence that it returns."""
-        feed = feeds.open(session.worker, session.session, session.remote)
-        return await asyncio.to_thread(compress, captured(opening(self._gate, feed)))
+    async def opening(self, first: api.Update) -> api.Parcel:
+        """Takes a feed's first update. The world may be of that entry, or of any later one."""
+        return self._parcel(opening.start(opening.world_pieces(self._gate.world), first))
+
+    async def evidence(self, wanted: api.EvidenceWanted) -> api.Parcel:
+        return self._parcel(opening.evidence(self._gate.seen, wanted))
+
+    def _parcel(self, pieces: Iterator[bytes]) -> api.Parcel:
+        return api.Parcel(self.parcels.offer(pieces), self._gate.clock.index, self._gate.clock.position)
+
+    @property
+    def series_count(self) -> int:
+        return self._gate.world.catalog.size
 
     @property
     def _place(self) -> tuple[int, int]:

@@ -19,6 +19,7 @@ from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.overview import overview
+from galewatch.wire import parcels
 from galewatch.wire.rpc import Method
 
 
@@ -77,20 +78,35 @@ class Queries:
         if not self._view.roster.in_session(session.worker, session.session):
             raise Unavailable(f"{session.worker}'s session has ended")
 
-    async def _assignment(self, session: api.Session) -> api.Assignment:
-        await self._check(session)
-        memory = self._view.memory
-        groups = self._view.roster.workers[session.worker].groups
-        others = [group for group in self._view.groups if group not in groups]
-        machines = self._view.roster.machines
-        return api.Assignment(list(groups), others, machines, memory.controls.setting("reasoner"))
+    async def _assignment(self, session: api.Session) -> api.Assignment | None:
+        await self._reach(session.index)
+        view, roster = self._view, self._view.roster
+        if (worker := roster.in_session(session.worker, session.session)) is None:
+            return None
+        return api.Assignment(
+            len(worker.groups),
+            [(one.machine, one.number) for one in roster.workers.values() if one.groups],
+            len(roster.crew(worker.machine.name)),
+            self._desk.series_count,
+            roster.share_of(worker.machine),
+            view.clock.position,
+            view.memory.controls.setting("reasoner"),
+        )
 
-    async def _open_feed(self, session: api.Session) -> bytes:
+    async def _open_feed(self, session: api.Session) -> api.Parcel:
         await self._check(session)
-        return await self._desk.opening(session, self._follower.feeds)
+        feed = self._follower.feeds.open(session.worker, session.session, True, session.reader)
+        return await self._desk.opening(feed.collect())
+
+    async def _evidence(self, wanted: api.EvidenceWanted) -> api.Parcel:
+        await self._reach(wanted.index)
+        return await self._desk.evidence(wanted)
+
+    async def _piece(self, wanted: tuple[str, int]) -> bytes | None:
+        return await self._desk.parcels.piece(wanted)
 
     async def _pull_feed(self, session: api.Session) -> api.Update:
-        feed = self._follower.feeds.get(session.worker)
+        feed = self._follower.feeds.get(session.worker, session.reader)
         if feed is not None:
             await self._follower.fed.wait(lambda: feed.has_news or not self._follower.sound, api.WAIT_S)
         if (
@@ -219,7 +235,6 @@ class Queries:
 
 _Table = dict[Method[Any, Any], Callable[[Queries, Any], Awaitable[object]]]
 HELD: _Table = {
-    api.ASSIGNMENT: Queries._assignment,
     work.WORK: Queries._work,
     work.PAGES: Queries._pages,
     api.SETTINGS: Queries._settings,
@@ -230,6 +245,9 @@ HELD: _Table = {
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""
 UNHELD: _Table = {
+    api.ASSIGNMENT: Queries._assignment,
+    api.EVIDENCE: Queries._evidence,
+    parcels.PIECE: Queries._piece,
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
     api.REACH: Queries._reach,

@@ -119,6 +119,14 @@ class Roster(msgspec.Struct):
         placed = [worker.groups for worker in self.crew(machine)]
         return placed[0] if len(placed) == 1 else ChainMap(*placed)
 
+    def share_of(self, machine: Machine) -> float:
+        """The part of its zone's groups that it should be ready for."""
+        zone = [worker for worker in self.workers.values() if worker.machine.zone == machine.zone]
+        holders = {worker.machine for worker in zone if worker.groups}
+        if machine.holds_log:
+            return float(machine in holders)
+        return 1 / len({one for one in holders if not one.holds_log} | {machine})
+
     def enlist(self, enlist: Enlist, clock: Clock) -> None:
         # Founders are expected at once. A later machine gets no group until it has been heard.
         heard_steady = -math.inf if self.workers else clock.steady
@@ -160,12 +168,6 @@ class Roster(msgspec.Struct):
         for worker in self.workers.values():
             worker.session = None
 
-    def end_partial_sessions(self, group_count: int) -> None:
-        """Of the workers that read only some groups' series."""
-        for worker in self.workers.values():
-            if 0 < len(worker.groups) < group_count:
-                worker.session = None
-
     def follow(self, touched: Touched) -> None:
         """A new group has no past, so a worker takes it on within its session."""
         for zone in range(ZONES) if touched.groups_changed else ():
@@ -177,9 +179,6 @@ class Roster(msgspec.Struct):
             for group in touched.new_groups if placed else ():
                 min(placed, key=len)[group] = None
             self.placements += 1
-        for worker in self.workers.values() if touched.regrouped else ():
-            if any(new in worker.groups and old not in worker.groups for old, new in touched.regrouped):
-                worker.session = None
 
     def hear(self, report: Report, clock: Clock) -> Worker | None:
         """The report's worker, unless the report is a repeat or comes from a session that has ended."""

@@ -1,7 +1,7 @@
-"""What each worker hears from the gate: what was decided, and how far that is.
+"""What a member's worker or feeder hears from the gate: edits, what was decided, seats, and how far that is.
 
-A worker on the gate's own machine reasons for all groups or none, so it gets the gate's events too. Any other
-takes its share of them from a feeder (`replica/server/feeder.py`). Feeds advance together, in rounds:
+A `remote` feed is read by another process, which takes the events from the log. Any other gets the gate's
+own. Feeds advance together, in rounds:
 
     cut       the gate's thread   ends an update for every feed, at the gate's present position
     (pack)    any thread          packs the events since the last cut
@@ -15,7 +15,7 @@ Invariants:
 - Packing touches nothing that changes. One round is delivered before the next is cut.
 """
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from operator import attrgetter
 
 import numpy as np
@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.evidence.premises import Standing
-from galewatch.gate.api import Question, Update
+from galewatch.gate.api import Question, Seat, Update
 from galewatch.gate.output import Output
 from galewatch.gate.state.memory import Retracted
 from galewatch.gate.view.view import View
@@ -34,14 +34,14 @@ from galewatch.policy.world import Edit, Need, World
 
 QUEUED_EVENTS_MAX = 2_000_000
 """A worker with more than this many waiting loses its feed, and starts a new session."""
-QUEUED_PIECES_MAX = 5_000
+QUEUED_PIECES_MAX = 50_000
 """The same, for the packed pieces that hold them, and edits."""
 
 
 class Feed:
     def __init__(self, feeds: "Feeds", view: View, worker: str, session: str, remote: bool) -> None:
         self._feeds, self._view, self._worker, self.session = feeds, view, worker, session
-        self.groups, self.remote = view.roster.workers[worker].groups, remote
+        self.remote, self._seats = remote, dict[str, Seat]()
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
         self._samples: list[PackedSamples] = []
@@ -51,6 +51,11 @@ class Feed:
         self._shadow_standings: dict[str, dict[str, Standing]] = {}
         self._unheeded: dict[str, tuple[Standard, ...]] | None = None
         self._questions: dict[Need, Question] = {}
+
+    @property
+    def groups(self) -> list[str]:
+        worker = self._view.roster.workers.get(self._worker)
+        return list(worker.groups) if worker else []
 
     @property
     def closed(self) -> bool:
@@ -74,6 +79,7 @@ class Feed:
         self._place = max(self._place, (update.index, update.position, update.time))
         self._samples += update.samples
         self._edits += update.edits
+        self._seats.update(update.seats)
         self._groups = self._groups if update.groups is None else update.groups
         self._events += sum(piece.count for piece in update.samples)
         self._standings.update(update.standings)
@@ -94,8 +100,9 @@ class Feed:
             self._groups,
             self._shadow_standings,
             self._unheeded,
+            self._seats,
         )
-        self._edits, self._groups, self._shadow_standings = [], None, {}
+        self._edits, self._groups, self._shadow_standings, self._seats = [], None, {}, {}
         self._samples, self._events, self._standings, self._questions = [], 0, {}, {}
         self.sent_index = update.index
         return update
@@ -115,7 +122,8 @@ class Feeds:
 
     def __init__(self, view: View) -> None:
         self._view = view
-        self._feeds: dict[str, Feed] = {}
+        self._feeds: dict[tuple[str, str], Feed] = {}
+        self._sessions: dict[str, str | None] = {}
         self._cut_index = view.clock.index
         self._runs: list[tuple[list[Feed], Samples]] = []
         self._edits: list[tuple[list[Feed], list[Edit | Retracted]]] = []
@@ -134,19 +142,16 @@ class Feeds:
 
     @property
     def delivered_index(self) -> int:
-        return min((feed.index for feed in self._hearers()), default=self._view.clock.index)
+        return min((feed.index for feed in self._feeds.values()), default=self._view.clock.index)
 
-    def open(self, worker: str, session: str, remote: bool = False) -> Feed:
+    def open(self, worker: str, session: str, remote: bool = False, reader: str = "") -> Feed:
         view, feed = self._view, Feed(self, self._view, worker, session, remote)
-        self._feeds[worker] = feed
-        feed.add(self._updates([feed], view.targets, view.questions)[feed])
+        self._feeds[worker, reader] = feed
+        feed.add(replace(self._update(view.targets, view.questions, view.roster.workers), groups=feed.groups))
         return feed
 
-    def _hearers(self) -> list[Feed]:
-        return [feed for feed in self._feeds.values() if feed.groups]
-
-    def get(self, worker: str) -> Feed | None:
-        return self._feeds.get(worker)
+    def get(self, worker: str, reader: str = "") -> Feed | None:
+        return self._feeds.get((worker, reader))
 
     def publish(self, output: Output) -> None:
         if any(feed.closed for feed in self._feeds.values()):
@@ -154,11 +159,11 @@ class Feeds:
         edits: list[Edit | Retracted] = [*output.edits, *output.retractions]
         if edits and self._feeds:
             self._edits.append((list(self._feeds.values()), sorted(edits, key=attrgetter("position"))))
-        if self._hearers():
+        if self._feeds:
             self._targets |= output.targets
             self._needs |= output.needs
         if readers := [
-            one for one in self._hearers() if not one.remote and one.index < self._view.clock.index
+            one for one in self._feeds.values() if not one.remote and one.index < self._view.clock.index
         ]:
             self._runs += [(readers, run) for run in output.samples if len(run.series)]
             self.unpacked += sum(len(run.series) for run in output.samples)
@@ -168,20 +173,28 @@ class Feeds:
         run = Samples.read([entry])
         resolved = run.resolved(world)
         run.annotate(np.flatnonzero(resolved.series == STRAY).tolist(), world.policy.signals)
-        packed, feeds = run.pack([len(run.series)]), self._hearers()
+        packed, feeds = run.pack([len(run.series)]), self._feeds.values()
         for feed in (told := [feed for feed in feeds if feed.index == entry.index - 1]):
             feed.add(Update(entry.index, entry.last, entry.time, [] if feed.remote else packed, {}, [], []))
         return told
 
     def cut(self) -> Callable[[], Round]:
         """The function that completes the updates may be called on any thread."""
-        runs = self._runs
-        updates = self._updates(self._feeds.values(), self._targets, self._needs)
+        runs, roster = self._runs, self._view.roster
+        placements, before = roster.placements, self._sessions
+        self._sessions = {name: worker.session for name, worker in roster.workers.items()}
+        have_moved = placements != self._placements
+        reseated = {name for name, _ in before.items() ^ self._sessions.items()}
+        update = self._update(
+            self._targets, self._needs, reseated.union(roster.workers if have_moved else ())
+        )
+        updates = {
+            feed: replace(update, samples=[], edits=[], groups=feed.groups if have_moved else None)
+            for feed in self._feeds.values()
+        }
         for feeds, edits in self._edits:
             for feed in updates.keys() & feeds:
                 updates[feed].edits.extend(edits)
-        if self._placements != (placements := self._view.roster.placements):
-            updates = {feed: replace(update, groups=list(feed.groups)) for feed, update in updates.items()}
         self._cut_index, self._placements, self._edits = self._view.clock.index, placements, []
         self._runs, self._targets, self._needs, self.unpacked = [], set(), set(), 0
 
@@ -198,19 +211,18 @@ class Feeds:
         for feed, update in done.items():
             feed.add(update)
 
-    def _updates(self, feeds: Collection[Feed], targets: Iterable[str], needs: Iterable[Need]) -> Round:
-        """Without their samples. A worker with no groups hears of no target."""
+    def _update(self, targets: Iterable[str], needs: Iterable[Need], workers: Iterable[str]) -> Update:
+        """What every feed hears alike."""
         view, clock, of = self._view, self._view.clock, self._view.standings
-        if not any(feed.groups for feed in feeds):
-            targets = needs = ()
         standings = {key: of.standing(key) for key in sorted(targets)}
         shadows = {key: its for key in standings if (its := of.shadow_standings(key))}
         questions = [view.questions.get(need) or Question(need) for need in sorted(needs)]
         unheeded = {kind: some for kind in view.kinds.policy.actions if (some := of.unheeded(kind))}
-        place = clock.index, clock.position, clock.time
-        return {
-            feed: Update(*place, [], standings, questions, [], None, shadows, unheeded)
-            if feed.groups
-            else Update(*place, [], {}, [], unheeded=unheeded)
-            for feed in feeds
+        seats = {
+            name: Seat(one.session, [*one.groups])
+            if (one := view.roster.workers.get(name))
+            else Seat(None, [])
+            for name in sorted(workers)
         }
+        place = clock.index, clock.position, clock.time
+        return Update(*place, [], standings, questions, [], None, shadows, unheeded, seats)

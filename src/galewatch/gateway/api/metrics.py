@@ -181,6 +181,10 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
         behind = max(0, status.head - replicas.prefix)
         yield _gauge("replicas", "Replicas on this machine.", replicas.groups)
         yield _gauge("replica_lag_positions", "How far they are behind the head.", behind)
+        lags = {one.name: float(max(0, status.head - one.prefix)) for one in replicas.workers}
+        yield _labelled("worker_lag_positions", "The same, for each of its workers.", "worker", lags)
+        are_up = {one.name: float(one.waiting_for is None) for one in replicas.workers}
+        yield _labelled("worker_up", "Whether each answers, and has its beliefs.", "worker", are_up)
         yield _counter("reasoner_calls", "Calls that they have started.", replicas.reasoner_calls)
         yield _counters(
             "model_calls",

@@ -162,8 +162,8 @@ class Rehearsal:
             heapq.heappop(self._timers)[2]()
         self._apply()
         self._reports += 1
-        for name, (feed, stances) in self._replicas.items():
-            stances.absorb(feed.take())
+        self._catch_up()
+        for name, (_, stances) in self._replicas.items():
             calls, stances.calls = stances.calls, {}
             # A call that has been replaced or cancelled still ends, and `conclude` ignores it.
             for question in filter(None, calls.values()):
@@ -173,6 +173,10 @@ class Rehearsal:
         decided = len(self.decisions)
         self._apply()
         self._step_at = max(self.time + REPORT_BUSY_S, self._next_due(len(self.decisions) > decided))
+
+    def _catch_up(self) -> None:
+        for feed, stances in self._replicas.values():
+            stances.absorb(feed.take())
 
     def _next_due(self, decided: bool) -> float:
         gate = self._gate

@@ -14,8 +14,9 @@ from galewatch.log.raft.rejoin import Rejoin
 from galewatch.log.raft.upkeep import Upkeep
 from galewatch.log.storage.store import Store
 from galewatch.log.storage.survey import Findings
+from galewatch.replica.causes.hearsay import Hearsay
+from galewatch.replica.feeding.shares import Share
 from galewatch.replica.repair import deltas
-from galewatch.replica.server.shares import Share
 from galewatch.replica.voting.stances import Stances
 
 Condition = Callable[..., object]
@@ -40,8 +41,11 @@ _BRANCHES: list[tuple[object, str, str, Condition | None]] = [
     (Upkeep, "discard", "log: a sealed segment was found damaged", None),
     (Upkeep, "_stored", "log: a segment was copied from a peer", lambda _, segments, error: not error),
     (Repair, "_fetch", "gate: a sealed file was asked of a peer", None),
-    (Stances, "start_from", "replicas: beliefs started from the gate's fold", None),
+    (Stances, "start", "replicas: beliefs started from the gate's fold", lambda _, beliefs: beliefs.groups),
     (Share, "take", "replicas: events came from a feeder", None),
+    (Share, "skip_to", "replicas: a worker went back to its own feeder", None),
+    (Stances, "_follow_past", "replicas: targets moved to a running worker", None),
+    (Hearsay, "take", "replicas: witnesses were fetched from other workers", None),
     (deltas, "_install", "replicas: a belief was grafted or dropped", None),
     (Stances, "_follow_patch", "replicas: a change of the inventory was followed", None),
 ]

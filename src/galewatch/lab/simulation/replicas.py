@@ -15,6 +15,7 @@ from galewatch.lab.simulation.gates import Era
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
 from galewatch.log.entries import Entry, Kind
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.reasoner import Seat
@@ -59,7 +60,7 @@ class ReplicaAudit:
             era.fold(gate, entry)
             if entry.last not in self._samples and not standing.get(entry.last):
                 continue
-            beliefs = Beliefs(gate.world, 0)
+            beliefs = Beliefs(Slice.whole(gate.world), 0)
             beliefs.seen = gate.seen
             for worker, need, claims in self._samples.pop(entry.last, ()):
                 self._timeline.marks["replicas: beliefs were compared"] += 1

@@ -142,6 +142,8 @@ class SystemStage(Stage):
         )
         self.names_an_actuator = reasoner.seed % 2 == 1
         """Whether the tenants' kinds go to `NAMED_SETTING`."""
+        self.fixed = {"workers": [1, 1, 1, 2, 2, 3][reasoner.seed // 2 % 6]}
+        """How many processes each machine runs."""
         kind, named = "  throttle_tenant:\n", f"    actuator: {NAMED}\n" * self.names_an_actuator
         (folder / "policy.yaml").write_text(default_policy_text().decode().replace(kind, kind + named))
         lists_instances = follows_a_source or timeline.chance(0.5)
@@ -155,7 +157,7 @@ class SystemStage(Stage):
     def site(self, host: Host, machine: Machine) -> Site:
         assert host.cluster is not None
         cluster = msgspec.structs.replace(host.cluster, machines=host.configured)
-        return Site(self.folder, cluster, machine, self.data(host), host.instance)
+        return Site(self.folder, cluster, machine, self.data(host), host.instance, fixed=self.fixed)
 
     def equip(self, host: Host, machine: Machine) -> None:
         host.checkpoints, host.cluster, host.is_later = self.data(host), self.cluster, self.is_upgraded

@@ -17,30 +17,42 @@ import numpy as np
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.releases import Notice, changes
 from galewatch.evidence.facts.facts import Fact
-from galewatch.evidence.frames.samples import Resolver, Samples
-from galewatch.evidence.observations import Observations, Observed, Reading, State
+from galewatch.evidence.frames.dealing import resolver_for
+from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.observations import Observations, Reading, State
 from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.stored import split
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.layouts import FIRING
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.beliefs.foresight import SERIES_EXAMINED_MAX, Foresight
-from galewatch.replica.beliefs.others import Others
+from galewatch.replica.beliefs.steps import Change, Past, Step
+from galewatch.replica.beliefs.unseen import Unseen
 from galewatch.replica.causes.surroundings import Surroundings
+from galewatch.replica.graph.graph import Graph, Rewirer
 from galewatch.replica.lineage import Belief, Recent, Weigher
 
 RECENT_SERIES_MAX = 16
 
+Effect = World | Touched | Retraction | Past
+"""Of a policy, the world that it replaced. Of a patch, what it touched. Of any other change, itself."""
+
 
 class Beliefs:
-    def __init__(self, world: World, zone: int) -> None:
-        self.world, self.weigher, self._zone = world, Weigher(zone), zone
+    def __init__(
+        self, part: Slice, zone: int, graph: Graph | None = None, groups: Iterable[str] = ()
+    ) -> None:
+        """A slice of the whole fleet needs no `graph` and no `groups`."""
+        self.part, self.world, self.weigher, self._zone = part, part.world, Weigher(zone), zone
+        self.graph, self._rewirer = graph or Graph.of(part.world.topology), Rewirer(part.world.topology)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
-        self.seen = Observations(world, weakref.proxy(self), gives_hints=True)
+        self.seen = Observations(part.world, weakref.proxy(self), gives_hints=True, numbers=part)
         self.foresight = Foresight(self.seen)
-        self.surroundings = Surroundings(self.seen, zone)
-        self._others = Others(world)
-        self.seen.deploys.is_unseen = self._others.have_series
+        self.surroundings = Surroundings(self.seen, part, self.graph, zone)
+        self.groups, self._is_seated = set(groups), False
+        self.unseen = Unseen(part.world.topology, self.groups)
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.revised: set[int] = set()
@@ -159,67 +171,116 @@ class Beliefs:
 
     # Changes
 
-    def read_only(self, groups: set[str] | None) -> None:
-        """It has the events of these groups' series alone, or with None of all."""
-        self.surroundings.read_only(groups)
-        self._others.are_all_but(groups)
+    def seat(self, groups: Iterable[str]) -> None:
+        """It gets these groups' events from now on."""
+        self.groups, self._is_seated = set(groups), False
+        if not self.part.is_whole:
+            self.unseen.seat(self.groups)
 
     def moved(self, series: int, position: int) -> None:
         self.stirred.update(self.world.needs_reading(series))
-        if self.world.policy.signals[self.world.signal_of(series) or ""].role != "sample":
+        if (role := self.world.policy.signals[self.world.signal_of(series) or ""].role) != "sample":
             self.revised.add(series)
+            if role == "deploy":
+                self.surroundings.redeployed([self.world.subject_of(series)])
 
-    def absorb(
-        self, runs: Iterable[Samples], edits: Sequence[Edit | Retracted]
-    ) -> Iterator[World | Touched | Retraction]:
-        """Folds events, and each edit or retraction at its place among them. After a policy it yields the
-        world that was replaced, after a patch what that touched, and after a retraction that."""
-        waiting = deque(edits)
-        for run in runs:
-            resolver = Resolver(run)
+    def absorb(self, runs: Iterable[Samples], changes: Sequence[Change]) -> Iterator[Effect]:
+        """Folds events, and each change at its place among them. It yields each change's effect."""
+        waiting = deque(changes)
+        for run in (run for run in runs if len(run.series)):
+            resolver = resolver_for(run, self.part)
             fold_before, end = self.seen.folding(run, resolver), run.positions.item(-1) + 1
+            unsummarised = resolver.samples
             while waiting and waiting[0].position < end:
-                fold_before(waiting[0].position)
-                yield from self._edit(waiting.popleft())
+                fold_before((change := waiting.popleft()).position)
+                if self._may_end_summaries(change):
+                    folded, unsummarised = unsummarised.split_after(change.position - 1)
+                    self.surroundings.take(folded)
+                yield from self._change(change)
             fold_before(end)
-            self.surroundings.take(resolver.samples)
-        for edit in waiting:
-            yield from self._edit(edit)
-        self.surroundings.retract(one for one in edits if isinstance(one, Retracted))
+            self.surroundings.take(unsummarised)
+        for change in waiting:
+            yield from self._change(change)
+        if changes and self.part.is_whole:
+            self.surroundings.rewire(self._rewirer.take())
+
+    def _may_end_summaries(self, change: Change) -> bool:
+        """If not, the events before it may as well be summarised after it, along with the rest."""
+        if isinstance(change, Step):
+            return bool(change.retracted or (change.cut and change.cut.dropped))
+        return not isinstance(change, Edit)
 
     def catch_up(self, time: float, position: int) -> None:
-        """Stirs the needs that silence has changed, or that runs in progress may soon."""
+        """Ends a pass. Stirs the needs that silence has changed, or that runs in progress may soon."""
         self.seen.expire(time, position)
         self.stirred.update(self.foresight.stirred())
+        if not self._is_seated:
+            slots = self.world.targets["service"]
+            self.surroundings.seat(self.groups, {slots[name] for name in self.unseen.names["service"]})
+        self._is_seated = True
 
-    def _edit(self, edit: Edit | Retracted) -> Iterator[World | Touched | Retraction]:
+    def _change(self, change: Change) -> Iterator[Effect]:
         """The gate has accepted it, so it cannot be refused here."""
-        if isinstance(edit, Retracted):
-            retract(self.seen, edit.retraction, edit.position)
-            yield edit.retraction
-            return
-        if edit.policy:
-            self.world.free_dropped_signals(edit.policy, edit.time)
-            old, self.world = self.world, self.world.with_policy(edit.policy)
-            self.seen.follow_policy(self.world, edit.position)
-            self._start_afresh(self.surroundings)
-            yield old
-        if edit.patch:
-            touched = self.world.apply(edit.patch, edit.time)
-            self.seen.follow(self._others.left_out_of(touched), edit.position, edit.time)
-            self.surroundings.follow(touched)
-            if touched.grew:
-                self.foresight = Foresight(self.seen, self.foresight)
-            yield touched
+        if isinstance(change, Edit):
+            if change.policy:
+                self.world.free_dropped_signals(change.policy, change.time)
+                self.part = Slice.whole(self.world.with_policy(change.policy))
+                yield self._follow_policy(change.position)
+            if change.patch:
+                self._rewirer.note(change.patch, touched := self.world.apply(change.patch, change.time))
+                yield self._follow(touched, change)
+        elif isinstance(change, Step):
+            yield from self._step(change)
+        elif isinstance(change, Retracted):
+            retract(self.seen, change.retraction, change.position)
+            self.surroundings.retract([change])
+            yield change.retraction
+        else:
+            yield self._take_past(change)
 
-    def restore(self, saved: Observed, earlier: Surroundings | None = None) -> None:
-        """Summaries outlast a session, since the gate has none to give."""
-        self.seen.restore(saved)
-        self._start_afresh(earlier)
+    def _step(self, step: Step) -> Iterator[Effect]:
+        if cut := step.cut:
+            self.unseen.follow(cut, touched := self.part.follow(cut, step.time))
+            self._is_seated &= not (cut.arrived or cut.dropped or touched.groups_changed or self.unseen)
+            yield self._follow(touched, step)
+        elif step.rewiring:
+            self.surroundings.rewire(step.rewiring)
+        elif step.policy:
+            self.part.follow_policy(step.policy, step.time)
+            yield self._follow_policy(step.position)
+        elif step.retracted:
+            yield from self._change(step.retracted)
 
-    def _start_afresh(self, earlier: Surroundings | None) -> None:
-        self.surroundings = Surroundings(self.seen, self._zone, earlier)
-        self._others.world, self.seen.deploys.is_unseen = self.world, self._others.have_series
-        self.foresight = Foresight(self.seen, self.foresight)
+    def _follow_policy(self, position: int) -> World:
+        old, self.world = self.world, self.part.world
+        self.seen.follow_policy(self.world, position)
+        self.start_afresh(self.surroundings)
+        return old
+
+    def _follow(self, touched: Touched, edit: Edit | Step) -> Touched:
+        self.seen.follow(touched, edit.position, edit.time)
+        self.surroundings.follow(touched)
+        if left := touched.left["service"]:  # A slice may give their slots to others within an epoch.
+            self.revised.update(self.world.catalog.series_of("service", left).tolist())
+        if touched.grew:
+            self.foresight = Foresight(self.seen, self.foresight)
+        return touched
+
+    def _take_past(self, past: Past) -> Past:
+        series = split.of_targets(self.world, past.targets)
+        self.seen.drop(series)
+        self.seen.restore(*past.parts)
+        self.unseen.have_been_seen(past.targets)
+        self.surroundings.start_over(series)
+        self.foresight, self._is_seated = Foresight(self.seen, self.foresight), False
+        self.revised.update(series.tolist())
+        for one in np.intersect1d(series, self.seen.notable()).astype(np.int64).tolist():
+            self.stirred.update(self.world.needs_reading(one))
+        return past
+
+    def start_afresh(self, earlier: Surroundings | None) -> None:
+        """Call it once the fold is restored. Summaries outlast that, since the gate has none to give."""
+        self.surroundings = Surroundings(self.seen, self.part, self.graph, self._zone, earlier)
+        self.foresight, self._is_seated = Foresight(self.seen, self.foresight), False
         for series in self.seen.notable():
             self.stirred.update(self.world.needs_reading(series))

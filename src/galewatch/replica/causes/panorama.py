@@ -16,13 +16,20 @@ from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import NO_ALERT
 from galewatch.policy.catalog import BLANK
-from galewatch.policy.schema import Target
 from galewatch.replica.causes.weighing import CLEARED, Suspect, Witness
-from galewatch.replica.causes.witnesses import FAILING, Hearing, Onset, Reading, Witnesses, together
+from galewatch.replica.causes.witnesses import (
+    FAILING,
+    SERVICES_MAX,
+    Hearing,
+    Onset,
+    Reading,
+    Witnesses,
+    together,
+)
+from galewatch.replica.graph.columns import Members, Slots
 
 Flags = NDArray[np.bool_]
 
-SERVICES_MAX, ROOTS_MAX = 192, 48
 ONSET_GRAIN_S = 0.25
 """Surveys of about one onset share a look. The grain grows with the onset's age."""
 
@@ -41,7 +48,7 @@ INDEPENDENTS_SLACK = 100.0
 """Few services may be independent of all that fail, so they need not prove an outage of everything alone."""
 
 
-def _are_among(items: Integers, others: Collection[int]) -> Flags:
+def _are_among(items: Integers | Slots, others: Collection[int]) -> Flags:
     if not others:
         return np.zeros(len(items), np.bool_)
     return np.fromiter(map(others.__contains__, items.tolist()), np.bool_, len(items))
@@ -51,14 +58,13 @@ class Panorama:
     """Whatever costs more than its sample is worked out in columns, once, and only if something fails."""
 
     def __init__(self, witnesses: Witnesses) -> None:
-        self.witnesses, self.topology = witnesses, witnesses.world.topology
+        self.witnesses, self.graph, self.dependencies = (
+            witnesses,
+            witnesses.graph,
+            witnesses.draws.dependencies,
+        )
         self._looks: dict[tuple[Onset, int], Look] = {}
-        self._dependencies: dict[int, list[int]] = {}
-        depends_on = self.topology.depends_on
-        drawn = witnesses.draws.services(SERVICES_MAX * (10 if depends_on else 1))
-        # Only what depends on nothing can tell an outage of everything from one of a popular dependency.
-        roots = [service for service in drawn[SERVICES_MAX:] if service not in depends_on][:ROOTS_MAX]
-        services = [service for service in drawn[:SERVICES_MAX] + roots if not witnesses.is_deployed(service)]
+        services = [service for service in witnesses.draws.services() if not witnesses.is_deployed(service)]
         each = max(1, SERVICES_MAX // max(len(services), 1))
         pairs = [(service, slot) for service in services for slot in witnesses.slots_of(service)[:each]]
         self.services, self.slots = np.array(pairs, np.int64).reshape(-1, 2).T
@@ -66,11 +72,9 @@ class Panorama:
         self.sampled = set(services)
         self.weights = 1 / np.bincount(self.services)[self.services]
 
-    def dependencies(self, service: int) -> list[int]:
-        if (found := self._dependencies.get(service)) is None:
-            slots = map(self.topology.targets["service"].get, self.topology.depends_on.get(service, ()))
-            found = self._dependencies[service] = [s for s in slots if s is not None and s != service]
-        return found
+    @cached_property
+    def sampled_slots(self) -> set[int]:
+        return set(self.slots.tolist())
 
     def are_among(self, services: Collection[int]) -> Flags:
         """For the sample."""
@@ -83,17 +87,17 @@ class Panorama:
         elevated, failing = self.witnesses.in_trouble()
         if self.witnesses.of != "instance":
             return set(failing.tolist()), set()
-        owners, totals = self.topology.catalog.instances, self.topology.instances
-        services, counts = np.unique(owners["service"][failing], return_counts=True)
+        by_service = self.graph.by_service
+        services, counts = np.unique(by_service.owners[failing], return_counts=True)
 
-        def beside(of: Target) -> tuple[Integers, Integers]:
+        def beside(members: Members) -> tuple[Integers, Slots]:
             """For each elevated instance: how many of its service or host are, and how many that has."""
-            its = owners[of][elevated]
-            return np.bincount(its)[its], totals[of].counts[its]
+            its = members.owners[elevated]
+            return np.bincount(its)[its], members.counts[its]
 
-        (of_service, in_service), (of_host, on_host) = beside("service"), beside("host")
+        (of_service, in_service), (of_host, on_host) = beside(by_service), beside(self.graph.by_host)
         is_local = (of_service < in_service) & (2 * (of_host - 1) > on_host - 1)
-        most = services[2 * counts > totals["service"].counts[services]]
+        most = services[2 * counts > by_service.counts[services]]
         return set(most.tolist()), set(elevated[is_local].tolist())
 
     def fails(self, service: int) -> bool:
@@ -103,14 +107,12 @@ class Panorama:
         return slot in self._trouble[1]
 
     def has_failing_dependency(self, service: int) -> bool:
-        return service in self.topology.depends_on and not self._trouble[0].isdisjoint(
-            self.dependencies(service)
-        )
+        return bool(its := self.dependencies(service)) and not self._trouble[0].isdisjoint(its)
 
     @cached_property
     def are_independent(self) -> Flags:
         """For the sample: whether no dependency of each fails. Its own state has no part in that."""
-        dependent = self.sampled & self.topology.depends_on.keys()
+        dependent = self.sampled if self.graph.depends_on.count else ()
         return ~self.are_among(set(filter(self.has_failing_dependency, dependent)))
 
     @cached_property
@@ -168,8 +170,8 @@ class Look:
         self._is_heard = heard >= onset.ts
         # Alerts, and metrics that exist only while there are errors, are heard only from what fails. As far
         # as the failures are of that sort, a series that says nothing is well.
-        never_well = fails & (witnesses.rows["learnt"][panorama.slots] == 0)
-        is_mute = (heard == -math.inf) | (witnesses.time - heard > witnesses.world.policy.unknown_after_s)
+        never_well = fails & (witnesses.rows(panorama.slots)["learnt"] == 0) if self.failing else fails
+        is_mute = (heard == -math.inf) | (witnesses.time - heard > witnesses.policy.unknown_after_s)
         if never_well.any():
             ratios[is_mute & (ratios == 1)] = 1 - (1 - NO_ALERT) * never_well.sum() / fails.sum()
         self._is_heard |= is_mute
@@ -226,6 +228,6 @@ class Look:
         panorama = self._panorama
         is_apart = panorama.are_among(apart)
         if hosts:
-            there, its = set(hosts), panorama.topology.catalog.instances["host"][panorama.slots]
+            there, its = set(hosts), panorama.graph.by_host.owners[panorama.slots]
             is_apart |= _are_among(its, there)
         return self._share(self._is_unexplained & ~is_apart) if is_apart.any() else self.background

@@ -17,8 +17,7 @@ from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.observations import Observations
 from galewatch.native.layouts import DEPTH, Records
 from galewatch.native.library import Columns, Integers
-from galewatch.native.summaries import ROW, Summariser, Symptom
-from galewatch.native.witnesses import TOLD
+from galewatch.native.summaries import BLANK_ROW, ROW, Summariser, Symptom
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -26,7 +25,7 @@ BUSY_GAPS_S = 0.05, 0.15
 """A series that reports very often is sampled at gaps between these."""
 NOISE_MIN, NOISE_SAMPLES = 0.01, 20_000
 
-_BLANK = np.frombuffer(np.array((*[-math.inf] * 4, *[0] * 9), ROW).tobytes(), np.uint8)
+_BLANK = np.frombuffer(np.array(BLANK_ROW, ROW).tobytes(), np.uint8)
 
 
 def symptoms_of(world: World) -> dict[str, Symptom]:
@@ -45,23 +44,18 @@ def symptoms_of(world: World) -> dict[str, Symptom]:
 class Summaries:
     """Only the symptoms' signals have rows. Each signal's lie together, in the order of their slots."""
 
-    def __init__(self, world: World, seed: int, earlier: "Summaries | None" = None) -> None:
-        """It keeps what an `earlier` one, of an older state of the same log, knew of the same series."""
+    def __init__(self, world: World, seed: int) -> None:
         self._random = np.random.default_rng(seed)
         self.world, self.symptoms = world, symptoms_of(world)
         self._lay_out()
         self._blips = dict.fromkeys(self.symptoms, (0.0, 0.0))
         """Recent samples between two calm ones: how many were elevated, and how many there were."""
-        if earlier:
-            self._carry(earlier)
 
     def _lay_out(self) -> None:
         world, count = self.world, 1 + sum(len(self.world.series[signal]) for signal in self.symptoms)
         self._bytes = np.tile(_BLANK, (count, 1))
         """The same memory as `rows`. NumPy copies records field by field, which is far slower."""
         self.rows: Records = self._bytes.view(ROW)[:, 0]
-        self.told: Records = np.zeros(count, TOLD)
-        """Beside `rows`. It is filled in only for the series that this worker does not read."""
         self.places = np.zeros(world.catalog.size, np.int32)
         """By series: where its row is. Those of other signals share the first, which stays blank."""
         self.spans: dict[str, slice] = {}
@@ -75,16 +69,10 @@ class Summaries:
             )
             start = span.stop
 
-    def _carry(self, earlier: "Summaries") -> None:
-        world, version = self.world, earlier.world.catalog.version
-        for signal, symptom in self.symptoms.items():
-            if signal in earlier.symptoms and earlier.symptoms[signal].sign == symptom.sign:
-                series = np.intersect1d(world.series[signal], earlier.world.series[signal])
-                series = series[world.present[series] & (world.catalog.freed_at(series) <= version)]
-                self.rows[self.places[series]], self._blips[signal] = (
-                    earlier.of(series),
-                    earlier._blips[signal],
-                )
+    def carry(self, earlier: "Summaries", signal: str, its_slots: Integers, slots: Integers) -> None:
+        """Takes what an `earlier` one knew of some subjects, which may have had other slots there."""
+        self._bytes[self.spans[signal]][slots] = earlier._bytes[earlier.spans[signal]][its_slots]
+        self._blips[signal] = earlier._blips[signal]
 
     def of(self, series: Integers) -> Records:
         """A copy of their rows."""
@@ -112,24 +100,24 @@ class Summaries:
 
     def follow(self, touched: Touched) -> None:
         if touched.grew:
-            rows, told, spans = self._bytes, self.told, self.spans
+            rows, spans = self._bytes, self.spans
             self._lay_out()
             for signal, old in spans.items():
                 new = slice(start := self.spans[signal].start, start + old.stop - old.start)
-                self._bytes[new], self.told[new] = rows[old], told[old]
+                self._bytes[new] = rows[old]
         for signal, span in self.spans.items():
             for slot in touched.left[self.world.policy.signals[signal].of]:
-                self._bytes[span.start + slot], self.told["at"][span.start + slot] = _BLANK, 0
+                self._bytes[span.start + slot] = _BLANK
 
     def forget(self, series: Integers) -> None:
-        places = self.places[series]
-        self._bytes[places], self.told["at"][places] = _BLANK, 0
+        self._bytes[self.places[series]] = _BLANK
 
-    def seed_from(self, seen: Observations) -> None:
-        """Takes the fold's last few samples of each series, as far as they are news."""
+    def seed_from(self, seen: Observations, only: Integers | None = None) -> None:
+        """Takes the fold's last few samples of each series, or of some, as far as they are news."""
         for signal, symptom in self.symptoms.items():
             table, ours = seen.tables.by_condition[symptom.condition], self.rows[self.spans[signal]]
             slots = np.flatnonzero(table.first)
+            slots = slots if only is None else slots[np.isin(self.world.series[signal][slots], only)]
             series, rows = self.world.series[signal][slots], table.rows[table.first[slots]]
             is_sampled = origin_of(rows["variant"]) != Origin.ALERT
             has_past = np.isfinite(rows["value"][:, -DEPTH]) & is_sampled

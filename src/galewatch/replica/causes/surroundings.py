@@ -1,29 +1,35 @@
 """What one worker believes of the fleet around a need: its summaries, and the surveys that it makes of them.
 
-A worker that runs only some groups has no events of the others' series. A survey names the series that it
-read, the worker asks others for their summaries (`peers.py`), and the survey counts only once those are in.
+A worker with a slice has no events of the other services. A survey names the witnesses that it read, the
+worker asks others for their summaries and bulletins (`peers.py`), and the survey counts only once those are
+in.
 
 Invariant: a survey counts only if every witness that it read was heard, by this worker or lately by one that
-reads it. None counts while the worker is new, and lacks what others have learnt. Meanwhile it abstains.
+reads it, and a recent bulletin speaks for every other group. None counts that reads a series which is new to
+the worker, while it lacks what others have learnt of that. Meanwhile the replica abstains.
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from itertools import chain, islice, product
 
 import numpy as np
-from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.layouts import Records
-from galewatch.native.library import Floats, Integers
-from galewatch.policy.topology import Touched
+from galewatch.native.library import Integers
+from galewatch.policy.slices.audience import reads_across
+from galewatch.policy.slices.slice import Slice
+from galewatch.policy.topology import Touched, distinct
 from galewatch.policy.world import Need
+from galewatch.replica.causes.hearsay import Bulletin, hashed
+from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
-from galewatch.replica.causes.suspects import Survey, Surveyor
+from galewatch.replica.causes.suspects import Heard, Survey, Surveyor
+from galewatch.replica.graph.graph import Graph, Rewiring
 
 SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
 SURVEYS_PER_S, SURVEYS_AT_ONCE = 500, 50
@@ -31,6 +37,8 @@ REPEATS_PER_S = {False: 40, True: 100}
 FETCHED_EVERY_S, FETCHED_FOR_S = 0.25, 1.5
 """A survey asks again for another worker's summary that is older than the first, and waits for one that is
 older than the second."""
+BULLETIN_EVERY_S = 0.1
+"""Whoever asks sooner gets the same one."""
 
 
 class Pace:
@@ -77,21 +85,55 @@ class Pace:
 
 
 class Surroundings:
-    def __init__(self, seen: Observations, seed: int, earlier: "Surroundings | None" = None) -> None:
+    def __init__(
+        self, seen: Observations, part: Slice, graph: Graph, seed: int, earlier: "Surroundings | None" = None
+    ) -> None:
         """For one policy. It keeps what an `earlier` one knew, and takes the fold's last samples."""
-        self._seen = seen
-        self._groups: Collection[str] | None = earlier._groups if earlier else None
-        self._is_read: NDArray[np.bool_] | None = None
-        self.is_new: bool = earlier.is_new if earlier else False
-        """Whether it has yet to get what others had learnt of its series before it began to read them."""
+        self._seen, self._part, self._graph = seen, part, graph
+        self.has_peers: bool = earlier.has_peers if earlier else False
+        """Whether other workers may have learnt something of a series before this one began to read it."""
         self.is_summarising: bool = earlier.is_summarising if earlier else True
         self.retracted_at: int = earlier.retracted_at if earlier else 0
         """The position of the latest retraction that the summaries obey."""
-        self.summaries: Summaries = Summaries(seen.world, seed, earlier.summaries if earlier else None)
-        self._surveyor = Surveyor(seen, self.summaries, seed)
-        self._wanted: list[Integers] = []
+        self.summaries = Summaries(seen.world, seed)
+        self.sources = {
+            one: Sources(seen, self.summaries, part, graph, one) for one in self.summaries.symptoms
+        }
+        """By signal."""
+        self._surveyor = Surveyor(seen, graph, self.sources, seed)
+        self._wanted: dict[str, list[Integers]] = {}
+        self._spoken_for, self._bulletins = b"", dict[str, tuple[float, Bulletin]]()
+        for sources in self.sources.values():
+            carried = self._carry(earlier, sources) if earlier else np.zeros(0, np.int64)
+            if self.has_peers:
+                sources.begin_learning(np.setdiff1d(seen.world.topology.live(sources.of), carried, True))
         if self.is_summarising:
             self.summaries.seed_from(seen)
+
+    def _carry(self, earlier: "Surroundings", sources: Sources) -> Integers:
+        """Returns the own slots whose summaries it took over, and which lack nothing."""
+        signal, of, world = sources.signal, sources.of, self._seen.world
+        old, symptoms = earlier.sources.get(signal), earlier.summaries.symptoms
+        if old is None or (old.of, symptoms[signal].sign) != (of, self.summaries.symptoms[signal].sign):
+            return np.zeros(0, np.int64)
+        its_world = earlier.summaries.world
+        its = its_world.topology.live(of)
+        its = its[earlier._part.fleet_slots(of, its) < self._graph.size(of)]
+        own = self._part.own_slots(of, earlier._part.fleet_slots(of, its))
+        its, own = its[own >= 0], own[own >= 0]
+        are_same = world.topology.are_live(of, own)
+        if earlier._graph.epoch_start != self._graph.epoch_start:  # A slot may have gone to another subject.
+            names = world.catalog.names_of(world.series[signal][own])
+            its_names = its_world.catalog.names_of(its_world.series[signal][its])
+            are_same &= (np.array(names, object) == np.array(its_names, object)).all(axis=0)
+        its, own = its[are_same], own[are_same]
+        self.summaries.carry(earlier.summaries, signal, its, own)
+        return own[~old.are_unlearnt_by_own_slot(its)]
+
+    @property
+    def is_new(self) -> bool:
+        """Whether it has yet to get what others had learnt of some series before it began to read them."""
+        return any(sources.unlearnt is not None for sources in self.sources.values())
 
     # Changes
 
@@ -100,94 +142,122 @@ class Surroundings:
         if self.is_summarising:
             self.summaries.absorb(run)
 
-    def read_only(self, groups: Collection[str] | None) -> None:
-        """It has the events of these groups' series alone, or with None of all."""
-        if groups != self._groups:
-            self._groups, self._is_read = groups, None
-
     def follow(self, touched: Touched) -> None:
-        self._follow_readers(touched)
         self.summaries.follow(touched)
-        self._surveyor.follow(touched)
+        self.redeployed(touched.left["service"])
+        if touched.grew:
+            self._surveyor.refresh()
 
-    def _follow_readers(self, touched: Touched) -> None:
-        """Working out the whole mask takes far longer than a patch, so only rare patches discard it."""
-        if touched.grew or touched.regrouped or touched.groups_changed:
-            self._is_read = None
-        if self._is_read is None or self._groups is None:
-            return
+    def redeployed(self, own_services: Collection[int]) -> None:
+        for sources in self.sources.values() if own_services else ():
+            sources.redeployed(own_services)
+
+    def rewire(self, rewiring: Rewiring) -> None:
+        self._surveyor.follow(self._graph.follow(rewiring))
+        for sources in self.sources.values():
+            sources.follow(rewiring)
+
+    def seat(self, groups: set[str], unseen: set[int]) -> None:
+        """A slice has these groups' services, but lacks the pasts of some, which are given by own slot."""
         world = self._seen.world
-        for signal, declared in world.policy.signals.items():
-            series = world.series[signal]
-            for slot in touched.left[declared.of]:
-                self._is_read[series.item(slot)] = False
-            for slot in touched.joined[declared.of]:
-                readers = (world.groups[group] for group in world.readers_of(signal, slot))
-                self._is_read[series.item(slot)] = any(group in self._groups for group in readers)
+        lacking = {world.groups[world.topology.columns["group"].item(slot)] for slot in unseen}
+        others = hashed(() if reads_across(world.policy) else set(world.groups) - groups)
+        self._spoken_for, self._bulletins = hashed(groups - lacking), {}
+        for sources in self.sources.values() if not self._part.is_whole else ():
+            sources.seat(unseen)
+            sources.bulletins.expect(others + hashed(lacking))
+        self._surveyor.refresh()
+
+    def start_over(self, series: Integers) -> None:
+        """The fold has just been given these series' pasts."""
+        world = self._seen.world
+        self.summaries.forget(series)
+        if self.is_summarising:
+            self.summaries.seed_from(self._seen, series)
+        self.redeployed([world.subject_of(one) for one in series[world.is_deploy[series]].tolist()])
+        for signal, sources in self.sources.items() if self.has_peers else ():
+            sources.begin_learning(
+                np.flatnonzero(np.isin(world.series[signal], series[world.present[series]]))
+            )
 
     def retract(self, retractions: Iterable[Retracted]) -> None:
         """A summary cannot give one sample back, so it starts again."""
         if new := [one for one in retractions if one.position > self.retracted_at]:
-            self.retracted_at = max(one.position for one in new)
+            self.retracted_at, self._bulletins = max(one.position for one in new), {}
             series = np.array([series for one in new for series in one.retraction.series], np.int64)
+            series = self._part.own_numbers(series)
             self.summaries.forget(series[series < self._seen.world.catalog.size])
+            for sources in self.sources.values():
+                sources.forget_hearsay()
             self._surveyor.refresh()
 
     # Questions. Each gives None while other workers' summaries are awaited.
 
     def survey(self, need: Need) -> Survey | None:
         found = self._surveyor.survey(need, self._seen.time) or NOTHING_SUSPECTED
-        return found if self._has(found.series) and not self.is_new else None
+        return found if self._has(found.heard) and not (self.is_new and self._is_new(need, found)) else None
 
     def is_over(self, culprit: Culprit, since: float) -> bool | None:
         found = self._surveyor.revisit(culprit, since, self._seen.time)
-        return found.is_over if self._has(found.series) else None
+        return found.is_over if self._has(found.heard) else None
 
-    # Other workers' series
-
-    def reads(self, series: Integers) -> NDArray[np.bool_]:
-        if self._groups is None:
-            return np.ones(len(series), np.bool_)
-        return self.series_read_by(self._groups)[series]
-
-    def series_read_by(self, groups: Collection[str]) -> NDArray[np.bool_]:
-        """As the world says, and at once for this worker's own groups. The result must not be changed."""
+    def _is_new(self, need: Need, survey: Survey) -> bool:
         world = self._seen.world
-        if groups == self._groups:
-            self._is_read = world.series_read_by(groups) if self._is_read is None else self._is_read
-            return self._is_read
-        return world.present if groups and set(groups) >= set(world.groups) else world.series_read_by(groups)
+        for signal, slots in survey.heard:
+            sources, service = self.sources[signal], world.targets["service"][need.target]
+            its = world.instances_of(need.target) if sources.of == "instance" else [service]
+            if (
+                sources.are_unlearnt(slots).any()
+                or sources.are_unlearnt_by_own_slot(np.array(its, int)).any()
+            ):
+                return True
+        return False
 
-    def unheard(self, series: Integers, within_s: float) -> Integers:
-        """Those of other workers, of which none has spoken so lately."""
-        series = series[~self.reads(series) & self._seen.world.present[series]]
-        told_at = self.summaries.told["at"][self.summaries.places[series]]
-        return series.compress(self._seen.time - told_at >= within_s)
+    # Other workers
 
-    def _has(self, series: Integers) -> bool:
-        if self._groups is None:
-            return True
-        if len(due := self.unheard(series, FETCHED_EVERY_S)):
-            self._wanted.append(due)
-        return not len(self.unheard(due, FETCHED_FOR_S))
+    def _has(self, heard: Heard) -> bool:
+        has_all, time = True, self._seen.time
+        for signal, slots in heard if not self._part.is_whole else ():
+            sources = self.sources[signal]
+            due, age_s = sources.unheard(slots, FETCHED_EVERY_S), time - sources.bulletins.complete_at
+            if len(due) or age_s >= FETCHED_EVERY_S:
+                self._wanted.setdefault(signal, []).append(due)
+                has_all &= age_s < FETCHED_FOR_S and not len(sources.unheard(due, FETCHED_FOR_S))
+        return has_all
 
     @property
     def wants_summaries(self) -> bool:
         return bool(self._wanted)
 
-    def take_wanted(self) -> Integers:
-        wanted, self._wanted = self._wanted, []
-        return np.unique(np.concatenate([np.zeros(0, np.int64), *wanted]))
+    def take_wanted(self) -> dict[str, Integers]:
+        """The fleet's slots, by signal."""
+        wanted, self._wanted = self._wanted, {}
+        return {signal: distinct(np.concatenate(its)) for signal, its in wanted.items()}
 
-    def graft(self, series: Integers, rows: Records, fired_ts: Floats, time: float) -> None:
-        """Takes what another worker had at that log time."""
-        summaries = self.summaries
-        summaries.graft(series, rows)
-        places = summaries.places[series]
-        is_news = ~self.reads(series) & (time >= summaries.told["at"][places]) & (places > 0)
-        summaries.told["at"][places[is_news]] = time
-        summaries.told["fired_ts"][places[is_news]] = fired_ts[is_news]
+    def bulletin(self, signal: str) -> tuple[float, Bulletin]:
+        """With its log time."""
+        time = self._seen.time
+        if signal not in self._bulletins or time - self._bulletins[signal][0] >= BULLETIN_EVERY_S:
+            self._bulletins[signal] = time, self.sources[signal].bulletin(self._spoken_for)
+        return self._bulletins[signal]
+
+    def hear(
+        self, signal: str, slots: Integers, told: Records, bulletins: Sequence[tuple[float, Bulletin]]
+    ) -> None:
+        """Takes what other workers say of the services that it does not read."""
+        sources = self.sources[signal]
+        if hearsay := sources.hearsay:
+            guests = hearsay.guests
+            hearsay.take(slots, told, self._seen.time)
+            if bulletins:
+                sources.bulletins.take(bulletins)
+            if bulletins or guests is not hearsay.guests or self._surveyor.has_sampled(slots):
+                self._surveyor.refresh()
+
+    def graft(self, series: Integers, rows: Records) -> None:
+        """Takes what another worker has learnt of series that both read."""
+        self.summaries.graft(series, rows)
         self._surveyor.refresh()
 
 
-NOTHING_SUSPECTED = Survey((), 0.0, None, [], np.zeros(0, np.int64))
+NOTHING_SUSPECTED = Survey((), 0.0, None, [], [])

@@ -19,10 +19,9 @@ from galewatch.evidence.observations import Observations
 from galewatch.native.library import Integers
 from galewatch.native.witnesses import Slots
 from galewatch.policy.catalog import BLANK
-from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need
 from galewatch.replica.causes.panorama import SPREADS_WITHIN_S, Panorama
-from galewatch.replica.causes.summaries import Summaries
+from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.weighing import (
     BLAMED,
     CLEARED,
@@ -43,6 +42,7 @@ from galewatch.replica.causes.witnesses import (
     Reading,
     Witnesses,
 )
+from galewatch.replica.graph.graph import Graph, Rewired
 from galewatch.replica.lineage import Belief
 
 DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48
@@ -59,7 +59,9 @@ JITTERED_PERIODS = 0.9
 """A series' period is the longest of its recent gaps, so the last was about this share of it."""
 ALERTS_APART_S = 1.0
 """Of two alerts that begin closer together, neither is known to have come first."""
-_NO_SERIES = np.zeros(0, np.int64)
+
+Heard = list[tuple[str, Integers]]
+"""Signals, each with the fleet's slots of the witnesses that were read."""
 
 
 class Survey(NamedTuple):
@@ -69,62 +71,65 @@ class Survey(NamedTuple):
     bearing: Hashable
     """It changes only when new evidence could change a conclusion. None if nothing else is implicated."""
     beliefs: list[Belief]
-    series: Integers
-    """All that it read."""
+    heard: Heard
 
 
 class Revisit(NamedTuple):
     is_over: bool
     """The culprit is now seen to be healthy, or has left the inventory."""
-    series: Integers
+    heard: Heard
 
 
 class Surveyor:
-    """For one world."""
+    """For one policy."""
 
-    def __init__(self, seen: Observations, summaries: Summaries, seed: int) -> None:
-        self._seen, self._summaries, self._seed = seen, summaries, seed
-        self._draws, self._drawn_at = Draws(seen.world, seed), seen.time
+    def __init__(self, seen: Observations, graph: Graph, sources: dict[str, Sources], seed: int) -> None:
+        self._seen, self._graph, self._sources, self._seed = seen, graph, sources, seed
+        self._draws, self._drawn_at, self._epoch_start = Draws(graph, seed), seen.time, graph.epoch_start
         self._panoramas: dict[tuple[str, float], Panorama] = {}
 
-    def follow(self, touched: Touched) -> None:
+    def follow(self, rewired: Rewired) -> None:
         """The slots in a draw must not come to mean other subjects."""
-        if touched.grew or touched.closed:
-            self._drawn_at = -math.inf
+        if rewired.has_grown or self._epoch_start != self._graph.epoch_start:
+            self._drawn_at, self._epoch_start = -math.inf, self._graph.epoch_start
         else:
-            self._draws.follow(touched)
-        if touched.racks:
-            self.refresh()
+            self._draws.follow(rewired)
+
+    def has_sampled(self, slots: Integers) -> bool:
+        """Whether its present view of the whole fleet rests on one of these."""
+        listed = slots.tolist()
+        return not all(one.sampled_slots.isdisjoint(listed) for one in self._panoramas.values())
 
     def refresh(self) -> None:
         """Call it when summaries have changed other than with time, as by a graft."""
         self._panoramas.clear()
 
     def _panorama(self, kind: str, time: float) -> Panorama | None:
-        seen, policy = self._seen, self._seen.world.policy
+        policy = self._seen.world.policy
         action = policy.actions[kind]
         signals = (policy.conditions[one.condition].signal for one in action.when if one.state == "firing")
         if action.reverts_deploy_within_s is None or (signal := next(signals, None)) is None:
             return None
         if time - self._drawn_at > REDRAWN_AFTER_S:
-            self._draws, self._drawn_at = Draws(seen.world, self._seed), time
+            self._draws, self._drawn_at = Draws(self._graph, self._seed), time
             self.refresh()
         key = signal, action.reverts_deploy_within_s
         if (old := self._panoramas.get(key)) is None or time - old.witnesses.time > STALE_AFTER_S:
-            self._panoramas[key] = Panorama(Witnesses(seen, self._summaries, self._draws, *key))
+            self._panoramas[key] = Panorama(Witnesses(self._sources[signal], self._draws, key[1]))
         return self._panoramas[key]
 
     def survey(self, need: Need, time: float) -> Survey | None:
         """None unless the action reverts a deploy."""
         if (panorama := self._panorama(need.kind, time)) is None:
             return None
-        service = self._seen.world.targets["service"][need.target]
+        part = self._sources[panorama.witnesses.signal].part
+        service = part.fleet_slot("service", self._seen.world.targets["service"][need.target])
         found = (inquiry := _Inquiry(panorama, service)).survey(time)
         if found.bearing is None and inquiry.has_doubts():
             # If it takes the past that this worker missed to tell, a yes waits.
             feared = _Inquiry(panorama, service, is_wary=True).survey(time)
             awaits_s = max(found.awaits_s, DOUBTED_FOR_S * (feared.bearing is not None))
-            return found._replace(awaits_s=awaits_s, series=np.union1d(found.series, feared.series))
+            return found._replace(awaits_s=awaits_s, heard=found.heard + feared.heard)
         return found
 
     def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
@@ -136,7 +141,7 @@ class Surveyor:
         found = [inquiry.odds_now(culprit) for inquiry in inquiries]
         # Silence is no recovery. But a signal that says nothing must not outweigh one that says all is well.
         is_over = min(found, default=0) < CLEARED and max(found, default=0) < 1 / CLEARED
-        return Revisit(is_over, np.concatenate([_NO_SERIES, *(one.series() for one in inquiries)]))
+        return Revisit(is_over, [one.heard() for one in inquiries])
 
 
 class _Inquiry:
@@ -146,9 +151,9 @@ class _Inquiry:
         self, panorama: Panorama, service: int, onset: Onset | None = None, is_wary: bool = False
     ) -> None:
         self._panorama, self._witnesses, self._service = panorama, panorama.witnesses, service
-        self._topology, self._draws = panorama.topology, panorama.witnesses.draws
+        self._graph, self._draws = panorama.graph, panorama.witnesses.draws
         self._glanced, self._closer_looks = [panorama.slots], 0
-        self._catalog, self._until = self._topology.catalog, -math.inf
+        self._services, self._until = self._graph.by_service.owner_of, -math.inf
         self._harmless_until = -math.inf
         """It did not cause what was failing by then: when all its failing series were last seen well, or
         if they never were, at the deploy."""
@@ -163,9 +168,9 @@ class _Inquiry:
 
     def _own_failure(self) -> tuple[list[int], Onset]:
         """The slots of its series that are elevated, and since when."""
-        witnesses, slots = self._witnesses, np.array([self._service])
+        witnesses, slots = self._witnesses, array("q", [self._service])
         if witnesses.of == "instance":
-            slots = self._topology.instances["service"].of(self._service)
+            slots = array("q", self._graph.by_service.of(self._service))
         (failing, rose, heard, periods, learnt), self._cited = witnesses.reader.rises(slots.tobytes())
         if not failing:
             fired_ts = witnesses.fired_at(slots.tobytes())
@@ -174,7 +179,7 @@ class _Inquiry:
         rose, period = sorted(rose), max(periods)
         self._harmless_until = rose[0] - JITTERED_PERIODS * period
         if not any(learnt):
-            self._harmless_until = min(self._harmless_until, witnesses.latest_deploy(self._service)[0])
+            self._harmless_until = min(self._harmless_until, witnesses.deployed_at(self._service))
         # A spike may have come just before. But the others were still well one period before they rose.
         began = max(rose[0], rose[:3][-1] - period)
         lately = max(began, sorted(heard)[len(heard) // 2] - 2.5 * period)
@@ -205,7 +210,7 @@ class _Inquiry:
             max(0.0, self._until - time),
             cause.kind if cause and cause.kind == "host" else cause,
             [self._belief(one) for one in suspects if one.is_implicated or one.cause.kind == "fleet"],
-            self.series(),
+            [self.heard()],
         )
 
     def _slots(self) -> Slots:
@@ -214,8 +219,8 @@ class _Inquiry:
             [its.tobytes() for its in self._glanced]
         )
 
-    def series(self) -> Integers:
-        return self._witnesses.series.take(np.frombuffer(self._slots(), np.int64))
+    def heard(self) -> tuple[str, Integers]:
+        return self._witnesses.signal, np.frombuffer(self._slots(), np.int64)
 
     def has_doubts(self) -> bool:
         """Whether a wary reading would differ."""
@@ -226,16 +231,15 @@ class _Inquiry:
         if culprit.kind == "fleet":
             return self._fleet.odds_of_most
         if culprit.kind == "dependency":
-            if (slot := self._topology.targets["service"].get(culprit.name)) is None:
+            if (slot := next(iter(self._graph.services.slots_of(culprit.name)), None)) is None:
                 return 0
             self._hearing.fetch([slot])
             self._hearing.overlook_stragglers(slot)
             return math.inf if self._hearing.service(slot).ratio >= FAILING else self._dependency(slot, 1)[1]
-        host = self._topology.targets["host"].get(culprit.name)
         if culprit.kind == "rack":
             suspect, _ = self._rack(culprit.name, [])
-        elif host is not None:
-            suspect, _ = self._place_of_hosts(culprit, [host], NEIGHBOURS_MAX, [host])
+        elif hosts := self._graph.hosts.slots_of(culprit.name):
+            suspect, _ = self._place_of_hosts(culprit, hosts, NEIGHBOURS_MAX, hosts)
         else:
             return 0
         return 0 if all(one.is_deployed for one in suspect.witnesses) else odds(suspect)
@@ -258,7 +262,7 @@ class _Inquiry:
             self._until = max(self._until, self._onset.ts + SPREADS_WITHIN_S)
 
     def _witness(self, service: int, ratio: float, weight: float = 1.0) -> Witness:
-        return Witness(self._catalog.services[service], ratio, self._witnesses.is_deployed(service), weight)
+        return Witness(self._graph.services[service], ratio, self._witnesses.is_deployed(service), weight)
 
     # Dependencies
 
@@ -297,7 +301,7 @@ class _Inquiry:
         asked = DEPENDANTS_FIRST
         if self._closer_looks < CLOSER_LOOKS_MAX and self._witnesses.any_undeployed_rising(glanced):
             asked, self._closer_looks = DEPENDANTS_MAX, self._closer_looks + 1
-        hearing, name, apart = self._hearing, self._catalog.services[dependency], (self._service, dependency)
+        hearing, name, apart = self._hearing, self._graph.services[dependency], (self._service, dependency)
         others = [one for one in self._draws.dependants(dependency, asked) if one not in apart]
         hearing.fetch(others)
         reading, *readings = (self._panorama.read(hearing, one) for one in (dependency, *others))
@@ -316,10 +320,10 @@ class _Inquiry:
             return self._witness(service, 1.0 if is_void else its.ratio)
 
         itself, dependants = voice(dependency, reading), tuple(map(voice, others, readings))
-        background, every = self._yardstick.background, self._topology.dependants.get(name, set())
+        background = self._yardstick.background
         if itself.ratio > 1 or any(one.ratio > 1 and not one.is_deployed for one in dependants):
             background = self._yardstick.background_without(
-                {dependency, *every.intersection(self._panorama.sampled)}
+                {dependency, *self._draws.all_dependants(dependency).intersection(self._panorama.sampled)}
             )
         state = _state(reading, self._onset) + " after a deploy of its own" * itself.is_deployed
         claim = f"its dependency {name} {state}" + _tally(", and of", "other dependants", dependants)
@@ -383,7 +387,7 @@ class _Inquiry:
     # Places
 
     def _failing_hosts(self) -> list[int]:
-        hosts = self._catalog.instance_hosts
+        hosts = self._graph.by_host.owner_of
         return sorted({hosts[slot] for slot in self._failing}) if self._witnesses.of == "instance" else []
 
     def _neighbours(self, hosts: list[int], each: int) -> list[int]:
@@ -397,7 +401,7 @@ class _Inquiry:
             self._hearing.fetch((), slots)
             voices = self._voices(slots)
             found = [
-                self._place(Culprit("host", self._catalog.hosts[host]), its[:asked], voices, hosts)
+                self._place(Culprit("host", self._graph.hosts[host]), its[:asked], voices, hosts)
                 for host, its in neighbours.items()
             ]
             if (place := odds_of_hosts(odds(suspect) for suspect, _ in found)) < WELL_CLEARED:
@@ -410,13 +414,13 @@ class _Inquiry:
         yield from (suspect for suspect, _ in found)
         is_mute = all(one.is_deployed for suspect, _ in found for one in suspect.witnesses)
         if place > 2 or (is_mute and place > CLEARED):
-            for rack, count in Counter(self._topology.racks[host] for host in hosts).most_common(RACKS_MAX):
+            for rack, count in Counter(self._graph.racks[host] for host in hosts).most_common(RACKS_MAX):
                 suspect, due = self._rack(rack, hosts)
                 self._await(odds(suspect), [due])
                 yield replace(suspect, share=count / len(hosts))
 
     def _rack(self, rack: str, apart: list[int]) -> tuple[Suspect, float]:
-        in_rack = self._draws.hosts_in(rack)
+        in_rack = self._graph.racks.slots_of(rack)
         asked = self._draws.among(list(set(in_rack).difference(apart)), RACK_HOSTS_MAX)
         return self._place_of_hosts(Culprit("rack", rack), asked, 2, in_rack)
 
@@ -429,7 +433,7 @@ class _Inquiry:
 
     def _voices(self, slots: list[int]) -> dict[int, int]:
         """How many of these instances each service has."""
-        voices, services = dict[int, int](), self._catalog.instance_services
+        voices, services = dict[int, int](), self._services
         for slot in slots:
             voices[services[slot]] = voices.get(services[slot], 0) + 1
         return voices
@@ -453,7 +457,7 @@ class _Inquiry:
         """Also until when its witnesses are worth waiting for."""
         witnesses, due, background = [], -math.inf, self._yardstick.background
         for slot in slots:
-            service, reading = self._catalog.instance_services[slot], self._hearing.readings[slot]
+            service, reading = self._services[slot], self._hearing.readings[slot]
             is_void = reading.ratio > 1 and (
                 self._fails_by_a_dependency(service)
                 or (self._may_have_broken(service, reading) and not self._fails_only_there(service, slot))

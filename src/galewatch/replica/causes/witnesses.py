@@ -1,37 +1,36 @@
-"""What one worker's summaries say of other services and instances, since some service began to fail."""
+"""What one worker's summaries say of other services and instances, since some service began to fail.
+
+Services, instances and hosts go by the whole fleet's slots.
+"""
 
 import math
 from array import array
 from collections.abc import Iterable
-from functools import lru_cache
-from itertools import starmap
+from itertools import islice, starmap
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import astuple
-from numpy.typing import NDArray
 
-from galewatch.evidence.deploys.releases import changes
-from galewatch.evidence.observations import Observations
+from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
-from galewatch.native.witnesses import RECENT, SURELY, Reader, Slots
+from galewatch.native.witnesses import SURELY, TOLD, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import World
-from galewatch.replica.causes.summaries import Summaries
+from galewatch.replica.causes.sources import Sources
+from galewatch.replica.graph.graph import Graph, Rewired
 
 FAILING = 30.0
 """The ratio from which something is spoken of as failing."""
-ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
-"""A failing series has most of its samples elevated, or less often half: each share, with its chance."""
+SERVICES_MAX, ROOTS_MAX = 192, 48
 INSTANCES_MAX, INSTANCES_STRUCK = 4, 0.85
 """A service is judged by so many instances. If it fails as a whole, each fails with that chance."""
 NEIGHBOURS_MAX = 10
 LONE_FAILURES = 0.003
 """How often an instance fails by itself, which bounds what one can say of its service."""
 DOWNSTREAM_KEPT = 1_000_000
+_NOBODY: set[int] = set()
 
 
 class Onset(NamedTuple):
@@ -59,74 +58,66 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """When it began to fail, if it does."""
 
 
-@lru_cache(maxsize=8)
-def ratios(noise: float) -> NDArray[np.float64]:
-    """By how many samples came since the onset, and by the bits of the recent ones.
-
-    A failure that began with the onset is as likely as one that began at any other of those samples.
-    """
-    bits = np.arange(1 << RECENT)[:, None] >> np.arange(RECENT) & 1
-    by_length = np.zeros(bits.shape)
-    for share, chance in ELEVATED_SHARES:
-        share = max(share, noise)
-        by_length += chance * np.where(bits, share / noise, (1 - share) / (1 - noise)).cumprod(axis=1)
-    return np.ascontiguousarray(np.minimum((by_length.T + by_length.mean(axis=1)) / 2, SURELY))
-
-
-def reader_of(seen: Observations, summaries: Summaries, signal: str) -> Reader:
-    """For the present moment."""
-    world, span, symptom = seen.world, summaries.spans[signal], summaries.symptoms[signal]
-    return Reader(
-        summaries.rows[span],
-        summaries.told[span],
-        world.series[signal],
-        world.present,
-        seen.tables.by_condition[symptom.condition],
-        ratios(min(round(summaries.noise(signal), 2), 0.45)),
-        seen.time,
-        symptom.floor,
-    )
-
-
 class Draws:
-    """One worker's own sample of the inventory. It stays the same for as long as the inventory does."""
+    """One worker's own sample of the fleet. It stays the same for as long as the fleet does."""
 
-    def __init__(self, world: World, seed: int) -> None:
-        self._topology, self._seed = world.topology, seed
-        self._order = np.random.default_rng(seed).permutation(world.catalog.subjects("service"))
+    def __init__(self, graph: Graph, seed: int) -> None:
+        self._graph, self._seed = graph, seed
+        self._order = np.random.default_rng(seed).permutation(len(graph.services))
+        self._services: list[int] | None = None
+        self._dependencies: dict[int, list[int]] = {}
+        self._all_dependants: dict[int, set[int]] = {}
         self._dependants: dict[int, list[int]] = {}
         self._glances: dict[tuple[int, Subject], Integers] = {}
-        self._racks: dict[str, list[int]] = {}
         self._instances: dict[int, list[int]] = {}
         self._residents: dict[int, list[int]] = {}
         self._downstream: dict[int, set[int]] = {}
         self._downstream_kept = 0
 
-    def follow(self, touched: Touched) -> None:
+    def follow(self, rewired: Rewired) -> None:
         """The catalog must not have grown, nor have freed any slot."""
-        catalog = self._topology.catalog
-        for slot in *touched.left["instance"], *touched.joined["instance"]:
-            self._instances.pop(catalog.instance_services[slot], None)
-            self._residents.pop(catalog.instance_hosts[slot], None)
-        if touched.racks:
-            self._racks = {}
-        self._forget_downstream()
+        for service in rewired.services:
+            self._instances.pop(service, None)
+        for host in rewired.hosts:
+            self._residents.pop(host, None)
+        for service in rewired.dependencies:
+            self._all_dependants.pop(service, None)
+        if rewired.has_other_services or rewired.dependencies:
+            self._services = None
+        if rewired.dependencies:
+            self._dependencies = {}
+            self._forget_downstream()
 
     def among(self, items: list[int], count: int) -> list[int]:
         """In an order of its own, so that any beginning of a draw is one too."""
         multiplier = 0x9E3779B1 * (2 * self._seed + 1)
         return sorted(items, key=lambda item: (item + 1) * multiplier & 0xFFFF_FFFF)[:count]
 
-    def services(self, count: int) -> list[int]:
-        for order in self._order[: 2 * count], self._order:  # Few slots are blank, so the start usually does.
-            drawn: list[int] = order[self._topology.columns["group"][order] != BLANK][:count].tolist()
-            if len(drawn) == count:
-                break
-        return drawn
+    def services(self) -> list[int]:
+        """Only what depends on nothing can tell an outage of everything from one of a popular dependency. So
+        the sample has more of those."""
+        if self._services is None:
+            count, depends_on = 10 * SERVICES_MAX, self._graph.depends_on
+            for order in self._order[: 2 * count], self._order:  # Few slots are blank, so the start may do.
+                if len(drawn := order[self._graph.services.are_named(order)][:count].tolist()) == count:
+                    break
+            roots = (one for one in drawn[SERVICES_MAX:] if not depends_on.targets(one))
+            self._services = [*drawn[:SERVICES_MAX], *islice(roots, ROOTS_MAX if depends_on.count else 0)]
+        return self._services
+
+    def dependencies(self, service: int) -> list[int]:
+        if (found := self._dependencies.get(service)) is None:
+            found = self._dependencies[service] = self._graph.depends_on.targets(service)
+        return found
+
+    def all_dependants(self, service: int) -> set[int]:
+        if (found := self._all_dependants.get(service)) is None:
+            found = self._all_dependants[service] = self._graph.depends_on.sources(service) or _NOBODY
+        return found
 
     def dependants(self, service: int, count: int) -> list[int]:
         """Of a popular service, they are drawn once."""
-        every = self._topology.dependants.get(self._topology.catalog.services[service], set())
+        every = self.all_dependants(service)
         if len(every) <= count:
             return sorted(every)
         drawn = self._dependants.get(service, [])[:count]
@@ -139,9 +130,8 @@ class Draws:
         if (found := self._downstream.get(service)) is None:
             if self._downstream_kept > DOWNSTREAM_KEPT:
                 self._forget_downstream()
-            dependants, names = self._topology.dependants, self._topology.catalog.services
             found, level = set(), {service}
-            while level := set[int]().union(*[dependants.get(names[one], ()) for one in level]) - found:
+            while level := set[int]().union(*map(self.all_dependants, level)) - found:
                 found |= level
             self._downstream[service] = found
             self._downstream_kept += len(found)
@@ -159,24 +149,18 @@ class Draws:
             slots = self._glances[service, of] = np.array(drawn, np.int64)
         return slots
 
-    def hosts_in(self, rack: str) -> list[int]:
-        if not self._racks:
-            for host, its in enumerate(self._topology.racks):
-                self._racks.setdefault(its, []).append(host)
-        return self._racks.get(rack, [])
-
     def instances(self, service: int) -> list[int]:
         if (drawn := self._instances.get(service)) is None:
-            every = self._topology.instances["service"].of(service)
+            every = self._graph.by_service.of(service)
             step = max(1, len(every) // INSTANCES_MAX)
-            drawn = self._instances[service] = every[self._seed % step :: step][:INSTANCES_MAX].tolist()
+            drawn = self._instances[service] = every[self._seed % step :: step][:INSTANCES_MAX]
         return drawn
 
     def neighbours(self, host: int, service: int) -> list[int]:
         """A sample of the other services' instances there, one of each."""
-        services = self._topology.catalog.instance_services
+        services = self._graph.by_service.owner_of
         if (drawn := self._residents.get(host)) is None:
-            each = {services[slot]: slot for slot in self._topology.instances["host"].of(host).tolist()}
+            each = {services[slot]: slot for slot in self._graph.by_host.of(host)}
             drawn = self._residents[host] = self.among(list(each.values()), NEIGHBOURS_MAX + 1)
         return [slot for slot in drawn if services[slot] != service][:NEIGHBOURS_MAX]
 
@@ -184,31 +168,29 @@ class Draws:
 class Witnesses:
     """For one signal, and for a moment only."""
 
-    def __init__(self, seen: Observations, summaries: Summaries, draws: Draws, signal: str, within_s: float):
-        self.world, self.time, self.draws = seen.world, seen.time, draws
-        self._seen, self._within_s, self.signal = seen, within_s, signal
-        self.series, self.of = self.world.series[signal], self.world.policy.signals[signal].of
-        self.rows = summaries.rows[summaries.spans[signal]]
-        """By slot."""
-        self.reader = reader_of(seen, summaries, signal)
-        self._deploys, self._histories = (
-            self.world.series.get(self.world.deploy_signal or ""),
-            seen.histories.by_series,
-        )
+    def __init__(self, sources: Sources, draws: Draws, within_s: float) -> None:
+        self._sources, self._seen, self._within_s = sources, sources.seen, within_s
+        self.graph, self.signal, self.of, self.draws = sources.graph, sources.signal, sources.of, draws
+        self.policy, self.time, self.reader = sources.seen.world.policy, sources.seen.time, sources.reader()
         self._are_deployed: dict[int, bool] = {}
+        self._others_deployed = sources.bulletins.deployed(within_s, len(self.graph.services))
 
-    def latest_deploy(self, service: int) -> tuple[float, float]:
-        """When it began, and when it last made progress."""
-        if self._deploys is not None and (history := self._histories.get(self._deploys.item(service))):
-            for deploy in changes(history)[-1:]:
-                return deploy.ts, deploy.progress
-        return -math.inf, -math.inf
+    def deployed_at(self, service: int) -> float:
+        """When the latest deploy of one of the worker's own services began."""
+        return self._sources.latest_deploy(self._sources.own_service(service))[0]
 
     def is_deployed(self, service: int) -> bool:
         if (found := self._are_deployed.get(service)) is None:
-            latest = max(self.latest_deploy(service))
-            found = self._are_deployed[service] = self.time - latest <= self._within_s
+            if (own := self._sources.own_service(service)) == BLANK:
+                found = bool(self._others_deployed[service >> 3] >> (service & 7) & 1)
+            else:
+                found = self.time - max(self._sources.latest_deploy(own)) <= self._within_s
+            self._are_deployed[service] = found
         return found
+
+    def rows(self, slots: Integers) -> Records:
+        """Their summaries."""
+        return np.frombuffer(self.reader.told(slots.tobytes(), self._seen.time), TOLD)["row"]
 
     def slots_of(self, service: int) -> list[int]:
         """Of the series by which it is judged."""
@@ -216,17 +198,18 @@ class Witnesses:
 
     def any_undeployed_rising(self, slots: Integers) -> bool:
         """Whether the two newest samples of one of these are elevated."""
-        rising = slots[self.rows["elevated"][slots] & 0b11 == 0b11].tolist()
-        services = self.world.catalog.instance_services
+        rising = slots[self.rows(slots)["elevated"] & 0b11 == 0b11].tolist()
+        services = self.graph.by_service.owner_of
         return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
 
     def in_trouble(self) -> tuple[Integers, Integers]:
         """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
-        return self.reader.in_trouble(self._seen.time)
+        return self._sources.in_trouble(self.reader)
 
     def fired_at(self, slots: Slots) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
-        return min([self.time, *filter(math.isfinite, self.reader.fired_ts(slots, self._seen.time).tolist())])
+        fired = np.frombuffer(self.reader.told(slots, self._seen.time), TOLD)["fired_ts"].tolist()
+        return min([self.time, *filter(math.isfinite, fired)])
 
     def read(self, slots: Slots, onset: Onset, as_of_now: bool = False) -> Floats:
         """A row for each, with the fields of a `Reading`. The next question overwrites them.

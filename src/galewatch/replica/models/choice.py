@@ -31,6 +31,10 @@ class Reasoners:
     def troubles(self) -> list[Trouble]:
         return self._bounded.troubles if self._bounded else []
 
+    @property
+    def model(self) -> Reasoner | None:
+        return self._bounded
+
     def open(self, text: str | None) -> Reasoner:
         settings = setting.parse(text)
         if settings.models != self._settings.models:

@@ -23,14 +23,16 @@ from galewatch.evidence.facts.facts import Facts, Statement
 from galewatch.evidence.frames.frame import Detail, Frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
+from galewatch.evidence.stored.numbers import SAME, FleetNumbers
 from galewatch.log.entries import Entry, Kind
-from galewatch.policy.catalog import Key
+from galewatch.policy.catalog import Key, Numbers
 from galewatch.policy.world import World
 from galewatch.replica.beliefs.beliefs import Beliefs
 
 
 class Delta(msgspec.Struct, frozen=True):
     series: int
+    """In the fleet's numbers."""
     changed_at: int
     facts: Facts = ()
     notices: tuple[Notice, ...] = ()
@@ -38,9 +40,9 @@ class Delta(msgspec.Struct, frozen=True):
 
     @classmethod
     def of(cls, beliefs: Beliefs, series: int) -> "Delta":
-        seen = beliefs.seen
-        facts, notices = seen.facts.get(series, ()), seen.histories.by_series.get(series, ())
-        return cls(series, seen.changed_at(series), facts, notices, seen.histories.ledgers.get(series, BLANK))
+        seen, own = beliefs.seen, beliefs.part.own_number(series)
+        facts, notices = seen.facts.get(own, ()), seen.histories.by_series.get(own, ())
+        return cls(series, seen.changed_at(own), facts, notices, seen.histories.ledgers.get(own, BLANK))
 
     @property
     def statements(self) -> list[Statement]:
@@ -83,6 +85,14 @@ class Excerpt:
     prefix: int
     retractions: Sequence[Retraction]
     events: dict[int, Logged] = field(default_factory=dict)
+    numbers: FleetNumbers = SAME
+    """The slice, if the world is a slice's."""
+
+    def _own(self, series: int) -> Numbers:
+        return self.numbers.own_numbers(np.array([series]))
+
+    def is_deploy(self, series: int) -> bool:
+        return bool(self.world.is_deploy[self._own(series).item()])
 
     def lacks(self, positions: Iterable[int]) -> list[int]:
         return sorted(at for at in positions if 0 < at <= self.prefix and at not in self.events)
@@ -99,7 +109,7 @@ class Excerpt:
             series, ts, value = (column.item(row) for column in samples.columns[1:])
             detail = details.get(row) or Detail(row)
             samples.annotate([row], detail.key[:1] if detail.key else ())
-            key = detail.key or self.world.catalog.keys_of(np.array([series]))[0]
+            key = detail.key or self.world.catalog.keys_of(self._own(int(series)))[0]
             self.events[at] = Logged(key, (entry.time, ts, -math.inf), value, samples.version_at(row))
 
     def event(self, series: int, position: int) -> Logged:
@@ -107,12 +117,13 @@ class Excerpt:
 
         Names are compared, since the event may have come before its subject joined the inventory.
         """
-        event, (key,) = self.events.get(position, _NO_EVENT), self.world.catalog.keys_of(np.array([series]))
+        event, own = self.events.get(position, _NO_EVENT), self._own(series)
+        (key,) = self.world.catalog.keys_of(own)
         if not (key and event.key) or any(
             retraction.takes(series, position) for retraction in self.retractions
         ):
             return _NO_EVENT
-        first = 1 if self.world.is_deploy[series] else 0  # Notices outlast a new name for their signal.
+        first = int(self.is_deploy(series))  # Notices outlast a new name for their signal.
         same = any(
             all(part in (None, name) for part, name in zip(its[first:], event.key[first:], strict=True))
             for its in spellings(key, self.world)
@@ -132,7 +143,7 @@ def is_borne_out(delta: Delta, excerpt: Excerpt) -> bool:
         event = excerpt.event(delta.series, notice.position)
         if notice.ts not in event.dates or notice.version != event.version:
             return False
-    is_deploy = bool(excerpt.world.is_deploy[delta.series])
+    is_deploy = excerpt.is_deploy(delta.series)
     orders = [[one.ts for one in fact.statements] for fact in delta.facts] + [
         [one.ts for one in delta.notices]
     ]
@@ -154,7 +165,10 @@ class Outcome(enum.Enum):
 def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> Outcome:
     """Settles one disagreement, for beliefs that have reached `position`. Our side is checked as well."""
     ours = Delta.of(beliefs, theirs.series)
-    if excerpt.world is not beliefs.world or not beliefs.world.present[theirs.series]:
+    if (
+        excerpt.world is not beliefs.world
+        or not beliefs.world.present[beliefs.part.own_number(theirs.series)]
+    ):
         return Outcome.UNCHECKED
     if excerpt.lacks(ours.cited | theirs.cited) or max(theirs.changed_at, ours.changed_at) > position:
         return Outcome.UNCHECKED
@@ -172,7 +186,7 @@ def graft(beliefs: Beliefs, theirs: Delta, excerpt: Excerpt, position: int) -> O
 
 
 def _install(beliefs: Beliefs, delta: Delta) -> None:
-    series, seen = delta.series, beliefs.seen
+    series, seen = beliefs.part.own_number(delta.series), beliefs.seen
     seen.facts.pop(series, None)
     seen.histories.forget(series)
     if delta.notices:

@@ -10,7 +10,6 @@ leaves out the series that have changed since, so both sides are compared as the
 
 import random
 from collections import Counter
-from collections.abc import Collection
 from dataclasses import dataclass
 
 import msgspec
@@ -19,6 +18,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from galewatch.evidence.facts import facts
+from galewatch.evidence.stored import split
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.repair.deltas import Delta, Excerpt, Outcome, graft
 
@@ -29,10 +29,10 @@ RETAKEN_PER_VIEW = 1000
 
 class View(msgspec.Struct, frozen=True):
     prefix: int
-    layout: int
-    """A hash of which series can have lasting beliefs, and of the epoch that names them."""
-    held: bytes
-    """A bit for each of those: whether the asker reads it."""
+    epoch_start: int
+    """Of the fleet's catalog."""
+    series: bytes
+    """Those with lasting beliefs that the asker reads, by the fleet's numbers. Each takes 32 bits."""
     fingerprints: bytes
 
 
@@ -76,50 +76,60 @@ def settle(beliefs: Beliefs, comparisons: list[Comparison], excerpt: Excerpt, po
 
 class Fingerprints:
     def __init__(self, beliefs: Beliefs) -> None:
-        self.beliefs, self._layout, self._turn = beliefs, -1, 0
+        self.beliefs, self._turn = beliefs, 0
+        self._layout: object = None
 
-    def _held(self, groups: Collection[str]) -> NDArray[np.bool_]:
-        """Brings the fingerprints up to date, and says which of them these groups read."""
+    def _held(self) -> NDArray[np.bool_]:
+        """Brings the fingerprints up to date. Says by own series which are lasting, and have a known past."""
         world, seen = self.beliefs.world, self.beliefs.seen
-        lasting = [world.series[name] for name, s in world.policy.signals.items() if s.role != "sample"]
-        series = np.sort(np.concatenate([np.zeros(0, np.int64), *lasting]))
-        if (layout := xxhash.xxh32_intdigest(series.tobytes(), world.catalog.epoch_start)) != self._layout:
-            self._layout, self._series, self._prints = layout, series, np.zeros(len(series), "<u4")
+        if (
+            layout := (world.policy.signals, world.catalog.size, self.beliefs.graph.epoch_start)
+        ) != self._layout:
+            roles = ["sample", *(signal.role for signal in world.policy.signals.values())]
+            self._layout, self._is_lasting = layout, (np.array(roles) != "sample")[world.series_signal]
+            self._prints = np.zeros(world.catalog.size, "<u4")
             self.beliefs.revised.update(seen.facts, seen.histories.by_series)
         self._retake()
-        return self.beliefs.surroundings.series_read_by(groups).take(series)
+        held: NDArray[np.bool_] = self._is_lasting & world.present
+        if self.beliefs.unseen:
+            held[split.of_targets(world, self.beliefs.unseen.names)] = False
+        return held
 
-    def view(self, prefix: int, groups: Collection[str]) -> View:
-        held = self._held(groups)
-        turn = self._series[self._turn : self._turn + RETAKEN_PER_VIEW]
+    def view(self, prefix: int) -> View:
+        beliefs, held = self.beliefs, self._held()
+        series = np.flatnonzero(
+            held if beliefs.part.is_whole else held & beliefs.world.series_read_by(beliefs.groups)
+        )
+        turn = series[self._turn : self._turn + RETAKEN_PER_VIEW]
         self._turn = self._turn + len(turn) if len(turn) == RETAKEN_PER_VIEW else 0
-        self.beliefs.revised.update(turn.tolist())
+        beliefs.revised.update(turn.tolist())
         self._retake()
-        return View(prefix, self._layout, np.packbits(held).tobytes(), self._prints[held].tobytes())
+        numbers = beliefs.part.fleet_numbers(series).astype("<u4")
+        return View(prefix, beliefs.graph.epoch_start, numbers.tobytes(), self._prints[series].tobytes())
 
-    def compare(self, view: View, prefix: int, groups: Collection[str]) -> Comparison | None:
+    def compare(self, view: View, prefix: int) -> Comparison | None:
         """For beliefs that have reached `prefix`. None if they cannot be compared with the view."""
-        ours = self._held(groups)
-        if prefix < view.prefix or view.layout != self._layout:
+        beliefs, held = self.beliefs, self._held()
+        if prefix < view.prefix or view.epoch_start != beliefs.graph.epoch_start:
             return None
-        held = np.unpackbits(np.frombuffer(view.held, np.uint8), count=len(ours)).view(np.bool_)
-        differ = ours[held] & (self._prints[held] != np.frombuffer(view.fingerprints, "<u4"))
-        changed_at = self.beliefs.seen.changed_at
-        disputed = [one for one in self._series[held][differ].tolist() if changed_at(one) <= view.prefix]
+        own = beliefs.part.own_numbers(np.frombuffer(view.series, "<u4").astype(np.int64))
+        differ = own[held[own] & (self._prints[own] != np.frombuffer(view.fingerprints, "<u4"))]
+        disputed = [one for one in differ.tolist() if beliefs.seen.changed_at(one) <= view.prefix]
         sample = random.Random(view.prefix + len(disputed)).sample(disputed, min(len(disputed), DELTAS_MAX))
-        return Comparison(prefix, len(disputed), [Delta.of(self.beliefs, series) for series in sample])
+        deltas = [Delta.of(beliefs, beliefs.part.fleet_number(series)) for series in sample]
+        return Comparison(prefix, len(disputed), deltas)
 
     def _retake(self) -> None:
         revised = np.fromiter(self.beliefs.revised, np.int64)
         self.beliefs.revised.clear()
-        revised = revised[np.isin(revised, self._series)]
-        self._prints[np.searchsorted(self._series, revised)] = list(map(self._take, revised.tolist()))
+        revised = revised[self._is_lasting[revised]]
+        self._prints[revised] = list(map(self._take, revised.tolist()))
 
     def _take(self, series: int) -> int:
         """0 for no belief."""
-        delta = Delta.of(self.beliefs, series)
-        if delta.notices:
-            gist: object = [(one.position, one.ts, one.version, one.failing) for one in delta.notices]
-        elif (gist := facts.gist(delta.facts)) == facts.gist(()):
+        seen = self.beliefs.seen
+        if notices := seen.histories.by_series.get(series):
+            gist: object = [(one.position, one.ts, one.version, one.failing) for one in notices]
+        elif (gist := facts.gist(seen.facts.get(series, ()))) == facts.gist(()):
             return 0
         return xxhash.xxh32_intdigest(repr(gist).encode()) | 1

@@ -3,21 +3,22 @@
 A summary is lossy, so the log cannot bear it out as it does a fact. It is taken on the peer's word, and no
 declared rule rests on it. An offer names its prefix, and is refused if a retraction has come since.
 
-An offer is of every wanted series that its worker reads, even one that has never spoken. So "it has said
-nothing" is never confused with "nobody answered for it".
+An offer is of every wanted subject that its worker reads, even one that has never spoken. So "it has said
+nothing" is never confused with "nobody answered for it". Subjects go by the fleet's slots.
 """
 
 import math
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from galewatch.evidence.conditions.tables import StoredRecords
 from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
-from galewatch.native.summaries import ROW, SPREADS
+from galewatch.native.summaries import SPREADS
+from galewatch.native.witnesses import TOLD
 from galewatch.replica.beliefs.beliefs import Beliefs
-from galewatch.replica.causes.witnesses import reader_of
+from galewatch.replica.causes.hearsay import Bulletin
 
 COMPARED = 256
 """How many series a comparison samples."""
@@ -25,68 +26,98 @@ WANTED_MAX = 100_000
 """In one request."""
 
 
-class Offer(msgspec.Struct, frozen=True):
+class Wanted(msgspec.Struct, frozen=True, array_like=True):
+    signal: str
+    slots: bytes
+    """As 64-bit numbers."""
+    with_bulletin: bool = False
+
+
+class Offer(msgspec.Struct, frozen=True, array_like=True):
     prefix: int
-    catalog_version: int
-    series: bytes
-    layout: StoredRecords
-    rows: bytes
-    time: float
-    """The log time at its prefix."""
-    is_new: bool
-    """Its worker has just started, and has yet to get what others had learnt before."""
+    epoch_start: int
+    signal: str
+    slots: bytes
+    told: bytes
+    """A record of `TOLD` for each."""
+    unlearnt: bytes = b""
+    """Those of the slots that are new to its worker, which has yet to get what others had learnt before."""
+    bulletin: tuple[float, Bulletin] | None = None
 
 
-def offer(beliefs: Beliefs, prefix: int, wanted: bytes) -> Offer:
-    world, surroundings = beliefs.world, beliefs.surroundings
-    series, summaries = np.frombuffer(wanted, "<i8"), surroundings.summaries
-    series = series[(series >= 0) & (series < world.catalog.size)]
-    series = series[surroundings.reads(series)]
-    packed = np.zeros(len(series), _PACKED)
-    packed[_SUMMARY], packed["fired_ts"] = summaries.of(series), math.nan
-    places, time = summaries.places[series].astype(np.int64), beliefs.seen.time
-    for signal, span in summaries.spans.items():
-        its = np.flatnonzero((places >= span.start) & (places < span.stop))
-        slots = places[its] - span.start
-        packed["fired_ts"][its] = reader_of(beliefs.seen, summaries, signal).fired_ts(slots.tobytes(), time)
-    rows = StoredRecords.of(_PACKED, 0, len(series)), packed.tobytes()
-    return Offer(prefix, world.catalog.version, series.tobytes(), *rows, time, surroundings.is_new)
+def offer(beliefs: Beliefs, prefix: int, wanted: Wanted) -> Offer | None:
+    """None if no rollback of its policy rests on that signal."""
+    if (sources := beliefs.surroundings.sources.get(wanted.signal)) is None:
+        return None
+    slots = np.frombuffer(wanted.slots, "<i8")
+    slots = slots[slots.view("<u8") < beliefs.graph.size(sources.of)]
+    slots = slots[sources.own_slots(slots) >= 0]
+    return Offer(
+        prefix,
+        beliefs.graph.epoch_start,
+        wanted.signal,
+        packed := slots.tobytes(),
+        sources.reader().told(packed, beliefs.seen.time) if packed else b"",
+        b"" if sources.unlearnt is None else slots[sources.are_unlearnt(slots)].tobytes(),
+        beliefs.surroundings.bulletin(wanted.signal) if wanted.with_bulletin else None,
+    )
 
 
-_SUMMARY = list(ROW.names or ())
-_PACKED = np.dtype([*((name, ROW[name]) for name in _SUMMARY), ("fired_ts", "<f8")])
+def lacking(beliefs: Beliefs, signal: str, slots: Integers, within_s: float) -> Wanted | None:
+    """What to ask for, so that all that it knows of these witnesses and of the fleet is so recent."""
+    if (sources := beliefs.surroundings.sources.get(signal)) is None:
+        return None
+    slots = sources.unheard(slots[slots < beliefs.graph.size(sources.of)], within_s)
+    is_due = beliefs.seen.time - sources.bulletins.complete_at >= within_s
+    return Wanted(signal, slots.tobytes(), is_due) if is_due or len(slots) else None
 
 
-def _usable(beliefs: Beliefs, offered: Offer) -> tuple[Integers, Records]:
-    """The rows whose numbers mean the same series to both, and that obey every retraction."""
-    world, series = beliefs.world, np.frombuffer(offered.series, "<i8")
-    rows = offered.layout.read(memoryview(offered.rows))
-    is_stale = offered.prefix < beliefs.surroundings.retracted_at
-    if is_stale or rows.dtype != _PACKED or offered.catalog_version < world.catalog.epoch_start:
-        return series[:0], np.zeros(0, _PACKED)
-    known = np.flatnonzero(series < world.catalog.size)
-    known = known[world.present[series[known]]]
-    return series[known], rows[known]
+def _is_usable(beliefs: Beliefs, offered: Offer) -> bool:
+    """Whether its slots mean the same subjects to both, and it obeys every retraction."""
+    return (
+        offered.prefix >= beliefs.surroundings.retracted_at
+        and offered.epoch_start >= beliefs.graph.epoch_start
+        and offered.signal in beliefs.surroundings.sources
+    )
+
+
+def _opened(beliefs: Beliefs, offers: Sequence[Offer]) -> tuple[Integers, Records]:
+    """Their slots and rows. A worker that is ahead may name slots that this one's fleet does not have yet."""
+    slots = np.frombuffer(b"".join([one.slots for one in offers]), "<i8")
+    told = np.frombuffer(b"".join([one.told for one in offers]), TOLD)
+    known = slots < beliefs.graph.size(beliefs.surroundings.sources[offers[0].signal].of)
+    return (slots, told) if known.all() else (slots[known], told[known])
+
+
+def hear(beliefs: Beliefs, offers: Sequence[Offer]) -> None:
+    """Takes the answers to one request, about services that it does not read."""
+    if offers := [one for one in offers if _is_usable(beliefs, one)]:
+        bulletins = [one.bulletin for one in offers if one.bulletin]
+        beliefs.surroundings.hear(offers[0].signal, *_opened(beliefs, offers), bulletins)
+
+
+def _in_common(beliefs: Beliefs, offered: Offer) -> tuple[Integers, Integers, Records]:
+    """Of what both read: the slots, this worker's series, and the other's summaries."""
+    if not _is_usable(beliefs, offered):
+        return np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, TOLD)["row"]
+    slots, told = _opened(beliefs, [offered])
+    own = beliefs.surroundings.sources[offered.signal].own_slots(slots)
+    rows = np.flatnonzero(own >= 0)
+    series = beliefs.world.series[offered.signal][own[rows]]
+    rows, series = rows[(are_present := beliefs.world.present[series])], series[are_present]
+    return slots[rows], series, told["row"][rows]
 
 
 def graft(beliefs: Beliefs, offered: Offer) -> Integers:
-    """Returns the series whose rows were taken into account."""
-    series, rows = _usable(beliefs, offered)
-    beliefs.surroundings.graft(series, rows[_SUMMARY].astype(ROW), rows["fired_ts"], offered.time)
-    return series
-
-
-def summarised(beliefs: Beliefs, groups: set[str]) -> Integers:
-    """The series that these groups read, and that have summaries."""
-    world = beliefs.world
-    signals = beliefs.surroundings.summaries.symptoms
-    series = np.concatenate([np.zeros(0, np.int64), *(world.series[signal] for signal in signals)])
-    return series.compress(beliefs.surroundings.series_read_by(groups)[series])
+    """Takes an offer about series that it reads too. Returns the slots that were taken into account."""
+    slots, series, rows = _in_common(beliefs, offered)
+    beliefs.surroundings.graft(series, rows)
+    return slots
 
 
 def distance(beliefs: Beliefs, offers: list[Offer]) -> float:
     """From 0 to 100: the mean over the offered series of how far their summaries are from ours."""
-    apart = np.concatenate([np.zeros(0), *(_apart(beliefs, *_usable(beliefs, one)) for one in offers)])
+    apart = np.concatenate([np.zeros(0), *(_apart(beliefs, *_in_common(beliefs, one)[1:]) for one in offers)])
     return float(100 * apart.mean()) if len(apart) else 0.0
 
 

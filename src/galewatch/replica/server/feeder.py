@@ -1,113 +1,125 @@
-"""Feeds events to the workers on machines without a log member.
+"""Feeds the workers that have slices.
 
-A member whose zone has such machines reasons about nothing itself, so its replicas' process does this work,
-on other cores than the gate's. The feeder knows nothing of sessions or decisions. A worker takes events only
-as far as the gate has spoken to it, so whatever ends its session at the gate also ends its use of these.
+It runs in a log member's first replicas process, while any worker asks for it. Its own zone's workers come to
+it first, and any other's may. Its feed from the gate lasts as long as that process's session, and all shares
+are closed with it.
 """
 
 import asyncio
-from functools import partial
+import logging
+import time
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from galewatch.bell import Bell
-from galewatch.errors import Malformed, Unavailable
+from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
-from galewatch.log import passes
+from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
-from galewatch.log.entries import Entry
-from galewatch.policy.topology import Touched
-from galewatch.policy.world import World
 from galewatch.replica import api
-from galewatch.replica.server.shares import Dealer, Share
+from galewatch.replica.feeding.shares import Share, Shares
+from galewatch.replica.server.source import Source
+from galewatch.wire.parcels import PIECE, Parcels
 from galewatch.wire.rpc import Server
 
-PASSES_AHEAD = 2
+log = logging.getLogger(__name__)
+
+IDLE_S = 10.0
+"""With no share for so long, it gives up its world."""
+RETRY_S = 0.2
+RESUME_S = 0.05
+"""How long a worker that has another feeder waits for this one to come as far."""
 
 
 class Feeder:
-    def __init__(self, log_client: LogClient) -> None:
-        self._log, self._world, self._world_index = log_client, World.empty(), 0
-        self._shares: dict[str, Share] = {}
-        self._dealer: Dealer | None = None
-        self._read_index = self._dealt_index = 0
-        self._passes = asyncio.Queue[tuple[Entry, Dealer, asyncio.Future[dict[Share, bytes] | None]]](
-            PASSES_AHEAD
-        )
-        self._bell = Bell()
+    def __init__(self, gates: GateClient, log_client: LogClient) -> None:
+        self._gates, self._log = gates, log_client
+        self.session: gate_api.Session | None = None
+        """Its process's, while that has one."""
+        self._shares: Shares | None = None
+        self._by_token: dict[str, Share] = {}
+        self._parcels, self._bell, self._wanted_until = Parcels(), Bell(), 0.0
 
-    async def run(self, server: Server) -> None:
+    async def run(self, server: Server) -> NoReturn:
         server.on(api.SUBSCRIBE, self._subscribe)
+        server.on(PIECE, self._parcels.piece)
+        server.on(api.RESUME, self._resume)
         server.on(api.PULL_SHARE, self._pull)
         server.on(gate_api.REACH, self._reach)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._keep_reading())
-            tasks.create_task(self._keep_delivering())
+        while True:
+            await self._bell.wait(lambda: self._is_wanted, 60)
+            try:
+                if self._is_wanted and self.session:
+                    await self._feed(Source(self._gates, self._log, replace(self.session, reader="feeder")))
+            except Unavailable as error:
+                log.info("the feeder starts over: %s", error)
+            self._shares, self._by_token = None, {}
+            self._bell.ring()
+            await asyncio.sleep(RETRY_S)
 
-    def follow(self, world: World, touched: Touched | None) -> None:
-        """This process's world has taken a patch, or been replaced."""
-        self._world = world
-        if self._dealer and not (touched and self._dealer.follow(touched)):
-            self._seat(self._shares)
+    @property
+    def _is_wanted(self) -> bool:
+        return time.monotonic() < self._wanted_until
 
-    def reached(self, index: int) -> None:
-        """The world has taken every edit up to this entry."""
-        self._world_index = index
+    async def _feed(self, source: Source) -> None:
+        self._shares = shares = await asyncio.to_thread(Shares, *await source.open())
+        self._wanted_until = time.monotonic() + IDLE_S
+        self._bell.ring()
+        async for one in source.passes():
+            if one.update.index > shares.index:
+                shares.deal(*one)
+            self._forget_closed(shares)
+            if self._by_token:
+                self._wanted_until = time.monotonic() + IDLE_S
+            elif not self._is_wanted:
+                return
+
+    def _forget_closed(self, shares: Shares) -> None:
+        if len(standing := set(shares)) != len(self._by_token):
+            self._by_token = {token: share for token, share in self._by_token.items() if share in standing}
         self._bell.ring()
 
-    async def _subscribe(self, wanted: api.Subscription) -> int:
-        # One that has been paused must catch up, or lose its old shares, before anyone else waits for it.
-        await self._reach(wanted.index)
-        if not await self._bell.wait(lambda: self._world_index >= wanted.index, gate_api.WAIT_S):
-            raise Unavailable("the feeder is catching up with the policy and the inventory")
-        others = {worker: share for worker, share in self._shares.items() if worker != wanted.worker}
-        if not others:
-            self._read_index = self._dealt_index = wanted.index
-        self._seat(others | {wanted.worker: Share(wanted.session, wanted.others, self._read_index)})
-        return self._read_index
+    async def _subscribe(self, wanted: api.Subscription) -> str | None:
+        if self.session is None:
+            raise Unavailable("the feeder has no session with its gate")
+        await self._gates.ask(gate_api.REACH, wanted.index)  # Nobody should wait for one whose gate is down.
+        self._wanted_until = time.monotonic() + IDLE_S
+        self._bell.ring()
 
-    async def _pull(self, pull: api.Pull) -> api.Dealt:
-        share = self._shares.get(pull.worker)
-        if share and share.session == pull.session:
-            await self._bell.wait(lambda: share.reaches(pull.to), gate_api.WAIT_S)
-            if self._shares.get(pull.worker) is share:
-                return share.take(pull.after, pull.to)
-        raise Unavailable(f"{pull.worker}'s share of the events was closed")
+        def is_ready() -> bool:
+            return bool(self._shares and self._shares.index >= wanted.index and not self._shares.is_midway)
+
+        if not await self._bell.wait(is_ready, gate_api.WAIT_S) or not (shares := self._shares):
+            return None
+        share = shares.add(wanted.worker, wanted.is_far)
+        token = self._parcels.offer(shares.opening(share) if wanted.with_opening else iter(()))
+        self._by_token[token] = share
+        self._forget_closed(shares)
+        return token
+
+    def _share(self, pull: api.Pull) -> Share:
+        if pull.token not in self._by_token:
+            raise Unavailable("its share of the events was closed")
+        return self._by_token[pull.token]
+
+    async def _resume(self, pull: api.Pull) -> bool:
+        share = self._share(pull)
+        await self._bell.wait(lambda: share.index >= pull.after, RESUME_S)
+        return self._share(pull).skip_to(pull.after)
+
+    async def _pull(self, pull: api.Pull) -> list[bytes]:
+        share = self._share(pull)
+        await self._bell.wait(
+            lambda: share.index > pull.after or pull.token not in self._by_token, gate_api.WAIT_S
+        )
+        if (portions := self._share(pull).take(pull.after)) is None:
+            raise Unavailable("a part of its share of the events was lost on the way")
+        return portions
 
     async def _reach(self, index: int) -> None:
-        if not await self._bell.wait(lambda: not self._shares or self._dealt_index >= index, gate_api.WAIT_S):
+        def is_there() -> bool:
+            return not (self._shares and self._by_token) or self._shares.index >= index
+
+        if not await self._bell.wait(is_there, gate_api.WAIT_S):
             raise Unavailable("the feeder is catching up with the log")
-
-    def _seat(self, shares: dict[str, Share]) -> None:
-        self._shares, self._dealer = shares, Dealer(self._world, shares.values()) if shares else None
-        self._bell.ring()
-
-    async def _keep_reading(self) -> NoReturn:
-        while True:
-            if not await self._bell.wait(lambda: self._dealer, 60):
-                continue
-            index = self._read_index
-            entries = await passes.read_after(self._log, index)
-            # Shares may have come and gone meanwhile. Each of the present ones starts at `_read_index`.
-            if entries and index == self._read_index and (dealer := self._dealer):
-                self._read_index = entries[-1].index
-                dealing = passes.begin(partial(_deal, dealer, entries), sum(e.count for e in entries))
-                await self._passes.put((entries[-1], dealer, dealing))
-
-    async def _keep_delivering(self) -> NoReturn:
-        while True:
-            last, dealer, dealing = await self._passes.get()
-            pieces = await dealing
-            if pieces is not None:
-                for share in dealer.shares:
-                    share.add(last, pieces.get(share, b""))
-            if lost := [share for share in dealer.shares if pieces is None or share.closed]:
-                self._seat({worker: share for worker, share in self._shares.items() if share not in lost})
-            self._dealt_index = max(self._dealt_index, last.index)
-            self._bell.ring()
-
-
-def _deal(dealer: Dealer, entries: list[Entry]) -> dict[Share, bytes] | None:
-    try:
-        return dealer.deal(entries)
-    except Malformed:
-        return None  # The gates will set it aside, and every worker start again beyond it.

@@ -11,7 +11,8 @@ from collections.abc import Iterable
 import numpy as np
 
 from galewatch.cluster import roster
-from galewatch.cluster.config import ZONES, Machine, Port, Site
+from galewatch.cluster.config import ZONES, Machine, Site
+from galewatch.cluster.workers import worker_port
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
@@ -29,6 +30,8 @@ log = logging.getLogger(__name__)
 
 ANSWER_S = 0.7
 FETCH_S, BULK_S = 0.3, 5.0
+GATHER_S = 0.1
+"""Answers that come within this are taken together, which costs less."""
 BEHIND_S = 1.0
 """If its own zone's word on a series is older, a worker asks the others."""
 LEARNS_ALONE_S = 60.0
@@ -40,27 +43,31 @@ READING_S = 2.0
 class Peers:
     def __init__(self, site: Site, log_client: LogClient, gates: GateClient) -> None:
         self._site, self._log, self._gates = site, log_client, gates
-        self._links: dict[Machine, Link] = {}
-        self._turn = self._zone_turn = 0
+        self._links: dict[tuple[Machine, int], Link] = {}
+        self._turn = self._zone_turn = self._helper_turn = 0
         self._fingerprints: Fingerprints | None = None
         self._random = np.random.default_rng(site.machine.zone)
         self._lasting_distance = 0
         """From the furthest peer of the last round, less what that round repaired."""
         self._summaries_distance = 0
-        self._learnt: set[str] = set()
-        """The groups of its last session, once it had what others had learnt of their series."""
-        self._new_since = 0.0
+        self._new_since = math.inf
         self.outcomes: Counter[Outcome] = Counter()
 
     @property
     def distance(self) -> int:
         return self._lasting_distance + self._summaries_distance
 
-    def meet(self, machines: list[Machine]) -> None:
-        others = [roster.locate(self._site, one) for one in machines if one.name != self._site.machine.name]
-        for machine in self._links.keys() - others:
-            self._links[machine].close()
-        self._links = {m: self._links.get(m) or Link(self._site, m, Port.REPLICAS) for m in others}
+    def meet(self, workers: list[tuple[Machine, int]]) -> None:
+        """Takes those that have groups, each with its number on its machine."""
+        site = self._site
+        located = {machine: roster.locate(site, machine) for machine in {machine for machine, _ in workers}}
+        others = [(located[m], n) for m, n in workers if (m.name, n) != (site.machine.name, site.number)]
+        for gone in [one for one in self._links if one not in others]:
+            self._links[gone].close()
+        self._links = {(m, n): self._links.get((m, n)) or Link(site, m, worker_port(n)) for m, n in others}
+
+    def forget_beliefs(self) -> None:
+        self._fingerprints = None
 
     def _fingerprints_of(self, stances: Stances) -> Fingerprints:
         if self._fingerprints is None or self._fingerprints.beliefs is not stances.beliefs:
@@ -68,7 +75,7 @@ class Peers:
         return self._fingerprints
 
     def answer(self, stances: Stances, view: View) -> Comparison | None:
-        return self._fingerprints_of(stances).compare(view, stances.prefix, stances.groups)
+        return self._fingerprints_of(stances).compare(view, stances.prefix)
 
     async def repair(self, stances: Stances) -> None:
         """Compares with every peer, round after round, until the beliefs are within the bound."""
@@ -78,109 +85,132 @@ class Peers:
             pass
 
     async def compare_with_next(self, stances: Stances) -> None:
-        """One round with one peer, and more with all if that finds a wrong belief."""
-        links, self._turn = self._other_zones(), self._turn + 1
-        if links and (await self._round(stances, [links[self._turn % len(links)]])).repaired:
+        """One round with one zone, and more with all if that finds a wrong belief."""
+        self._turn += 1
+        if (await self._round(stances, self._in_zone(self._other_zone(self._turn)))).repaired:
             await self.repair(stances)
 
     # Summaries
 
     async def obey_retractions(self, stances: Stances) -> None:
-        """Those that came between two sessions. The feed brings the rest."""
+        """Those that came before its beliefs were loaded. Its stream brings the rest."""
         known = await self._gates.ask(gate_api.RETRACTIONS, stances.index)
         stances.beliefs.surroundings.retract(one for one in known if one.position <= stances.prefix)
 
     async def fetch_wanted(self, stances: Stances) -> None:
-        """The other workers of its zone have the series that it lacks. Failing them, any other zone has."""
-        series = stances.beliefs.surroundings.take_wanted()
-        lacking = await self._fetch(stances, self._in_zone(self._site.machine.zone), series, FETCH_S)
-        if len(lacking):
-            lacking = await self._fetch(stances, self._links.values(), lacking, ANSWER_S)
-        stances.fetched(is_unanswered=len(lacking) > 0)
-        if len(lacking):
+        is_answered = True
+        for signal, slots in stances.beliefs.surroundings.take_wanted().items():
+            is_answered &= await self._fetch(stances, signal, slots)
+        stances.fetched(is_unanswered=not is_answered)
+        if not is_answered:
             await asyncio.sleep(FETCHED_EVERY_S)
 
-    async def _fetch(
-        self, stances: Stances, links: Iterable[Link], series: Integers, timeout_s: float
-    ) -> Integers:
-        """Returns the series that it still lacks. It waits for no worker that it has ceased to need."""
-        async with asyncio.TaskGroup() as tasks:
-            calls = [tasks.create_task(_ask_for(link, series, timeout_s)) for link in links]
-            for call in asyncio.as_completed(calls):
-                if offer := await call:
-                    exchange.graft(stances.beliefs, offer)
-                if not len(series := stances.beliefs.surroundings.unheard(series, BEHIND_S)):
-                    break
-            for task in calls:
-                task.cancel()
-        return series
+    async def _fetch(self, stances: Stances, signal: str, slots: Integers) -> bool:
+        """The other workers of its zone have what it lacks. Failing them, any other zone has: it asks one,
+        for as long as that one answers."""
+        wanted = exchange.lacking(stances.beliefs, signal, slots, FETCHED_EVERY_S)
+        for zone in self._site.machine.zone, self._other_zone(self._helper_turn + self._site.number):
+            if wanted:
+                wanted = await self._ask(stances, self._in_zone(zone), wanted, FETCH_S)
+        if wanted:
+            self._helper_turn += 1
+            wanted = await self._ask(stances, self._links.values(), wanted, ANSWER_S)
+        return wanted is None
 
-    def begin_session(self, stances: Stances, groups: list[str]) -> None:
-        """Call it before the session's first survey. A worker is new if it has just started, or has been
-        given other groups."""
-        is_new = stances.options.grafting and not self._learnt.issuperset(groups)
-        stances.beliefs.surroundings.is_new, self._new_since = is_new, time.monotonic()
-        self._learnt.intersection_update(groups)
+    async def _ask(
+        self, stances: Stances, links: Iterable[Link], wanted: exchange.Wanted, timeout_s: float
+    ) -> exchange.Wanted | None:
+        """Returns what it still lacks. After `GATHER_S`, it waits only for workers that it needs."""
+        calls = [link.start(api.SUMMARIES, wanted, timeout_s) for link in links]
+        slots = np.frombuffer(wanted.slots, "<i8")
+        try:
+            if calls:
+                await asyncio.wait(calls, timeout=GATHER_S)
+            while True:
+                exchange.hear(
+                    stances.beliefs, [offer for one in calls if one.done() and (offer := _answer(one))]
+                )
+                calls = [one for one in calls if not one.done()]
+                if not (
+                    (lacking := exchange.lacking(stances.beliefs, wanted.signal, slots, BEHIND_S)) and calls
+                ):
+                    return lacking
+                await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for call in calls:
+                call.cancel()
 
     async def catch_up(self, stances: Stances) -> None:
-        """A new worker takes each series' summary from one that is not new. If most zones are new to a
-        series, as when the cluster starts, there is nothing better to wait for."""
-        series = exchange.summarised(stances.beliefs, stances.groups)
-        voices = np.ones(len(series), np.int64)
-        for _ in range(ZONES - 1):
-            if len(wanted := series[voices < ZONES]) and await self._sample(
-                zone := self._next_zone(), wanted
-            ):
-                for taken, is_new in await self._graft_from(stances, zone, wanted):
-                    voices[np.isin(series, taken)] += 1 if is_new else ZONES
-        is_lacking = (voices <= ZONES // 2) & stances.beliefs.world.present[series]
-        if not is_lacking.any() or time.monotonic() - self._new_since > LEARNS_ALONE_S:
-            stances.beliefs.surroundings.is_new, self._learnt = False, set(stances.groups)
-            stances.fetched()
+        """For each series that is new to it, a worker takes the summary from one to which it is not. If it is
+        new to most zones, as when the cluster starts, there is nothing better to wait for."""
+        self._new_since = min(self._new_since, time.monotonic())
+        for sources in stances.beliefs.surroundings.sources.values():
+            slots = sources.read_slots()
+            slots = slots[sources.are_unlearnt(slots)]
+            voices = np.ones(len(slots), np.int64)
+            for _ in range(ZONES - 1):
+                wanted = slots[voices < ZONES]
+                if len(wanted) and await self._sample(zone := self._next_zone(), sources.signal, wanted):
+                    for taken, unlearnt in await self._graft_from(stances, zone, sources.signal, wanted):
+                        voices += np.isin(slots, taken) * np.where(np.isin(slots, unlearnt), 1, ZONES)
+            has_waited = time.monotonic() - self._new_since > LEARNS_ALONE_S
+            sources.end_learning(slots[(voices > ZONES // 2) | has_waited])
+        if not stances.beliefs.surroundings.is_new:
+            self._new_since = math.inf
+        stances.fetched()
 
     async def compare_summaries(self, stances: Stances) -> None:
         """On a sample, with the next zone. Past half the bound, it grafts all of them."""
-        series, zone = exchange.summarised(stances.beliefs, stances.groups), self._next_zone()
-        self._learnt = set(stances.groups)
-        if not (len(series) and (offers := await self._sample(zone, series))):
-            return
-        distance = exchange.distance(stances.beliefs, offers)
-        if distance > self._site.cluster.divergence_max / 2 and stances.options.grafting:
-            for taken, _ in await self._graft_from(stances, zone, series):
-                self.outcomes[Outcome.GRAFTED] += len(taken) > 0
-            distance = exchange.distance(stances.beliefs, offers)
-        self._summaries_distance = math.ceil(distance)
+        zone, distances = self._next_zone(), []
+        for signal, sources in stances.beliefs.surroundings.sources.items():
+            slots = sources.read_slots()
+            if not (len(slots) and (offers := await self._sample(zone, signal, slots))):
+                continue
+            bound = self._site.cluster.divergence_max
+            if exchange.distance(stances.beliefs, offers) > bound / 2 and stances.options.grafting:
+                for taken, _ in await self._graft_from(stances, zone, signal, slots):
+                    self.outcomes[Outcome.GRAFTED] += len(taken) > 0
+            distances.append(math.ceil(exchange.distance(stances.beliefs, offers)))
+        self._summaries_distance = max(distances, default=self._summaries_distance)
 
     def _next_zone(self) -> int:
         self._zone_turn += 1
-        return (self._site.machine.zone + 1 + self._zone_turn % (ZONES - 1)) % ZONES
+        return self._other_zone(self._zone_turn)
 
-    async def _sample(self, zone: int, series: Integers) -> list[exchange.Offer]:
-        sample = self._random.choice(series, min(len(series), exchange.COMPARED), replace=False)
-        return await self._offers(zone, sample, ANSWER_S)
+    def _other_zone(self, turn: int) -> int:
+        return (self._site.machine.zone + 1 + turn % (ZONES - 1)) % ZONES
 
-    async def _graft_from(self, stances: Stances, zone: int, series: Integers) -> list[tuple[Integers, bool]]:
-        """For each offer: the series that were taken, and whether its worker was new."""
+    async def _sample(self, zone: int, signal: str, slots: Integers) -> list[exchange.Offer]:
+        sample = self._random.choice(slots, min(len(slots), exchange.COMPARED), replace=False)
+        return await self._offers(zone, signal, sample, ANSWER_S)
+
+    async def _graft_from(
+        self, stances: Stances, zone: int, signal: str, slots: Integers
+    ) -> list[tuple[Integers, Integers]]:
+        """For each offer: the slots that were taken, and those that were new to its worker too."""
         found = []
-        for start in range(0, len(series), exchange.WANTED_MAX):
-            for offer in await self._offers(zone, series[start : start + exchange.WANTED_MAX], BULK_S):
-                found.append((exchange.graft(stances.beliefs, offer), offer.is_new))
+        for start in range(0, len(slots), exchange.WANTED_MAX):
+            for offer in await self._offers(zone, signal, slots[start : start + exchange.WANTED_MAX], BULK_S):
+                found.append((exchange.graft(stances.beliefs, offer), np.frombuffer(offer.unlearnt, "<i8")))
         return found
 
-    async def _offers(self, zone: int, series: Integers, timeout_s: float) -> list[exchange.Offer]:
-        offers = await asyncio.gather(*(_ask_for(link, series, timeout_s) for link in self._in_zone(zone)))
-        return [offer for offer in offers if offer and offer.series]
+    async def _offers(
+        self, zone: int, signal: str, slots: Integers, timeout_s: float
+    ) -> list[exchange.Offer]:
+        wanted = exchange.Wanted(signal, slots.astype("<i8").tobytes())
+        offers = await asyncio.gather(*(_ask_for(link, wanted, timeout_s) for link in self._in_zone(zone)))
+        return [offer for offer in offers if offer and offer.slots]
 
     def _in_zone(self, zone: int) -> list[Link]:
-        return [link for machine, link in self._links.items() if machine.zone == zone]
+        return [link for (machine, _), link in self._links.items() if machine.zone == zone]
 
     # Facts and deploys
 
     def _other_zones(self) -> list[Link]:
-        return [link for machine, link in self._links.items() if machine.zone != self._site.machine.zone]
+        return [link for (machine, _), link in self._links.items() if machine.zone != self._site.machine.zone]
 
     async def _round(self, stances: Stances, links: list[Link]) -> Round:
-        view = self._fingerprints_of(stances).view(stances.prefix, stances.groups)
+        view = self._fingerprints_of(stances).view(stances.prefix)
 
         async def ask(link: Link) -> Comparison | None:
             with contextlib.suppress(Unavailable):
@@ -204,7 +234,7 @@ class Peers:
 
     async def _read(self, stances: Stances, deltas: list[Delta], prefix: int) -> Excerpt:
         """The events that the deltas cite, a whole delta at a time, for as long as `READING_S` allows."""
-        excerpt = Excerpt(stances.beliefs.world, prefix, [])
+        excerpt = Excerpt(stances.beliefs.world, prefix, [], numbers=stances.beliefs.part)
         cited: dict[int, set[int]] = {}
         for delta in deltas:
             cited.setdefault(delta.series, set()).update(delta.cited)
@@ -220,7 +250,11 @@ class Peers:
         return excerpt
 
 
-async def _ask_for(link: Link, series: Integers, timeout_s: float) -> exchange.Offer | None:
+def _answer(call: "asyncio.Future[exchange.Offer | None]") -> exchange.Offer | None:
+    return None if isinstance(call.exception(), Unavailable) else call.result()
+
+
+async def _ask_for(link: Link, wanted: exchange.Wanted, timeout_s: float) -> exchange.Offer | None:
     with contextlib.suppress(Unavailable):
-        return await link.call(api.SUMMARIES, series.astype("<i8").tobytes(), timeout_s)
+        return await link.call(api.SUMMARIES, wanted, timeout_s)
     return None

@@ -1,61 +1,75 @@
-"""The replicas' process: one zone's replica of each group placed on this machine.
+"""A replicas process: one zone's replica of each group that is placed on this worker.
 
-A session joins, takes the gate's world and its fold of the evidence, and then follows the gate's feed and
-reports. Edits come in that feed. Any gap in it ends the session, and the next one starts afresh. On a machine
-without a log member, the feed's events come from a member's feeder.
+It joins for a *session*, under which it votes. It opens a *stream*, takes a gate's fold of the evidence, and
+then follows the stream and reports. Edits come in the stream. Any gap in it ends the session, and the next
+starts afresh. A feeder's stream outlasts sessions: when groups move, the worker joins again and keeps its
+beliefs.
 
-The log's rounds drive it. Each update from the gate gets one pass, and at most one report follows before the
-next. Otherwise it wakes only when a call ends, when a peer asks, to compare, or to say that it is alive.
+The log's rounds drive it. Each delivery gets one pass, and at most one report follows before the next.
+Otherwise it wakes only when a call ends, when a peer asks, to compare, or to say that it is alive.
 """
 
 import asyncio
 import dataclasses
 import itertools
 import logging
+import math
 import secrets
 import time
+from bisect import insort_left
 from collections import deque
+from operator import attrgetter
 from typing import NoReturn
-
-from msgspec.structs import replace
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import Port, Site
+from galewatch.cluster.workers import worker_name, worker_port
 from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
-from galewatch.gate.dealer.opening import read_opening
 from galewatch.gate.records import Join, Report
 from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.log.client import LogClient
 from galewatch.replica import api
 from galewatch.replica.beliefs.texts import read_texts
+from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import Abstention
 from galewatch.replica.models.choice import Reasoners
 from galewatch.replica.reasoner import Question, Seat
 from galewatch.replica.repair import exchange
 from galewatch.replica.repair.deltas import Outcome
 from galewatch.replica.repair.divergence import Comparison, View
+from galewatch.replica.server import relay
+from galewatch.replica.server.crew import OUTAGE_S, Crew, together
 from galewatch.replica.server.feeder import Feeder
+from galewatch.replica.server.loading import fetch_past, load
 from galewatch.replica.server.peers import Peers
-from galewatch.replica.server.subscriber import Subscriber
+from galewatch.replica.server.source import Source
+from galewatch.replica.server.streams import Starved, Stream, Subscriber, WholeStream
 from galewatch.replica.voting.options import options_of
 from galewatch.replica.voting.stances import REPORT_IDLE_S, Stances
 from galewatch.trouble import Trouble
-from galewatch.wire.rpc import Server
+from galewatch.wire.rpc import Link, Server
 
 log = logging.getLogger(__name__)
 
 COMPARE_EVERY_S, CATCH_UP_EVERY_S = 5.0, 0.25
 BEHIND_AFTER_S = LAG_S_MAX + REPORT_IDLE_S
 """A worker whose feed has not brought its own report back in so long is not voting."""
-TRANSFER_S = 30.0
+STARVED_AFTER_S = BEHIND_AFTER_S + 1
+"""If it has taken all that its feeder has, and is still so far behind, it takes another feeder."""
+ASK_EVERY_S, IDLE_ASK_EVERY_S = 1.0, 0.25
+RESIZE_TURN_S = 15.0
+PAST_EVERY_S = 0.25
+"""Between requests for the past of targets that have moved to it. Each costs its gate a capture."""
+FETCH_GAP_S = 0.05
+"""Between fetches of other workers' summaries, each of which wakes every worker of its zone."""
 RESEND_GAP_S = 0.01
 AFTER_FAILURE_S = 2.0
 """Before a replica asks a failing reasoner the same question again."""
 REPORT_GAP_S = 0.002
-"""For each machine, so that all workers together append at most 500 reports a second."""
+"""For each worker, so that all workers together append at most 500 reports a second."""
 
 
 async def serve(site: Site) -> None:
@@ -64,31 +78,43 @@ async def serve(site: Site) -> None:
 
 class Worker:
     def __init__(self, site: Site, reasoners: Reasoners) -> None:
-        self._site, self._name = site, site.machine.name
+        self._site, self._name = site, worker_name(site.machine.name, site.number)
         self._reasoners, self._reasoner = reasoners, reasoners.open(None)
+        self._relayed = relay.RelayedReasoner(site)
         self._reasoner_failure: str | None = None
         self._log = LogClient(site)
         self._gates = GateClient(site, self._log)
         self._peers = Peers(site, self._log, self._gates)
         self._tasks = asyncio.TaskGroup()
         self._bell, self._wants_summaries = Bell(), asyncio.Event()
-        self._feeder = Feeder(self._log)
+        self._crew = None if site.number else Crew(site)
+        self._feeder = Feeder(self._gates, self._log) if self._crew and site.machine.holds_log else None
+        self._failed_feeder: Link | None = None
         self._stances = Stances(site.machine.zone)
-        self._stances.on_edit = self._feeder.follow
         self._calls: dict[Seat, asyncio.Task[None]] = {}
         self._calls_made = 0
         self._report_gap_s = REPORT_GAP_S
+        self._session, self._position = gate_api.Session(self._name, ""), 0
+        """The second is the gate's, which a worker with no groups reports as its prefix."""
+        self._unseen = deque[tuple[int, float]]()
+        """The index and the time of each report that its stream has yet to reach."""
         self._waiting_for: str | None = "its first session"
+        self._mute_since = self._assigned_at = math.inf
+        """Since when it has had groups without voting, and when a gate last said that it has any."""
 
     async def run(self) -> None:
         server = Server(self._site)
         server.on(api.STATUS, self._status)
         server.on(api.COMPARE, self._compare)
         server.on(api.SUMMARIES, self._offer)
+        relay.serve(server, lambda: self._reasoners.model)
         async with self._tasks:
-            self._tasks.create_task(self._feeder.run(server))
-            for job in server.serve(Port.REPLICAS), self._keep_in_session():
+            if self._feeder:
+                self._tasks.create_task(self._feeder.run(server))
+            for job in server.serve(worker_port(self._site.number)), self._keep_in_session():
                 self._tasks.create_task(job)
+
+    # Sessions
 
     async def _keep_in_session(self) -> NoReturn:
         while True:
@@ -104,49 +130,117 @@ class Worker:
                 await asyncio.sleep(0.2)
 
     async def _run_session(self) -> None:
-        join = Join(self._name, secrets.token_hex(6))
-        index, remote = (await self._gates.append(join)).index, not self._site.machine.holds_log
-        session = gate_api.Session(join.worker, join.session, index, remote=remote)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._keep_reporting(session))
-            tasks.create_task(self._follow(session, tasks))
-            tasks.create_task(self._keep_comparing())
-            tasks.create_task(self._keep_fetching())
+        try:
+            has_groups = (await self._join()).groups > 0
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._keep_reporting())
+                tasks.create_task(self._keep_asking(has_groups))
+                if has_groups:
+                    tasks.create_task(self._follow(tasks))
+        finally:
+            if self._feeder:
+                self._feeder.session = None
+
+    async def _join(self, crew: int = 0) -> gate_api.Assignment:
+        join = Join(self._name, secrets.token_hex(6), crew)
+        session = gate_api.Session(join.worker, join.session, (await self._gates.append(join)).index)
+        if (assignment := await self._gates.ask(gate_api.ASSIGNMENT, session)) is None:
+            raise Unavailable(f"{self._name}'s session has ended")
+        if self._crew and not crew and (wanted := self._crew.wanted(assignment)) != assignment.crew:
+            return await self._join(wanted)
+        await self._take(assignment)
+        self._session, settings = session, assignment.reasoner
+        if self._feeder:
+            self._feeder.session = session
+        is_relayed = self._site.number and setting.parse(settings).models
+        self._reasoner = self._relayed if is_relayed else self._reasoners.open(settings)
+        self._stances.options = options_of(settings)
+        self._stances.is_detailed = getattr(self._reasoner, "reads_text", False)
+        self._stances.tell_again()
+        return assignment
+
+    async def _take(self, assignment: gate_api.Assignment) -> None:
+        self._peers.meet(assignment.workers)
+        self._report_gap_s = REPORT_GAP_S * len(assignment.workers)
+        if not assignment.groups or time.monotonic() - self._assigned_at > 5 * ASK_EVERY_S:
+            self._mute_since = math.inf
+        self._assigned_at, self._position = time.monotonic(), assignment.position
+        if self._crew:
+            await self._crew.run(assignment.crew)
+
+    async def _keep_asking(self, has_groups: bool) -> NoReturn:
+        """For its peers and the fleet's size. A worker with no groups has no stream to tell it of any."""
+        if not has_groups:
+            self._stances.stand_down()
+            self._peers.forget_beliefs()
+            self._waiting_for = None
+            self._end_pass()
+        fitted_at = time.monotonic()
+        while True:
+            await asyncio.sleep(ASK_EVERY_S if has_groups else IDLE_ASK_EVERY_S)
+            try:
+                assignment = await self._gates.ask(gate_api.ASSIGNMENT, self._session)
+            except Unavailable:
+                continue
+            if assignment is None:
+                if has_groups:
+                    continue
+                raise Unavailable(f"{self._name}'s session has ended")
+            await self._take(assignment)
+            if not self._crew or (wanted := self._crew.wanted(assignment)) == assignment.crew:
+                fitted_at = time.monotonic()
+                continue
+            # Every zone sees the fleet grow at the same moment, so they take turns if there is time.
+            may_wait = has_groups and wanted <= 3 * assignment.crew
+            if time.monotonic() - fitted_at >= may_wait * RESIZE_TURN_S * self._site.machine.zone:
+                raise Unavailable("the machine is to run another number of workers")
 
     # Following
 
-    async def _follow(self, session: gate_api.Session, tasks: asyncio.TaskGroup) -> NoReturn:
-        self._waiting_for, stances = "its replicas to load their beliefs", self._stances
-        assignment = await self._gates.ask(gate_api.ASSIGNMENT, session)
-        self._peers.meet(assignment.machines)
-        self._reasoner = self._reasoners.open(assignment.reasoner)
-        stances.options = options_of(assignment.reasoner)
-        stances.is_detailed = getattr(self._reasoner, "reads_text", False)
-        self._report_gap_s = REPORT_GAP_S * len(assignment.machines)
-        subscriber = None
-        if session.remote and assignment.groups:
-            wanted = api.Subscription(session.worker, session.session, assignment.others, session.index)
-            subscriber = Subscriber(self._gates.beside_gates(Port.REPLICAS), wanted)
-            session = replace(session, index=max(session.index, await subscriber.subscribe()))
-        opening = read_opening(await self._gates.ask(gate_api.OPEN_FEED, session, TRANSFER_S))
-        self._peers.begin_session(stances, opening.groups)
-        stances.start_from(opening)
-        del opening  # It is as large as the beliefs, and this call lasts for the whole session.
-        if subscriber:
-            subscriber.start_after(stances.index, stances.prefix)
-            tasks.create_task(subscriber.go_home())
-        self._waiting_for = "its replicas' beliefs to be checked against their peers'"
-        if stances.groups:
-            await self._peers.obey_retractions(stances)
-            await self._peers.repair(stances)
-        self._waiting_for = None
-        while True:
-            self._feeder.reached(stances.index)
-            self._end_pass()
-            update = await self._gates.ask(
-                gate_api.PULL_FEED, replace(session, index=stances.index), TRANSFER_S
+    async def _follow(self, tasks: asyncio.TaskGroup) -> NoReturn:
+        self._waiting_for, session = "its replicas to load their beliefs", self._session
+        if self._feeder:
+            await self._follow_stream(
+                WholeStream(Source(self._gates, self._log, session), session.session), tasks
             )
-            stances.absorb(update, await subscriber.events_to(update) if subscriber else None)
+        feeders, wanted = self._gates.beside_gates(Port.REPLICAS), api.Subscription(self._name, session.index)
+        feeders.sort(key=lambda link: link.machine.zone != self._site.machine.zone)
+        subscriber = Subscriber(feeders, wanted, self._failed_feeder)
+        self._failed_feeder = None
+        try:
+            await self._follow_stream(subscriber, tasks)
+        except Starved:
+            self._failed_feeder = subscriber.feeder
+            raise
+
+    async def _follow_stream(self, stream: Stream, tasks: asyncio.TaskGroup) -> NoReturn:
+        stances = self._stances
+        stances.beliefs.surroundings.has_peers = stances.options.grafting
+        await load(stances, stream, self._gates)
+        if isinstance(stream, Subscriber):
+            tasks.create_task(stream.go_home())
+        self._waiting_for = "its replicas' beliefs to be checked against their peers'"
+        await self._peers.obey_retractions(stances)
+        await self._peers.repair(stances)
+        self._waiting_for = None
+        tasks.create_task(self._keep_comparing())
+        tasks.create_task(self._keep_fetching())
+        past, asks_at = None, 0.0
+        while True:
+            if stances.index >= self._session.index and stream.session != self._session.session:
+                if not (await self._join()).groups:
+                    raise Unavailable("its groups have moved to other workers")
+                stances.recheck()
+            self._end_pass()
+            if stances.beliefs.unseen and past is None and time.monotonic() >= asks_at:
+                past, asks_at = await fetch_past(stances, self._gates), time.monotonic() + PAST_EVERY_S
+            if self._behind_for_s > STARVED_AFTER_S and isinstance(stream, Subscriber) and stream.is_drained:
+                raise Starved("its feeder has fallen behind the log")
+            if delivery := await stream.next():
+                if past and past.position <= delivery.update.position + 1:
+                    insort_left(delivery.changes, past, key=attrgetter("position"))
+                    past = None
+                stances.absorb(*delivery)
 
     # Reasoning and reporting
 
@@ -189,90 +283,115 @@ class Worker:
             return question
         return dataclasses.replace(question, texts=await read_texts(self._log, positions))
 
-    async def _keep_reporting(self, session: gate_api.Session) -> None:
-        unseen = deque[tuple[int, float]]()
-        """The index and the time of each report that the feed has yet to reach."""
+    @property
+    def _behind_for_s(self) -> float:
+        """The age of the oldest of its own reports that its stream has yet to bring back."""
+        while self._unseen and self._unseen[0][0] <= self._stances.index:
+            self._unseen.popleft()
+        return time.monotonic() - self._unseen[0][1] if self._unseen else 0.0
 
-        def voting() -> Stances | None:
-            while unseen and unseen[0][0] <= self._stances.index:
-                unseen.popleft()
-            is_behind = unseen and time.monotonic() - unseen[0][1] > BEHIND_AFTER_S
-            return None if self._waiting_for or is_behind else self._stances
+    @property
+    def _is_voting(self) -> bool:
+        is_current = self._stances.index >= self._session.index and self._behind_for_s <= BEHIND_AFTER_S
+        return is_current and not self._waiting_for
 
+    async def _keep_reporting(self) -> None:
         def is_due() -> bool:
             """A report opens a round of its own, so the next never waits for more than that."""
-            return self._stances.urgent and self._stances.index > reported_in and voting() is not None
+            return stances.urgent and stances.index > reported_in and self._is_voting
 
-        reported_in = -1
+        stances, reported_in = self._stances, -1
+        self._unseen.clear()
         for seq in itertools.count(1):
-            stances = voting()
-            await self._bell.wait(is_due, stances.report_every_s if stances else REPORT_IDLE_S)
-            stances, began = voting(), time.monotonic()
-            reported_in = stances.index if stances else reported_in
-            # While it catches up, or its gate hangs, a worker says only that it is alive.
-            heading = session.worker, session.session, seq
-            report = stances.report(*heading) if stances else Report(*heading, prefix=0)
+            await self._bell.wait(is_due, stances.report_every_s if self._is_voting else REPORT_IDLE_S)
+            began, heading = time.monotonic(), (self._name, self._session.session, seq)
+            is_idle = not (stances.groups or self._waiting_for)
+            if self._is_voting:
+                reported_in, report, self._mute_since = stances.index, stances.report(*heading), math.inf
+            elif is_idle:
+                report = Report(*heading, prefix=self._position)
+            else:  # While it catches up, or its gate hangs, a worker says only that it is alive.
+                report, self._mute_since = Report(*heading, prefix=0), min(self._mute_since, began)
             while True:
                 try:
-                    unseen.append(((await self._gates.append(report)).index, time.monotonic()))
+                    index = (await self._gates.append(report)).index
                     break
                 except Unavailable:
                     await asyncio.sleep(RESEND_GAP_S)
+            if not is_idle:
+                self._unseen.append((index, time.monotonic()))
             if (early_s := began + self._report_gap_s - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
 
     # Comparing
 
     async def _keep_comparing(self) -> NoReturn:
-        def is_new() -> bool:
-            return self._waiting_for is None and self._stances.beliefs.surroundings.is_new
-
+        stances = self._stances
         while True:
-            await self._bell.wait(is_new, COMPARE_EVERY_S)
-            if is_new():
-                await self._peers.catch_up(self._stances)
+            if await self._bell.wait(lambda: stances.beliefs.surroundings.is_new, COMPARE_EVERY_S):
+                await self._peers.catch_up(stances)
                 self._end_pass()
                 await asyncio.sleep(CATCH_UP_EVERY_S)
-            elif self._waiting_for is None and self._stances.groups:
-                await self._peers.compare_with_next(self._stances)
-                await self._peers.compare_summaries(self._stances)
+            else:
+                await self._peers.compare_with_next(stances)
+                await self._peers.compare_summaries(stances)
 
     async def _keep_fetching(self) -> NoReturn:
         while True:
             await self._wants_summaries.wait()
             self._wants_summaries.clear()
-            if self._waiting_for is None and self._stances.beliefs.surroundings.wants_summaries:
+            if self._stances.beliefs.surroundings.wants_summaries:
+                next_at = time.monotonic() + FETCH_GAP_S
                 await self._peers.fetch_wanted(self._stances)
                 self._end_pass()
+                await asyncio.sleep(next_at - time.monotonic())
 
-    async def _offer(self, series: bytes) -> exchange.Offer | None:
+    async def _offer(self, wanted: exchange.Wanted) -> exchange.Offer | None:
         """A worker that is starting may have summaries that a retraction has yet to reach."""
         return (
-            None if self._waiting_for else exchange.offer(self._stances.beliefs, self._stances.prefix, series)
+            None if self._waiting_for else exchange.offer(self._stances.beliefs, self._stances.prefix, wanted)
         )
 
     async def _compare(self, view: View) -> Comparison | None:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(view.prefix), 0.3)
-        return self._peers.answer(self._stances, view)
+        return self._peers.answer(self._stances, view) if self._stances.groups else None
+
+    # Status
 
     def _has_reached(self, position: int) -> bool:
-        return self._stances.prefix >= position
+        return self._stances.prefix >= position or not self._stances.groups
 
     async def _status(self, position: int) -> api.WorkerStatus:
+        if self._crew is None:
+            return await self._own_status(position)
+        return together(*await asyncio.gather(self._own_status(position), self._crew.ask_others(position)))
+
+    async def _own_status(self, position: int) -> api.WorkerStatus:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(position), 0.8)
-        outcomes, failure = self._peers.outcomes, self._reasoner_failure
+        stances, outcomes, waiting_for = self._stances, self._peers.outcomes, self._waiting_for
+        prefix = stances.prefix if stances.groups or waiting_for else position
         return api.WorkerStatus(
-            self._waiting_for,
-            self._stances.prefix,
-            len(self._stances.groups),
+            f"{waiting_for}, in its worker {self._name}"
+            if waiting_for and self._site.number
+            else waiting_for,
+            prefix,
+            len(stances.groups),
             self._calls_made,
             self._peers.distance,
             self._site.cluster.divergence_max,
             outcomes[Outcome.GRAFTED],
             outcomes[Outcome.REJECTED],
-            [Trouble("reasoner_failing", f"its reasoner is failing: {failure}")]
-            if failure
-            else self._reasoners.troubles,
+            self._troubles(),
             dict(self._reasoners.meter.outcomes),
             dict(self._reasoners.meter.tokens),
+            [api.WorkerLine(self._name, len(stances.groups), prefix, waiting_for)],
         )
+
+    def _troubles(self) -> list[Trouble]:
+        failure, troubles = self._reasoner_failure, self._reasoners.troubles
+        if failure:
+            troubles = [Trouble("reasoner_failing", f"its reasoner is failing: {failure}")]
+        if self._assigned_at - self._mute_since >= OUTAGE_S:
+            cause = f"waits for {self._waiting_for}" if self._waiting_for else "is behind the log"
+            troubles.append(Trouble("worker_behind", f"Its worker {self._name} casts no votes: it {cause}."))
+        return troubles

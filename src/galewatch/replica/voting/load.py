@@ -6,7 +6,7 @@ import numpy as np
 
 from galewatch.evidence.frames.samples import Samples
 from galewatch.native.library import Integers
-from galewatch.policy.world import World
+from galewatch.policy.slices.slice import Slice
 
 WINDOW_S = 30.0
 ONE_IN = 61
@@ -24,12 +24,13 @@ class LoadMeter:
             self._sampled.append(samples.series[self._skip :: ONE_IN].copy())
         self._skip = (self._skip - len(samples.series)) % ONE_IN
 
-    def take(self, world: World, groups: Container[str], time: float) -> dict[str, int]:
+    def take(self, part: Slice, groups: Container[str], time: float) -> dict[str, int]:
         """Nothing, but once in each window."""
         self._since = self._since or time
         if time - self._since < WINDOW_S or not self._sampled:
             return {}
-        counts = np.bincount(np.concatenate(self._sampled), minlength=world.catalog.size)
+        world, series = part.world, part.own_numbers(np.concatenate(self._sampled))
+        counts = np.bincount(series, minlength=world.catalog.size)
         totals = np.zeros(len(world.groups))
         for series, readers in world.readers():
             totals += np.bincount(readers, counts[series], len(world.groups))

@@ -14,7 +14,7 @@ Replicas reason ahead of the slot when they can (`foresight.py`), and only as ma
 """
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
@@ -27,9 +27,11 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report
 from galewatch.gate.support import VOTE_LASTS_S
+from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.beliefs.steps import Change, Past
 from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, Pace
 from galewatch.replica.causes.suspects import Survey
 from galewatch.replica.reasoner import Conclusion, Question, Seat
@@ -60,9 +62,7 @@ class Stances:
     def __init__(self, zone: int, options: Options = _DEFAULTS) -> None:
         self.options, self.is_detailed = options, False
         """The second is for a reasoner that reads values, texts and what earlier actions achieved."""
-        self._zone, self.groups, self.beliefs = zone, set[str](), Beliefs(World.empty(), zone)
-        self.on_edit: Callable[[World, Touched | None], None] = lambda world, touched: None
-        """Called with the world after each patch, and with no `Touched` whenever it has been replaced."""
+        self.zone, self.beliefs = zone, Beliefs(Slice.whole(World.empty()), zone)
         self._load, self._findings, self._vigil = LoadMeter(), Findings(), Vigil()
         self._pace, self._alarms, self._outbox, self._questions = Pace(), Alarms(), Outbox(), Questions(zone)
         self._awaiting: set[Need] = set()
@@ -101,18 +101,38 @@ class Stances:
     def _world(self) -> World:
         return self.beliefs.world
 
+    @property
+    def groups(self) -> set[str]:
+        return self.beliefs.groups
+
     def start_from(self, opening: api.Opening) -> None:
-        """Takes a new session's beliefs. Stances that these still bear out are kept."""
-        old, earlier, self.groups = self._world, self.beliefs.surroundings, set(opening.groups)
-        self.beliefs = Beliefs(World.unpack(opening.world), self._zone)
-        self.beliefs.restore(opening.observed, earlier)
+        """As a worker of the whole fleet, from a gate in the same process."""
+        beliefs = Beliefs(Slice.whole(World.unpack(opening.world)), self.zone, groups=opening.groups)
+        beliefs.seen.restore(opening.observed)
+        self.start(beliefs)
+        self.absorb(opening.update)
+
+    def start(self, beliefs: Beliefs) -> None:
+        """Takes new beliefs. The next update must have every standing and question, and keeps the stances
+        that are still borne out."""
+        old, earlier, self.beliefs = self._world, self.beliefs.surroundings, beliefs
+        beliefs.start_afresh(earlier)
         self._follow_policy(old)
         self._standings, self._asked, self._open, self._vigil = {}, {}, set(), Vigil()
-        self._shadow_standings, self._outbox.proposals = {}, {}
-        for stance in self._stances.values():  # The gate has none of this session's votes.
+        self._shadow_standings, self._load = {}, LoadMeter()
+        self.tell_again()
+
+    def stand_down(self) -> None:
+        """It has no groups, and so needs no beliefs."""
+        self.start(Beliefs(Slice.whole(World.empty()), self.zone))
+        self.index = self.prefix = 0
+
+    def tell_again(self) -> None:
+        """For a new session, of which the gate has no votes."""
+        self._outbox.proposals, self.urgent = {}, True
+        for seat, stance in self._stances.items():
             stance.is_held, stance.survey_at = stance.proposal is not None, 0.0
-        self.absorb(opening.update)
-        self.urgent = True
+            self.beliefs.stirred.add(seat.need)
 
     def reconsider(self, kinds: Container[str] | None = None) -> None:
         """Takes back what was concluded about these kinds of action, or about all."""
@@ -128,7 +148,6 @@ class Stances:
         self.beliefs.stirred.update(self._asked, (seat.need for seat in self._stances))
         for key in [*self._standings, *self._shadow_standings]:
             self.beliefs.stirred.update(world.needs_on(*split_key(key)))
-        self.on_edit(world, None)
 
     def _follow_patch(self, touched: Touched) -> None:
         """A need that nobody has had a thought about waits until its evidence moves, or the gate asks."""
@@ -145,41 +164,56 @@ class Stances:
                 self.beliefs.stirred.add(need)
                 if not world.knows(need):
                     self._drop(need)
-        self.on_edit(world, touched)
 
     def _follow_retraction(self, retraction: Retraction) -> None:
         world, self._findings = self._world, Findings()
+        series = self.beliefs.seen.own_series(retraction.series)
         for need in sorted(
-            {need for one in retraction.series if world.present[one] for need in world.needs_reading(one)}
+            {need for one in series if world.present[one] for need in world.needs_reading(one)}
         ):
             for seat in self._held(need):
                 self._withdraw(seat)
             self.beliefs.stirred.add(need)
             self.urgent |= need in self._open
 
-    def absorb(self, update: api.Update, events: list[Samples] | None = None) -> None:
-        """`events` are the update's, if they came apart from it."""
+    def _follow_past(self, past: Past) -> None:
+        """The gate may have spoken of these targets while it could take no stance on them."""
+        for of, names in past.targets.items():
+            for name in names:
+                is_known = (key := target_key(of, name)) in self._standings or key in self._shadow_standings
+                needs = self._world.needs_on(of, name)
+                self.beliefs.stirred.update(needs if is_known else self._asked.keys() & needs)
+
+    def absorb(
+        self, update: api.Update, events: list[Samples] | None = None, changes: Sequence[Change] | None = None
+    ) -> None:
+        """`events` and `changes` stand for the update's samples and edits, if they came apart from it."""
         stirred, self.beliefs.surroundings.is_summarising = self.beliefs.stirred, self.options.summaries
         runs = list(map(Samples.unpack, update.samples)) if events is None else events
-        for change in self.beliefs.absorb(runs, update.edits):
-            if isinstance(change, World):
-                self._follow_policy(change)
-            elif isinstance(change, Touched):
-                self._follow_patch(change)
+        for effect in self.beliefs.absorb(runs, update.edits if changes is None else changes):
+            if isinstance(effect, Touched):
+                self._follow_patch(effect)
+            elif isinstance(effect, World):
+                self._follow_policy(effect)
+            elif isinstance(effect, Past):
+                self._follow_past(effect)
             else:
-                self._follow_retraction(change)
+                self._follow_retraction(effect)
         for samples in runs:
             self._load.count(samples)
         if update.groups is not None:
-            self.groups = set(update.groups)
-        is_partial = self.options.grafting and len(self.groups) < len(self._world.groups)
-        self.beliefs.read_only(self.groups if is_partial else None)
+            self.beliefs.seat(update.groups)
+            stirred.update(self._asked, (seat.need for seat in self._stances))
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position)
         if update.unheeded is not None and update.unheeded != self._unheeded:
             self._unheeded = update.unheeded
             stirred.update(self._asked, (seat.need for seat in self._stances))
+        if update.is_whole:
+            blank = dict.fromkeys([*self._standings, *self._shadow_standings], _UNTOUCHED)
+            questions = [*map(api.Question, self._asked), *update.questions]
+            update = replace(update, standings=blank | update.standings, questions=questions)
         for key, standing in update.standings.items():
             self._shadow_standings.pop(key, None)
             if shadows := update.shadow_standings.get(key):
@@ -233,9 +267,12 @@ class Stances:
         return backlog.follows_a_deploy(need, self.beliefs.seen)
 
     def _seats(self, need: Need) -> list[Seat]:
-        owner, *seconds = self._world.deciders(need)
-        seats = [Seat(need)] if owner in self.groups else []
-        return seats + [Seat(need, group) for group in seconds if group in self.groups]
+        world, groups = self.beliefs.world, self.beliefs.groups
+        if need.target in self.beliefs.unseen.names[world.policy.actions[need.kind].target]:
+            return []
+        owner, *seconds = world.deciders(need)
+        seats = [Seat(need)] if owner in groups else []
+        return seats + [Seat(need, group) for group in seconds if group in groups]
 
     def _held(self, need: Need) -> list[Seat]:
         """The seats on which it may have a stance, whatever it is entitled to now."""
@@ -318,7 +355,7 @@ class Stances:
     def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
         need, second = stance.seat
         schedule = turns.SCHEDULES[self.options.calls]
-        wait_s, asked = turns.starts_in(schedule, need, self._zone, bool(second), outlook), outlook.asked
+        wait_s, asked = turns.starts_in(schedule, need, self.zone, bool(second), outlook), outlook.asked
         if stance.proposal is None:
             return wait_s
         if asked.mood == "dismissed" or asked.parked:
@@ -466,7 +503,7 @@ class Stances:
 
     def report(self, worker: str, session: str, seq: int) -> Report:
         """The driver sends each report until it commits, and only then asks for the next."""
-        loads = self._load.take(self._world, self.groups, self._time)
+        loads = self._load.take(self.beliefs.part, self.groups, self._time)
         report = self._outbox.report(worker, session, seq, self.prefix, loads)
         self.urgent = bool(self._outbox.proposals)
-        return report
+        return replace(report, is_loading=True) if self.beliefs.unseen else report

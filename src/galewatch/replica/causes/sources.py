@@ -1,0 +1,202 @@
+"""Where a worker's word on any witness of one signal comes from: its own summaries and fold, or hearsay.
+
+Slots are the fleet's, unless they are called own.
+"""
+
+import math
+from collections.abc import Iterable
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.evidence.deploys.releases import changes
+from galewatch.evidence.observations import Observations
+from galewatch.native.library import Floats, Integers
+from galewatch.native.witnesses import RECENT, SURELY, Reader
+from galewatch.policy.catalog import BLANK, lengthened
+from galewatch.policy.slices.slice import Slice
+from galewatch.replica.causes.hearsay import Bulletin, Bulletins, Hearsay
+from galewatch.replica.causes.summaries import Summaries
+from galewatch.replica.graph.graph import Graph, Rewiring
+
+ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
+"""A failing series has most of its samples elevated, or less often half: each share, with its chance."""
+
+
+@lru_cache(maxsize=8)
+def ratios(noise: float) -> NDArray[np.float64]:
+    """By how many samples came since the onset, and by the bits of the recent ones.
+
+    A failure that began with the onset is as likely as one that began at any other of those samples.
+    """
+    bits = np.arange(1 << RECENT)[:, None] >> np.arange(RECENT) & 1
+    by_length = np.zeros(bits.shape)
+    for share, chance in ELEVATED_SHARES:
+        share = max(share, noise)
+        by_length += chance * np.where(bits, share / noise, (1 - share) / (1 - noise)).cumprod(axis=1)
+    return np.ascontiguousarray(np.minimum((by_length.T + by_length.mean(axis=1)) / 2, SURELY))
+
+
+class Sources:
+    """For one policy."""
+
+    def __init__(self, seen: Observations, summaries: Summaries, part: Slice, graph: Graph, signal: str):
+        self.seen, self.summaries, self.part, self.graph, self.signal = seen, summaries, part, graph, signal
+        self.of = seen.world.policy.signals[signal].of
+        self.hearsay: Hearsay | None = None
+        """None if the worker has the whole fleet."""
+        self.bulletins = Bulletins()
+        self.unlearnt: NDArray[np.bool_] | None = None
+        """By own slot, if any is: whether its summary lacks what others learnt before this worker read it."""
+        self._unseen: set[int] = set()
+        self._reader: Reader | None = None
+        self._deployed_at: Floats | None = None
+        """By own service, once a bulletin has been asked for."""
+        self._redeployed: set[int] = set()
+
+    # Which subjects are its own
+
+    def seat(self, unseen: set[int]) -> None:
+        """Call it when services have come or gone with their pasts. `unseen` are the own slots of those whose
+        past it still lacks: it takes them for other workers'."""
+        own = self.part.own_slots(self.of, np.arange(self.graph.size(self.of)))
+        if unseen:
+            services = self.seen.world.catalog.instances["service"][own] if self.of == "instance" else own
+            own[np.isin(services, list(unseen))] = BLANK
+        self.hearsay, self._unseen, self._reader = Hearsay(own.astype(np.int32)), unseen, None
+
+    def follow(self, rewiring: Rewiring) -> None:
+        if not self.hearsay or rewiring.sizes:
+            return self.forget_hearsay()
+        places, services = self.hearsay.places.data, self.seen.world.catalog.instance_services
+        for slot, _, _ in rewiring.instances if self.of == "instance" else rewiring.services:
+            own = self.part.own_slot(self.of, slot)
+            is_unseen = own != BLANK and (services[own] if self.of == "instance" else own) in self._unseen
+            places[slot] = BLANK if is_unseen else own
+        return None
+
+    def forget_hearsay(self) -> None:
+        if self.hearsay:
+            self.seat(self._unseen)
+            self.bulletins.forget()
+
+    def own_slots(self, slots: Integers) -> Integers:
+        """Negative for any that it does not read."""
+        return self.hearsay.places.take(slots).astype(np.int64) if self.hearsay else slots
+
+    def read_slots(self) -> Integers:
+        """All that it reads, and that are in the inventory."""
+        slots = self.part.fleet_slots(self.of, self.seen.world.topology.live(self.of))
+        return slots[self.own_slots(slots) >= 0]
+
+    def begin_learning(self, own_slots: Integers) -> None:
+        if len(own_slots):
+            self.unlearnt = self._unlearnt()
+            self.unlearnt[own_slots] = True
+
+    def end_learning(self, slots: Integers) -> None:
+        own, unlearnt = self.own_slots(slots), self._unlearnt()
+        unlearnt[own[own >= 0]] = False
+        self.unlearnt = unlearnt if unlearnt[self.own_slots(self.read_slots())].any() else None
+
+    def are_unlearnt(self, slots: Integers) -> NDArray[np.bool_]:
+        if self.unlearnt is None:
+            return np.zeros(len(slots), np.bool_)
+        own = self.own_slots(slots)
+        found: NDArray[np.bool_] = (own >= 0) & self._unlearnt()[np.maximum(own, 0)]
+        return found
+
+    def are_unlearnt_by_own_slot(self, own_slots: Integers) -> NDArray[np.bool_]:
+        return self._unlearnt()[own_slots]
+
+    def _unlearnt(self) -> NDArray[np.bool_]:
+        known = np.zeros(0, np.bool_) if self.unlearnt is None else self.unlearnt
+        return lengthened(known, self.seen.world.catalog.subjects(self.of))
+
+    # Questions
+
+    def unheard(self, slots: Integers, within_s: float) -> Integers:
+        """Those that other workers read, and of which none has spoken so lately."""
+        if not (self.hearsay and len(slots := self.hearsay.unheard(slots, self.seen.time - within_s))):
+            return slots[:0]
+        return slots[self.graph.are_live(self.of, slots)]
+
+    def reader(self) -> Reader:
+        """For the present moment."""
+        seen, summaries, signal, hearsay = self.seen, self.summaries, self.signal, self.hearsay
+        guests, series = hearsay.guests if hearsay else None, seen.world.series[signal]
+        if not ((old := self._reader) and old.is_of(seen.time, series, guests)):
+            symptom = summaries.symptoms[signal]
+            self._reader = old = Reader(
+                summaries.rows[summaries.spans[signal]],
+                series,
+                seen.world.present,
+                seen.tables.by_condition[symptom.condition],
+                (hearsay.places, hearsay.guests) if hearsay else None,
+                ratios(min(round(summaries.noise(signal), 2), 0.45)),
+                seen.time,
+                symptom.floor,
+            )
+        return old
+
+    def in_trouble(self, reader: Reader) -> tuple[Integers, Integers]:
+        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are.
+        One that fires is among both."""
+        found = self._own_trouble(reader)
+        if self.hearsay:
+            told = self.bulletins.troubled()
+            told = told[told >> 1 < len(self.hearsay.places)]
+            told = told[self.graph.are_live(self.of, told >> 1) & (self.hearsay.places[told >> 1] < 0)]
+            # Two zones may both have spoken of one, and then its graver state counts.
+            found = np.sort(np.concatenate([found, told]))
+            found = found[np.diff(found >> 1, append=-1) != 0]
+        return found >> 1, found[found & 1 == 1] >> 1
+
+    def _own_trouble(self, reader: Reader) -> Integers:
+        found = reader.in_trouble(self.seen.time)
+        if not self.hearsay:
+            return found
+        slots = self.part.fleet_slots(self.of, found >> 1)
+        troubled: Integers = (slots << 1 | found & 1)[self.hearsay.places[slots] >= 0]
+        return troubled
+
+    def own_service(self, service: int) -> int:
+        """`BLANK` unless it reads that service."""
+        return BLANK if (own := self.part.own_slot("service", service)) in self._unseen else own
+
+    def latest_deploy(self, own_service: int) -> tuple[float, float]:
+        """When it began, and when it last made progress."""
+        world = self.seen.world
+        if world.deploy_signal:
+            history = self.seen.histories.by_series.get(world.series[world.deploy_signal].item(own_service))
+            for deploy in changes(history)[-1:] if history else ():
+                return deploy.ts, deploy.progress
+        return -math.inf, -math.inf
+
+    # For other workers
+
+    def redeployed(self, own_services: Iterable[int]) -> None:
+        """Their deploys may have changed."""
+        if self._deployed_at is not None:
+            self._redeployed.update(own_services)
+
+    def bulletin(self, groups: bytes) -> Bulletin:
+        actions, deployed = self.seen.world.policy.actions.values(), {}
+        for within_s in filter(None, {action.reverts_deploy_within_s for action in actions}):
+            own = np.flatnonzero(self._deploy_times() >= self.seen.time - within_s)
+            bits = np.zeros(len(self.graph.services) + 1, np.bool_)  # A blank slot takes the last place.
+            bits[self.part.fleet_slots("service", own)] = True
+            deployed[within_s] = np.packbits(bits[:-1], bitorder="little").tobytes()
+        return Bulletin(groups, self._own_trouble(self.reader()).astype("<u4").tobytes(), deployed)
+
+    def _deploy_times(self) -> Floats:
+        world = self.seen.world
+        if (times := self._deployed_at) is None:
+            times, self._redeployed = np.zeros(0), set(map(world.subject_of, self.seen.histories.by_series))
+        if len(times) < world.catalog.subjects("service"):
+            times = np.append(times, np.full(world.catalog.subjects("service") - len(times), -math.inf))
+        for service in self._redeployed:
+            times[service] = max(self.latest_deploy(service))
+        self._deployed_at, self._redeployed = times, set()
+        return times

@@ -1,0 +1,241 @@
+"""Gives each worker its own part of the log's events, and of the gate's edits, standings and questions.
+
+It holds the whole `World`, and applies each edit at its own position among the events. A worker's share is
+the groups that the roster gives it, as of the end of each of the gate's updates.
+
+Invariants:
+- A share's portions hold all that follows its opening, once and in order, or it is closed.
+- Two feeders that have dealt whole updates up to the same entry have given a worker the same slice. So it may
+  change from one to the other there.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.evidence.frames.dealing import Dealing
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate.api import Seat, Update
+from galewatch.gate.state.memory import Retracted
+from galewatch.native.deal import CONSUMERS_MAX
+from galewatch.policy.slices.audience import ByGroup, consumers_in
+from galewatch.policy.slices.cut import Cut
+from galewatch.policy.slices.cutter import Cutter
+from galewatch.policy.world import Edit, World, split_key
+from galewatch.replica.beliefs.steps import Step
+from galewatch.replica.feeding.board import Board
+from galewatch.replica.feeding.portions import Portion, write_opening
+from galewatch.replica.graph.graph import Graph, Rewirer
+
+QUEUED_BYTES_MAX = 64 << 20
+QUEUED_S_MAX = 20.0
+"""A worker that leaves more than either waiting loses its share, and opens a new one."""
+LOADING_S_MAX = 120.0
+"""In place of the last, until it first takes any: it loads its evidence before that."""
+TAKEN_BYTES_MAX = 2 << 20
+
+_NO_SEAT = Seat(None, [])
+
+
+class Share:
+    """What one worker has yet to take."""
+
+    def __init__(self, worker: str, start: int, is_far: bool) -> None:
+        self.worker, self.is_far, self.groups = worker, is_far, list[str]()
+        self._portions = deque[tuple[int, float, bool, bytes]]()
+        """Each with its last index, its steady time, and whether it ends midway."""
+        self._start, self._is_midway, self._bytes, self._takes = start, False, 0, 0
+
+    @property
+    def index(self) -> int:
+        """How far it has been dealt."""
+        return self._portions[-1][0] if self._portions else self._start
+
+    @property
+    def is_overdue(self) -> bool:
+        queued_s = self._portions[-1][1] - self._portions[0][1] if self._portions else 0
+        return self._bytes > QUEUED_BYTES_MAX or queued_s > (QUEUED_S_MAX if self._takes else LOADING_S_MAX)
+
+    def add(self, portion: Portion, steady: float) -> None:
+        self._portions.append(
+            (portion.update.index, steady, portion.is_midway, msgspec.msgpack.encode(portion))
+        )
+        self._bytes += len(self._portions[-1][-1])
+
+    def take(self, after: int) -> list[bytes] | None:
+        """None unless the last portion that was taken ends at that very entry."""
+        if after != self._start:
+            return None
+        taken, rest, self._takes = [], self._bytes - TAKEN_BYTES_MAX, self._takes + 1
+        while self._portions and self._bytes > rest:
+            taken.append(self._pop())
+        return taken
+
+    def skip_to(self, index: int) -> bool:
+        """Whether a worker can go on here, having had whole updates that far from another feeder."""
+        while self._portions and self._portions[0][0] <= index:
+            self._pop()
+        return self._start == index and not self._is_midway
+
+    def _pop(self) -> bytes:
+        self._start, _, self._is_midway, encoded = self._portions.popleft()
+        self._bytes -= len(encoded)
+        return encoded
+
+
+class _Table:
+    """As many shares as one `Cutter` can serve, and what the present pass has for each."""
+
+    def __init__(self, world: World) -> None:
+        self.shares: dict[int, Share] = {}
+        self.cutter = Cutter(world, ByGroup({}))
+
+    def reseat(self) -> dict[int, Cut]:
+        return self.cutter.reseat(ByGroup({number: share.groups for number, share in self.shares.items()}))
+
+    def begin(self, run: Samples) -> None:
+        self.dealing, self.arrived = Dealing(run, self.cutter), list[str]()
+        self.steps = {number: list[Step]() for number in self.shares}
+
+    def give_all(self, step: Step) -> None:
+        for steps in self.steps.values():
+            steps.append(step)
+
+    def give(self, cuts: dict[int, Cut], at: Edit | Update) -> None:
+        for number, cut in cuts.items():
+            self.steps[number].append(Step(at.position, at.time, cut))
+            self.arrived += cut.arrived
+
+    def tell(self, said: Update, updates: dict[int, Update]) -> None:
+        """Adds each standing and question to the updates of those who read its target."""
+        cutter, actions = self.cutter, self.cutter.world.policy.actions
+        listeners = sum(1 << number for number in updates)
+        for key, standing in said.standings.items():
+            for number in consumers_in(cutter.reader_bits(*split_key(key)) & listeners):
+                updates[number].standings[key] = standing
+                if key in said.shadow_standings:
+                    updates[number].shadow_standings[key] = said.shadow_standings[key]
+        for question in said.questions:
+            kind, target = question.need
+            readers = cutter.reader_bits(actions[kind].target, target) if kind in actions else listeners
+            for number in consumers_in(readers & listeners):
+                updates[number].questions.append(question)
+
+
+class Shares:
+    def __init__(self, world: World, first: Update) -> None:
+        """The world and the update with which a gate's feed opened."""
+        self._world, self._graph, self._rewirer = world, Graph.of(world.topology), Rewirer(world.topology)
+        self._tables: list[_Table] = []
+        self._board, self._seats, self._last = Board(), dict(first.seats), _bare(first)
+        self._board.take(first)
+        self._has_new_groups = self.is_midway = False
+        """The last pass ended short of the gate's update. No share may be added until one reaches it."""
+
+    @property
+    def index(self) -> int:
+        return self._last.index
+
+    def __iter__(self) -> Iterator[Share]:
+        return (share for table in self._tables for share in table.shares.values())
+
+    def add(self, worker: str, is_far: bool = False) -> Share:
+        """A share from here on, in place of any that the worker had. One that `is_far` gets fewer bytes."""
+        self.close([share for share in self if share.worker == worker])
+        if (table := next((one for one in self._tables if len(one.shares) < CONSUMERS_MAX), None)) is None:
+            self._tables.append(table := _Table(self._world))
+        share = Share(worker, self.index, is_far)
+        share.groups = self._seats.get(worker, _NO_SEAT).groups
+        table.shares[min(set(range(CONSUMERS_MAX)) - table.shares.keys())] = share
+        table.reseat()
+        return share
+
+    def opening(self, share: Share) -> Iterator[bytes]:
+        """For a share that has just been added."""
+        table, number = next((t, n) for t in self._tables for n, its in t.shares.items() if its is share)
+        first = replace(_bare(self._last), groups=share.groups)
+        table.tell(self._board.everything(first), {number: first})
+        portion = Portion(first, [], self._seats.get(share.worker, _NO_SEAT).session, False)
+        return write_opening(portion, table.cutter.opening(number), self._graph)
+
+    def close(self, shares: Iterable[Share]) -> None:
+        closed = set(shares)
+        for table in self._tables:
+            if not closed.isdisjoint(table.shares.values()):
+                table.shares = {number: one for number, one in table.shares.items() if one not in closed}
+                table.reseat()
+        self._tables = [table for table in self._tables if table.shares]
+
+    def deal(self, update: Update, run: Samples, steady: float, is_midway: bool = False) -> None:
+        """`run` has the log's events since the last update. `steady` is the steady time at this one."""
+        for table in self._tables:
+            table.begin(run)
+        are_deciders_new = False
+        for edit in update.edits:
+            are_deciders_new |= self._follow(edit)
+        if update.edits:
+            self._graph.follow(rewiring := self._rewirer.take())
+            for table in self._tables:
+                table.give_all(Step(update.position, update.time, rewiring=rewiring))
+        self._board.take(update)
+        self._seats.update(update.seats)
+        self._last, self.is_midway = self._last.then(_bare(update)), is_midway
+        for table in self._tables:
+            self._serve(table, update, steady, are_deciders_new)
+        self._has_new_groups &= is_midway
+        self.close([share for share in self if share.is_overdue])
+
+    def _follow(self, edit: Edit | Retracted) -> bool:
+        """Returns whether some hosts or tenants may have other deciders."""
+        for table in self._tables:
+            table.dealing.route_before(edit.position)
+        if isinstance(edit, Retracted):
+            for table in self._tables:
+                table.give_all(Step(edit.position, 0, retracted=edit))
+            return False
+        if edit.policy:
+            self._world.free_dropped_signals(edit.policy, edit.time)
+            self._world = self._world.with_policy(edit.policy)
+            for table in self._tables:
+                policy, cuts = table.cutter.follow_policy(self._world)
+                table.give_all(Step(edit.position, edit.time, policy=policy))
+                table.give(cuts, edit)
+        if not edit.patch:
+            return False
+        touched = self._world.apply(edit.patch, edit.time)
+        self._has_new_groups |= bool(touched.new_groups)
+        self._rewirer.note(edit.patch, touched)
+        self._board.follow(self._world, touched)
+        for table in self._tables:
+            table.give(table.cutter.cut(edit.patch, touched), edit)
+        return bool(touched.new_groups and touched.regrouped)
+
+    def _serve(self, table: _Table, update: Update, steady: float, are_deciders_new: bool) -> None:
+        updates, moved = {number: _bare(update) for number in table.shares}, list[int]()
+        for number, share in table.shares.items() if update.seats else ():
+            if (groups := self._seats.get(share.worker, _NO_SEAT).groups) != share.groups:
+                share.groups, updates[number] = groups, replace(updates[number], groups=groups)
+                moved.append(number)
+        if moved or (self._has_new_groups and not self.is_midway):  # All have read a new group until now.
+            table.give(table.reseat(), update)
+        retold = {
+            n: replace(updates.pop(n), is_whole=True) for n in (table.shares if are_deciders_new else moved)
+        }
+        table.tell(update, updates)
+        if table.arrived:
+            table.tell(self._board.about(table.arrived, self._world, update), updates)
+        if retold:
+            table.tell(self._board.everything(update), retold)
+        rows = table.dealing.finish(compact=any(share.is_far for share in table.shares.values()))
+        for number, its in (updates | retold).items():
+            share = table.shares[number]
+            its.samples.extend([rows[number]] if number in rows else [])
+            session = self._seats.get(share.worker, _NO_SEAT).session
+            share.add(Portion(its, table.steps[number], session, self.is_midway), steady)
+
+
+def _bare(update: Update) -> Update:
+    """With only what every worker is told alike."""
+    return Update(update.index, update.position, update.time, [], {}, [], unheeded=update.unheeded)

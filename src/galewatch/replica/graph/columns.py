@@ -1,0 +1,147 @@
+"""Compact tables by slot. A change costs a few steps of Python, however large the table is."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.policy.catalog import BLANK, lengthened
+
+Slots = NDArray[np.int32]
+
+REPACKED_AT_SHARE, REPACKED_AT_LEAST = 0.05, 1000
+"""Of the items that have moved since they were last sorted by owner."""
+FOUND_KEPT = 10_000
+
+
+def _packed(items: Slots, keys: Slots) -> tuple[memoryview, memoryview]:
+    """The items in the order of their keys and then of themselves, and where each key's begin."""
+    ordered = np.sort(keys.astype(np.int64) << 32 | items).astype(np.int32)
+    return ordered.data, np.concatenate([[0], np.bincount(keys).cumsum()]).astype(np.int32).data
+
+
+def _unpacked(items: memoryview, starts: memoryview, key: int) -> list[int]:
+    return items[starts[key] : starts[key + 1]].tolist() if 0 <= key < len(starts) - 1 else []
+
+
+class Members:
+    """Each item's owner, and each owner's items."""
+
+    def __init__(self, owners: Slots, owner_count: int) -> None:
+        self.owners = owners
+        """`BLANK` for an item that has none."""
+        self.fit(len(owners), owner_count)
+
+    def fit(self, item_count: int, owner_count: int) -> None:
+        self.owners = lengthened(self.owners, item_count, BLANK)
+        items = np.flatnonzero(self.owners != BLANK).astype(np.int32)
+        self.counts = np.bincount(self.owners[items], minlength=owner_count).astype(np.int32)
+        self.owner_of, self._count_of = self.owners.data, self.counts.data
+        self._packed = _packed(items, self.owners[items])
+        self._newcomers: dict[int, list[int]] = {}
+        """For each owner that has changed since the packing: the items that came. Some may have left."""
+        self._moves_left = REPACKED_AT_LEAST + int(REPACKED_AT_SHARE * item_count)
+
+    def of(self, owner: int) -> list[int]:
+        """In rising order."""
+        items = _unpacked(*self._packed, owner)
+        if (newcomers := self._newcomers.get(owner)) is None:
+            return items
+        return sorted({item for item in items + newcomers if self.owner_of[item] == owner})
+
+    def move(self, item: int, owner: int) -> int:
+        """Returns its last owner."""
+        if (old := self.owner_of[item]) == owner:
+            return old
+        self.owner_of[item] = owner
+        if old != BLANK:
+            self._count_of[old] -= 1
+            self._newcomers.setdefault(old, [])
+        if owner != BLANK:
+            self._count_of[owner] += 1
+            self._newcomers.setdefault(owner, []).append(item)
+        self._moves_left -= 1
+        if not self._moves_left:
+            self.fit(len(self.owners), len(self.counts))
+        return old
+
+
+class Edges:
+    """Which slots each one points to, in the order in which they were given, and which point to it."""
+
+    def __init__(self, sources: Slots, targets: Slots) -> None:
+        """`sources` are in rising order."""
+        self.count = len(targets)
+        self._forward = targets.data, _packed(targets, sources)[1]
+        self._backward = _packed(sources, targets)
+        self._changed: dict[int, list[int]] = {}
+        self._toggled: dict[int, set[int]] = {}
+        """By target: the sources that have begun or ceased to point to it."""
+
+    def pairs(self) -> tuple[Slots, Slots]:
+        """What the constructor takes."""
+        targets, starts = map(np.asarray, self._forward)
+        sources = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
+        kept = ~np.isin(sources, list(self._changed))
+        new = np.array([(one, to) for one, its in self._changed.items() for to in its]).reshape(-1, 2)
+        sources, targets = np.append(sources[kept], new[:, 0]), np.append(targets[kept], new[:, 1])
+        order = sources.argsort(kind="stable")
+        return sources[order].astype(np.int32), targets[order].astype(np.int32)
+
+    def targets(self, source: int) -> list[int]:
+        changed = self._changed.get(source)
+        return _unpacked(*self._forward, source) if changed is None else changed
+
+    def sources(self, target: int) -> set[int]:
+        return set(_unpacked(*self._backward, target)).symmetric_difference(self._toggled.get(target, ()))
+
+    def point(self, source: int, targets: list[int]) -> set[int]:
+        """Returns the targets that it has gained or lost."""
+        if (old := self.targets(source)) != targets:
+            self._changed[source], self.count = targets, self.count + len(targets) - len(old)
+        for target in (toggled := set(old).symmetric_difference(targets)):
+            self._toggled.setdefault(target, set()).symmetric_difference_update([source])
+        return toggled
+
+
+class Names:
+    """A short name takes 16 bytes here, and five times that as a Python string. A blank slot's is empty."""
+
+    def __init__(self, names: Sequence[str]) -> None:
+        self._names = np.array(names, np.dtypes.StringDType())
+        self._found: dict[str, list[int]] = {}
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+    def __getitem__(self, slot: int) -> str:
+        name: str = self._names.item(slot)
+        return name
+
+    def listed(self) -> list[str]:
+        names: list[str] = self._names.tolist()
+        return names
+
+    def are_named(self, slots: NDArray[np.int64]) -> NDArray[np.bool_]:
+        named: NDArray[np.bool_] = self._names[slots] != ""
+        return named
+
+    def fit(self, count: int) -> None:
+        if more := count - len(self._names):
+            self._names = np.concatenate([self._names, np.zeros(more, self._names.dtype)])
+
+    def rename(self, slot: int, name: str) -> bool:
+        """Returns whether that changed it."""
+        if (old := self[slot]) != name:
+            self._found.pop(old, None)
+            self._found.pop(name, None)
+            self._names[slot] = name
+        return old != name
+
+    def slots_of(self, name: str) -> list[int]:
+        """It takes a scan of all names, but the few that are asked for are asked for again and again."""
+        if (found := self._found.get(name)) is None:
+            if len(self._found) >= FOUND_KEPT:
+                self._found.clear()
+            found = self._found[name] = np.flatnonzero(self._names == name).tolist()
+        return found

@@ -1,0 +1,183 @@
+"""All that a survey asks of the inventory, for the whole fleet and by the fleet's slots.
+
+It takes about a tenth of a `World`'s memory, and follows a patch at a fiftieth of the cost. Only subjects
+that are in the inventory are in it.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Subject
+from galewatch.policy.topology import Topology, Touched
+from galewatch.replica.graph.columns import Edges, Members, Names, Slots
+
+
+class Rewiring(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How the subjects that some patches changed stand afterwards. One that has left is blank."""
+
+    epoch_start: int
+    instances: list[tuple[int, int, int]] = []
+    """Each with its service and its host."""
+    services: list[tuple[int, str, list[int]]] = []
+    """Each with its name and its dependencies."""
+    hosts: list[tuple[int, str, str]] = []
+    """Each with its name and its rack."""
+    sizes: dict[Subject, int] = {}
+    """If the catalog has grown."""
+
+
+@dataclass
+class Rewired:
+    """What a rewiring has outdated."""
+
+    has_grown: bool
+    services: list[int] = field(default_factory=list)
+    hosts: list[int] = field(default_factory=list)
+    """These two have other instances."""
+    dependencies: set[int] = field(default_factory=set)
+    """These have other dependants."""
+    has_other_services: bool = False
+
+
+class Rewirer:
+    """Stands beside a whole inventory, and gathers what its patches mean for graphs."""
+
+    def __init__(self, topology: Topology) -> None:
+        self._topology, self._has_grown = topology, False
+        self._instances, self._services, self._hosts = set[int](), set[int](), set[int]()
+
+    def note(self, patch: Patch, touched: Touched) -> None:
+        topology, joined, left = self._topology, touched.joined, touched.left
+        self._has_grown |= touched.grew
+        self._instances.update(joined["instance"], left["instance"])
+        if patch.hosts or left["host"]:
+            self._hosts.update([topology.targets["host"][one.id] for one in patch.hosts], left["host"])
+        for service in patch.services:
+            self._services.add(topology.targets["service"][service.id])
+        for slot in joined["service"] + left["service"]:
+            self._services.update([slot], topology.dependants.get(topology.catalog.services[slot], ()))
+
+    def take(self) -> Rewiring:
+        """For all patches since the last call."""
+        topology, catalog = self._topology, self._topology.catalog
+        ranks, services, hosts = (
+            topology.columns["rank"],
+            topology.targets["service"],
+            topology.targets["host"],
+        )
+        rewiring = Rewiring(
+            catalog.epoch_start,
+            [
+                (slot, catalog.instance_services[slot], catalog.instance_hosts[slot])
+                if ranks.item(slot) != BLANK
+                else (slot, BLANK, BLANK)
+                for slot in self._instances
+            ],
+            [
+                (slot, name, _dependencies(topology, slot))
+                if (name := catalog.services[slot]) in services
+                else (slot, "", [])
+                for slot in self._services
+            ],
+            [
+                (slot, name, topology.racks[slot])
+                if (name := catalog.hosts[slot]) in hosts
+                else (slot, "", "")
+                for slot in self._hosts
+            ],
+            {of: catalog.subjects(of) for of in SUBJECTS} if self._has_grown else {},
+        )
+        self._instances, self._services, self._hosts, self._has_grown = set(), set(), set(), False
+        return rewiring
+
+
+def _dependencies(topology: Topology, service: int) -> list[int]:
+    slots = map(topology.targets["service"].get, topology.depends_on.get(service, ()))
+    return [slot for slot in slots if slot is not None and slot != service]
+
+
+class StoredGraph(NamedTuple):
+    epoch_start: int
+    instance_services: bytes
+    instance_hosts: bytes
+    dependants: bytes
+    dependencies: bytes
+    """These two are the ends of each edge."""
+    services: list[str]
+    hosts: list[str]
+    racks: list[str]
+
+
+class Graph:
+    def __init__(self, stored: StoredGraph) -> None:
+        def slots(packed: bytes) -> Slots:
+            return np.frombuffer(packed, "<i4").astype(np.int32)
+
+        self.epoch_start = stored.epoch_start
+        """Of the fleet's catalog. Two graphs of one epoch mean the same subject by the same slot."""
+        self.services, self.hosts, self.racks = map(Names, (stored.services, stored.hosts, stored.racks))
+        """The last is by host."""
+        self.by_service = Members(slots(stored.instance_services), len(self.services))
+        self.by_host = Members(slots(stored.instance_hosts), len(self.hosts))
+        """These two hold instances."""
+        self.depends_on = Edges(slots(stored.dependants), slots(stored.dependencies))
+
+    @classmethod
+    def of(cls, topology: Topology) -> "Graph":
+        catalog, is_live = topology.catalog, topology.columns["rank"] != BLANK
+        edges = [(one, its) for one in sorted(topology.depends_on) for its in _dependencies(topology, one)]
+        ends = np.array(edges, "<i4").reshape(-1, 2)
+        services, hosts = topology.targets["service"], topology.targets["host"]
+        stored = StoredGraph(
+            catalog.epoch_start,
+            np.where(is_live, catalog.instances["service"], BLANK).astype("<i4").tobytes(),
+            np.where(is_live, catalog.instances["host"], BLANK).astype("<i4").tobytes(),
+            ends[:, 0].tobytes(),
+            ends[:, 1].tobytes(),
+            [name if name in services else "" for name in catalog.services],
+            [name if name in hosts else "" for name in catalog.hosts],
+            [rack if name in hosts else "" for name, rack in zip(catalog.hosts, topology.racks, strict=True)],
+        )
+        return cls(stored)
+
+    def store(self) -> StoredGraph:
+        """A copy."""
+        columns = self.by_service.owners, self.by_host.owners, *self.depends_on.pairs()
+        services, hosts, dependants, dependencies = (its.astype("<i4").tobytes() for its in columns)
+        names = self.services.listed(), self.hosts.listed(), self.racks.listed()
+        return StoredGraph(self.epoch_start, services, hosts, dependants, dependencies, *names)
+
+    def size(self, of: Subject) -> int:
+        """How many slots the fleet has, for instances or for services."""
+        return len(self.by_service.owners if of == "instance" else self.services)
+
+    def are_live(self, of: Subject, slots: Numbers) -> NDArray[np.bool_]:
+        if of == "instance":
+            found: NDArray[np.bool_] = self.by_service.owners[slots] != BLANK
+            return found
+        return self.services.are_named(slots)
+
+    def follow(self, rewiring: Rewiring) -> Rewired:
+        rewired, self.epoch_start = Rewired(has_grown=bool(rewiring.sizes)), rewiring.epoch_start
+        if sizes := rewiring.sizes:
+            self.by_service.fit(sizes["instance"], sizes["service"])
+            self.by_host.fit(sizes["instance"], sizes["host"])
+            self.services.fit(sizes["service"])
+            self.hosts.fit(sizes["host"])
+            self.racks.fit(sizes["host"])
+        for slot, service, host in rewiring.instances:
+            rewired.services += self.by_service.move(slot, service), service
+            rewired.hosts += self.by_host.move(slot, host), host
+        for slot, name, dependencies in rewiring.services:
+            rewired.has_other_services |= self.services.rename(slot, name)
+            rewired.dependencies |= self.depends_on.point(slot, dependencies)
+        for slot, name, rack in rewiring.hosts:
+            self.hosts.rename(slot, name)
+            self.racks.rename(slot, rack)
+        return rewired

@@ -1,0 +1,44 @@
+"""Gets from a gate the evidence that a worker's stream does not bring: all that came before it read a target.
+
+A gate answers from wherever it stands, which is never short of the stream. The worker takes no delivery while
+it waits, and puts the evidence in place when its stream has come to that very position.
+"""
+
+import asyncio
+
+from galewatch.errors import Unavailable
+from galewatch.gate.api import EVIDENCE, EvidenceWanted
+from galewatch.gate.client import GateClient
+from galewatch.gate.dealer.opening import read_evidence
+from galewatch.replica.beliefs.steps import Past
+from galewatch.replica.feeding.starting import Start
+from galewatch.replica.server.source import TRANSFER_S, fetch
+from galewatch.replica.server.streams import Starved, Stream
+from galewatch.replica.voting.stances import Stances
+
+EMPTY_PULLS_MAX = 3
+
+
+async def load(stances: Stances, stream: Stream, gates: GateClient) -> None:
+    """Opens the stream. The long steps are taken on a thread, so that the worker can say that it is alive."""
+    start, empty_pulls = Start(*await stream.open()), 0
+    wanted = EvidenceWanted(start.delivery.update.index, start.targets, with_common=True)
+    parcel = await gates.ask(EVIDENCE, wanted, TRANSFER_S)
+    past = map(read_evidence, await fetch(gates, parcel))
+    while start.delivery.update.position < parcel.position:
+        if later := await stream.next():
+            start.add(later)
+        elif (empty_pulls := empty_pulls + 1) >= EMPTY_PULLS_MAX:
+            raise Starved("its events have fallen behind the gate")
+    stances.start(await asyncio.to_thread(start.beliefs, stances.zone, parcel.position, past))
+    stances.absorb(*start.delivery)
+
+
+async def fetch_past(stances: Stances, gates: GateClient) -> Past | None:
+    """Of the targets that have moved to a running worker."""
+    targets = {of: sorted(names) for of, names in stances.beliefs.unseen.names.items()}
+    try:
+        parcel = await gates.ask(EVIDENCE, EvidenceWanted(stances.index, targets))
+        return Past(parcel.position + 1, targets, list(map(read_evidence, await fetch(gates, parcel))))
+    except Unavailable:
+        return None

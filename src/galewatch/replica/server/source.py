@@ -1,0 +1,93 @@
+"""Follows a member's own gate and log: the gate's feed for edits and standings, and the log for events.
+
+Invariant: each pass has the events and edits after the last, and none that the gate has not folded.
+"""
+
+import asyncio
+from bisect import bisect_right
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from galewatch.errors import Malformed, Unavailable
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate import api
+from galewatch.gate.client import GateClient
+from galewatch.gate.dealer.opening import read_start
+from galewatch.log import passes
+from galewatch.log.client import LogClient
+from galewatch.log.entries import Entry
+from galewatch.policy.world import World
+from galewatch.wire import parcels
+
+TRANSFER_S = 30.0
+
+
+class Pass(NamedTuple):
+    update: api.Update
+    run: Samples
+    steady: float
+    is_midway: bool
+    """The gate's update has too many events for one pass. Its standings come with the last of them."""
+
+
+async def fetch(gates: GateClient, parcel: api.Parcel) -> list[bytes]:
+    return await parcels.fetch(partial(gates.ask, parcels.PIECE, timeout_s=TRANSFER_S), parcel.ticket)
+
+
+class Source:
+    def __init__(self, gates: GateClient, log: LogClient, session: api.Session) -> None:
+        self._gates, self._log, self._session = gates, log, session
+        self._entries: list[Entry] = []
+        """Those after `_index` that have been read already."""
+        self._index, self._steady = 0, 0.0
+        self._rest: api.Update | None = None
+        """What the feed had brought beyond the world when it was opened."""
+
+    async def open(self) -> tuple[World, api.Update]:
+        parcel = await self._gates.ask(api.OPEN_FEED, self._session, TRANSFER_S)
+        world, first = await asyncio.to_thread(read_start, await fetch(self._gates, parcel))
+        while first.index < parcel.index:
+            first = first.then(await self._pull(first.index))
+        later = [edit for edit in first.edits if edit.position > parcel.position]
+        self._index, self._rest = (
+            parcel.index,
+            replace(first, edits=later) if first.index > parcel.index else None,
+        )
+        return world, replace(first, index=parcel.index, position=parcel.position, edits=[])
+
+    async def _pull(self, after: int) -> api.Update:
+        return await self._gates.ask(api.PULL_FEED, replace(self._session, index=after), TRANSFER_S)
+
+    async def passes(self) -> AsyncIterator[Pass]:
+        """Until the feed is closed. One comes each second or so, even if the log stands still."""
+        while True:
+            update, self._rest = self._rest or await self._pull(self._index), None
+            while True:
+                entries = await self._read_towards(update.index)
+                try:
+                    run = Samples.read(entries)
+                except Malformed as error:
+                    raise Unavailable(f"an entry cannot be read, and will be set aside ({error})") from None
+                if self._index == update.index:
+                    yield Pass(update, run, self._steady, False)
+                    break
+                last = entries[-1]
+                due = bisect_right(update.edits, last.last, key=lambda edit: edit.position)
+                midway = api.Update(last.index, last.last, last.time, [], {}, [], update.edits[:due])
+                update = replace(update, edits=update.edits[due:])
+                yield Pass(midway, run, self._steady, True)
+
+    async def _read_towards(self, index: int) -> list[Entry]:
+        if self._index < index and not self._entries:
+            self._entries = await self._log.entries(
+                self._index + 1, passes.READ_WAIT_S, passes.READ_BYTES_MAX
+            )
+            if not self._entries:
+                raise Unavailable("its log has not come as far as its gate")
+        entries, self._entries = self._entries[: index - self._index], self._entries[index - self._index :]
+        if entries:
+            self._index, self._steady = entries[-1].index, entries[-1].steady
+        return entries

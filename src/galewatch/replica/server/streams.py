@@ -1,0 +1,129 @@
+"""The two ways in which a worker follows the log: whole from its own machine, or as a slice from a feeder.
+
+Invariant: deliveries hold all that follows the opening, once and in order. At any gap, a stream raises.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from functools import partial
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from galewatch.errors import Unavailable
+from galewatch.gate.api import WAIT_S
+from galewatch.policy.slices.slice import Slice
+from galewatch.replica import api
+from galewatch.replica.feeding.portions import Delivery, Portion, delivered, read_opening, take_delivery
+from galewatch.replica.feeding.shares import TAKEN_BYTES_MAX
+from galewatch.replica.graph.graph import Graph
+from galewatch.replica.server.source import TRANSFER_S, Source
+from galewatch.wire import parcels
+from galewatch.wire.rpc import Link
+
+PULL_S = WAIT_S + 4
+"""A feeder may be busy with several workers' openings."""
+STARTING_S_MAX = 30.0
+"""How long a worker waits for a feeder that says that it is starting or catching up."""
+GO_HOME_EVERY_S = 3.0
+
+
+class Starved(Unavailable):
+    """What gives a worker its events answers, but does not keep up."""
+
+
+class Stream(Protocol):
+    session: str | None
+    """The worker's, as of the last delivery."""
+
+    async def open(self) -> tuple[Slice, Graph | None, Delivery]:
+        """The delivery has the worker's groups, and every standing and question."""
+
+    async def next(self) -> Delivery | None:
+        """None if nothing has come for a while."""
+
+
+class WholeStream:
+    """For a log member's only worker. It ends with its session."""
+
+    def __init__(self, source: Source, session: str) -> None:
+        self._source, self._passes = source, source.passes()
+        self.session: str | None = session
+
+    async def open(self) -> tuple[Slice, Graph | None, Delivery]:
+        world, first = await self._source.open()
+        return Slice.whole(world), None, Delivery(first, [], [])
+
+    async def next(self) -> Delivery | None:
+        update, run, *_ = await anext(self._passes)
+        return Delivery(update, [run], [*update.edits])
+
+
+class Subscriber:
+    """Every feeder cuts the same slices, so any will do. It takes the nearest that answers, and moves to the
+    nearest of all once that one does, without a break."""
+
+    def __init__(self, feeders: list[Link], wanted: api.Subscription, shunned: Link | None = None) -> None:
+        """`feeders` come nearest first. One that is `shunned` is tried last."""
+        self._home, self._feeders = feeders[0], sorted(feeders, key=lambda one: one is shunned)
+        self.feeder, self._wanted, self._token = self._home, wanted, ""
+        self.session: str | None = None
+        self._home_token: str | None = None
+        """Of a share that the nearest feeder has waiting."""
+        self._index, self._is_midway, self._unread = 0, False, deque[bytes]()
+        self.is_drained = False
+        """The last pull found no backlog, so the worker is as far as its feeder."""
+
+    async def open(self) -> tuple[Slice, Graph | None, Delivery]:
+        for feeder in self._feeders:
+            self.feeder = feeder
+            with contextlib.suppress(Unavailable):
+                self._token = await self._subscribe(self.feeder, self._wanted)
+                ask = partial(self.feeder.call, parcels.PIECE, timeout_s=TRANSFER_S)
+                first, part, graph = await asyncio.to_thread(
+                    read_opening, await parcels.fetch(ask, self._token)
+                )
+                self._reach(first)
+                return part, graph, delivered(first)
+        raise Unavailable("no log member can feed this worker its events")
+
+    async def _subscribe(self, feeder: Link, wanted: api.Subscription) -> str:
+        deadline, wanted = (
+            time.monotonic() + STARTING_S_MAX,
+            replace(wanted, is_far=not feeder.machine.on_loopback),
+        )
+        while time.monotonic() < deadline:
+            if token := await feeder.call(api.SUBSCRIBE, wanted, PULL_S):
+                return token
+        raise Unavailable("the feeder does not catch up")
+
+    async def go_home(self) -> None:
+        while self.feeder is not self._home:
+            await asyncio.sleep(GO_HOME_EVERY_S)
+            with contextlib.suppress(Unavailable):
+                wanted = replace(self._wanted, index=self._index, with_opening=False)
+                self._home_token = self._home_token or await self._subscribe(self._home, wanted)
+
+    async def next(self) -> Delivery | None:
+        if not self._unread:
+            if self._home_token and self.feeder is not self._home and not self._is_midway:
+                await self._try_home(self._home_token)
+            self._unread += await self.feeder.call(api.PULL_SHARE, api.Pull(self._token, self._index), PULL_S)
+            self.is_drained = len(self._unread) <= 1 and sum(map(len, self._unread)) < TAKEN_BYTES_MAX
+        if not self._unread:
+            return None
+        delivery, last = take_delivery(self._unread)
+        self._reach(last)
+        return delivery
+
+    async def _try_home(self, token: str) -> None:
+        try:
+            if await self._home.call(api.RESUME, api.Pull(token, self._index), WAIT_S / 4):
+                self.feeder, self._token = self._home, token
+        except Unavailable:
+            self._home_token = None
+
+    def _reach(self, portion: Portion) -> None:
+        self._index, self._is_midway, self.session = portion.update.index, portion.is_midway, portion.session

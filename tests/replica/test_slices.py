@@ -1,0 +1,189 @@
+"""Workers with slices know of their own targets what the gate does, and survey as a whole worker would."""
+
+import contextlib
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from galewatch.errors import InvalidInput
+from galewatch.evidence.stored import split
+from galewatch.lab.replay.zone import fetch_witnesses
+from galewatch.policy import slots
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.world import Need, World
+from galewatch.replica.causes import hearsay
+from galewatch.replica.feeding.starting import targets_of
+from galewatch.replica.graph import columns
+from galewatch.replica.graph.graph import Graph, Rewirer
+from galewatch.replica.reasoner import Seat
+from galewatch.replica.repair.divergence import Fingerprints
+from tests.policy.test_slices import Editor
+from tests.replica.mates import Mates
+from tests.replica.outages import POLICY
+from tests.replica.test_following import Followed, change, chatter
+
+
+def everything_in(graph):
+    services, hosts = range(len(graph.services)), range(len(graph.hosts))
+    return (
+        graph.store(),
+        [
+            (graph.by_service.of(one), graph.depends_on.targets(one), graph.depends_on.sources(one))
+            for one in services
+        ],
+        [(graph.by_host.of(one), graph.racks.slots_of(graph.racks[one])) for one in hosts],
+        [graph.services.slots_of(graph.services[one]) for one in services],
+        (graph.by_service.counts.tolist(), graph.by_host.counts.tolist(), graph.depends_on.count),
+    )
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_graph_that_follows_rewirings_is_the_graph_of_the_inventory(seed, monkeypatch):
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
+    monkeypatch.setattr(columns, "REPACKED_AT_LEAST", 40)
+    world, editor, edges = World.of(POLICY, Inventory([], [], [])), Editor(seed), 0
+    graph, rewirer = Graph.of(world.topology), Rewirer(world.topology)
+    for editor.turn in range(600):
+        with contextlib.suppress(InvalidInput):
+            world.vet(patch := editor.patch(world))
+            rewirer.note(patch, world.apply(patch))
+        if editor.rng.random() < 0.3:
+            graph.follow(rewirer.take())
+            assert everything_in(graph) == everything_in(Graph.of(world.topology))
+            edges += graph.depends_on.count
+    assert world.catalog.epoch_start and edges
+
+
+def known_of(seen, targets):
+    chosen = np.zeros(seen.world.catalog.size, np.bool_)
+    chosen[split.of_targets(seen.world, targets)] = True
+    saved = seen.save(chosen & seen.world.present)
+    # Each fold judges versions at its own steps, so a verdict's citations may differ.
+    notices = {
+        series: [(replace(one, before=None), one.failing) for one in its]
+        for series, its in saved.notices.items()
+    }
+    return bytes(saved.records), repr(saved.facts), repr(notices)
+
+
+def shared_out(rig, draw):
+    groups = draw.sample(rig.gate.world.groups, len(rig.gate.world.groups))
+    return {"a": groups[::3], "b": groups[1::3], "c": groups[2::3]}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_each_knows_what_the_gate_does_while_services_and_groups_move(seed, monkeypatch):
+    """Gateways lag, and workers too. Tables are small, so that they grow and reuse slots."""
+    monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 12))
+    monkeypatch.setattr("galewatch.replica.feeding.shares.CONSUMERS_MAX", [2, 64][seed % 2])
+    rig, draw, moves = Followed(), random.Random(seed), 0
+    zone, index = Mates(rig.gate, rig.feeds, "s", **shared_out(rig, draw)), rig.index()
+    whole_feed, whole = rig.worker("n2")
+    for name in "abc":
+        zone.start(name)
+    for number in range(60):
+        change(rig, draw, number)
+        world, roll = rig.gate.world, draw.random()
+        if roll < 0.3:
+            service = world.topology[draw.choice(sorted(world.topology))]
+            rig.patch(services=[replace(service, group=draw.choice(world.groups))])
+        elif roll < 0.4:
+            zone.seat(**shared_out(rig, draw))
+        index = rig.index() if draw.random() < 0.5 else index
+        chatter(rig, draw, index)
+        rig.wait(0.01)
+        zone.read()
+        if draw.random() < 0.5:
+            continue
+        whole.absorb(whole_feed.take())
+        for name, stances in zone.workers.items():
+            zone.deliver(name)
+            moves += bool(stances.beliefs.unseen)
+            (zone.start if draw.random() < 0.05 else zone.give_past)(name)
+            targets = targets_of(stances.beliefs.part, stances.groups)
+            assert known_of(stances.beliefs.seen, targets) == known_of(rig.gate.seen, targets)
+            assert {name for name, one in world.topology.items() if one.group in stances.groups} == {
+                *targets["service"]
+            }
+            asked = {
+                need: its
+                for need, (its, _) in whole._asked.items()
+                if its.need.target in set().union(*targets.values())
+            }
+            assert asked.items() <= {need: its for need, (its, _) in stances._asked.items()}.items()
+            ours, theirs = Fingerprints(stances.beliefs), Fingerprints(whole.beliefs)
+            assert ours.compare(theirs.view(rig.head), rig.head).distance == 0
+    assert moves > 3 and world.catalog.epoch_start
+
+
+@pytest.fixture
+def moved():
+    """A service with a bad deploy, and a failing host, have just moved to `b`, which lacks their pasts."""
+    rig = Followed()
+    zone = Mates(rig.gate, rig.feeds, "s", a=rig.gate.world.groups, b=[])
+    for name in "ab":
+        zone.start(name)
+    rig.errors("s1", 0, instances=3)
+    rig.bad_deploy("s1", "v2")
+    rig.fail("h1")
+    rig.wait(0.1)
+    zone.catch_up()
+    zone.seat(a=[], b=rig.gate.world.groups)
+    rig.wait(0.1)
+    zone.catch_up()
+    return rig, zone, zone.workers["b"]
+
+
+def test_it_takes_no_stance_on_what_has_moved_to_it_until_it_has_the_past(moved):
+    rig, zone, stances = moved
+    rig.fail("h1")
+    rig.wait(9)
+    zone.catch_up()
+    assert not stances.calls and stances.report("b", "s", 1).is_loading
+    zone.give_past("b")
+    assert {Seat(Need("drain_host", "h1")), Seat(Need("rollback_deploy", "s1"))} <= stances.calls.keys()
+    assert not stances.report("b", "s", 2).is_loading and not zone.workers["a"]._stances
+
+
+def test_a_belief_that_a_slice_has_lost_is_found_by_a_worker_with_other_numbers(moved):
+    rig, zone, stances = moved
+    zone.give_past("b")
+    stances.beliefs.seen.histories.by_series.clear()
+    _, whole = rig.worker("n2")
+    (delta,) = (
+        Fingerprints(whole.beliefs).compare(Fingerprints(stances.beliefs).view(rig.head), rig.head).deltas
+    )
+    assert stances.beliefs.part.own_number(delta.series) == stances.beliefs.seen.histories.series_of("s1")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_survey_from_a_slice_finds_what_a_whole_worker_s_does(seed, monkeypatch):
+    """Failures run along chains of dependencies, through services that no survey reads."""
+    monkeypatch.setattr(hearsay, "GUESTS_MIN", 4)
+    monkeypatch.setattr("galewatch.replica.causes.witnesses.SERVICES_MAX", 3)
+    monkeypatch.setattr("galewatch.replica.causes.summaries.BUSY_GAPS_S", (0, 0))
+    rig, draw = Followed(40), random.Random(seed)
+    topology, groups = rig.gate.world.topology, rig.gate.world.groups
+    names = sorted(topology)
+    rig.patch(services=[replace(one, depends_on=tuple(draw.sample(names, 2))) for one in topology.values()])
+    zone = Mates(rig.gate, rig.feeds, "s", a=groups[::3], b=groups[1::3], c=groups[2::3])
+    mates, (whole_feed, whole) = [zone.start(name) for name in "abc"], rig.worker()
+    failing, deployed, compared = draw.sample(names, 14), draw.sample(names, 20), 0
+    for second in range(12):
+        for name in deployed if second == 6 else ():
+            rig.send("deploy", None, service=name, text="v2")
+        rig.send_all("error_rate", {name: 0.5 * (second > 7 and name in failing) for name in names})
+        rig.wait(1)
+        zone.catch_up()
+        whole.absorb(whole_feed.take())
+    for stances in mates:
+        for name in sorted(set(failing).intersection(deployed, stances.beliefs.world.topology)):
+            need, surroundings = Need("rollback_deploy", name), stances.beliefs.surroundings
+            for _ in range(8):
+                surroundings.survey(need)
+                fetch_witnesses(stances, mates)
+            assert surroundings.survey(need)[:3] == whole.beliefs.surroundings.survey(need)[:3]
+            compared += 1
+    assert compared > 3
