@@ -3,19 +3,18 @@
 import pytest
 
 from galewatch.evidence.allowance import Allowance
-from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.verdicts import Judge
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.server.fold import Pass, heavy_entries
-from galewatch.gate.shard import line
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
 from galewatch.replica.voting import head_starts
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.stances import Stances
 from tests.cluster import small_inventory
+from tests.evidence.rationing import limit, neighbours
 from tests.gate.rig import refolded
 from tests.replica.test_following import Followed, known, over_the_wire
 
@@ -25,17 +24,20 @@ PARAMS = {"from": "v2", "to": "v1"}
 
 @pytest.fixture(autouse=True)
 def small_allowances(monkeypatch):
-    def small(**_):
-        return Allowance(float(PER_S), BURST)
-
-    for module in line, backlog, head_starts:
-        monkeypatch.setattr(module, "Allowance", small)
+    monkeypatch.setattr(head_starts, "Allowance", lambda **_: Allowance(float(PER_S), BURST))
+    for ration in "failing", "deployed", "verdicts":
+        limit(monkeypatch, ration, BURST, PER_S)
 
 
 class Fleet(Followed):
+    """All its services are in one partition, which must get the whole of each ration."""
+
     def __init__(self):
         super().__init__()
-        self.configure(inventory=small_inventory(SERVICES))
+        inventory = small_inventory(SERVICES)
+        for service, name in zip(inventory["services"], neighbours("s0", SERVICES), strict=True):
+            service["id"] = name
+        self.configure(inventory=inventory)
         self.services = sorted(self.gate.world.topology)
         self.scrape(0)
 
@@ -109,7 +111,7 @@ def test_services_that_are_deployed_again_and_again_do_not_multiply_the_verdicts
         fleet.wait(1)
         fleet.scrape(0)
     judged.clear()
-    fleet.gate.seen.verdict_turns = backlog.new_turns()
+    fleet.gate.seen.rations.settle(fleet.time + 1e6)
     for number in range(2):
         fleet.append(*fleet.notices(f"w{number}"))
     for _ in range(20):
