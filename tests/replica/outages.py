@@ -9,11 +9,11 @@ from galewatch.policy.inventory import Host, Inventory, Service, Tenant
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Need, World
+from galewatch.replica.causes.graph import Graph
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.causes.suspects import Surveyor
 from galewatch.replica.causes.weighing import weigh
-from galewatch.replica.graph.graph import Graph
 
 POLICY = parse_policy(default_policy_text())
 STEP_S, BAD, WEAK = 0.1, 0.3, 0.035

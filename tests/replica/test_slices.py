@@ -5,6 +5,7 @@ import random
 
 import numpy as np
 import pytest
+from galewatch.replica.graph import columns
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
@@ -14,11 +15,10 @@ from galewatch.policy import slots
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import Need, World
 from galewatch.replica.causes import hearsay
-from galewatch.replica.feeding.starting import targets_of
-from galewatch.replica.graph import columns
-from galewatch.replica.graph.graph import Graph, Rewirer
+from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.reasoner import Seat
 from galewatch.replica.repair.divergence import Fingerprints
+from galewatch.replica.server.feeding.starting import targets_of
 from tests.policy.test_slices import Editor
 from tests.replica.mates import Mates
 from tests.replica.outages import POLICY
@@ -77,7 +77,7 @@ def shared_out(rig, draw):
 def test_each_knows_what_the_gate_does_while_services_and_groups_move(seed, monkeypatch):
     """Gateways lag, and workers too. Tables are small, so that they grow and reuse slots."""
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 12))
-    monkeypatch.setattr("galewatch.replica.feeding.shares.CONSUMERS_MAX", [2, 64][seed % 2])
+    monkeypatch.setattr("galewatch.replica.server.feeding.shares.CONSUMERS_MAX", [2, 64][seed % 2])
     rig, draw, moves = Followed(), random.Random(seed), 0
     zone, index = Mates(rig.gate, rig.feeds, "s", **shared_out(rig, draw)), rig.index()
     whole_feed, whole = rig.worker("n2")

@@ -124,7 +124,7 @@ def rows_in(deliveries):
 @pytest.mark.parametrize("seed", range(8))
 def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins(seed, monkeypatch):
     monkeypatch.setattr("galewatch.evidence.frames.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
-    monkeypatch.setattr("galewatch.replica.feeding.shares.CONSUMERS_MAX", [1, 64][seed // 2 % 2])
+    monkeypatch.setattr("galewatch.replica.server.feeding.shares.CONSUMERS_MAX", [1, 64][seed // 2 % 2])
     monkeypatch.setattr(parcels, "PIECE_BYTES", [500, 10**6][seed // 4])
     scene = Scene(seed)
 
@@ -166,7 +166,7 @@ def test_each_worker_hears_its_own_groups_questions_whether_they_came_before_it_
 
 @pytest.mark.parametrize(("limit", "value"), [("QUEUED_BYTES_MAX", 20_000), ("QUEUED_S_MAX", 0.5)])
 def test_a_worker_that_stops_pulling_loses_its_share_and_no_other_does(limit, value, monkeypatch):
-    monkeypatch.setattr(f"galewatch.replica.feeding.shares.{limit}", value)
+    monkeypatch.setattr(f"galewatch.replica.server.feeding.shares.{limit}", value)
     scene = Scene()
 
     async def script():

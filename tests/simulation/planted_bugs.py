@@ -250,7 +250,7 @@ BUGS = [
         "start a session without the gate's evidence",
         "system",
         "beliefs differ",
-        "replica/feeding/starting.py",
+        "replica/server/feeding/starting.py",
         {"for part in past:": "for part in ():"},
     ),
     Bug(
@@ -417,7 +417,7 @@ BUGS = [
         "drop the rest of a share's pass",
         "feeders_stall",
         "beliefs differ|a prefix was restamped",
-        "replica/feeding/portions.py",
+        "replica/server/feeding/portions.py",
         {"self.runs + later.runs": "self.runs"},
     ),
     Bug(

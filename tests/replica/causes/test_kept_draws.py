@@ -12,8 +12,8 @@ from galewatch.evidence.premises import Standing
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Patch, Service
 from galewatch.policy.world import Need
+from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.causes.witnesses import Draws
-from galewatch.replica.graph.graph import Graph, Rewirer
 from galewatch.replica.voting.plans import Plans
 from tests.replica.outages import POLICY, Scene
 

@@ -16,10 +16,10 @@ from galewatch.gate.gate import Gate
 from galewatch.policy.world import World
 from galewatch.replica.beliefs.steps import Past
 from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
-from galewatch.replica.feeding.portions import delivered, read_opening, take_delivery
-from galewatch.replica.feeding.shares import Share, Shares
-from galewatch.replica.feeding.starting import Start
 from galewatch.replica.repair import exchange
+from galewatch.replica.server.feeding.portions import delivered, read_opening, take_delivery
+from galewatch.replica.server.feeding.shares import Share, Shares
+from galewatch.replica.server.feeding.starting import Start
 from galewatch.replica.server.peers import BEHIND_S
 from galewatch.replica.voting.stances import Stances
 

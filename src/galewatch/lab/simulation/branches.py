@@ -15,8 +15,8 @@ from galewatch.log.raft.upkeep import Upkeep
 from galewatch.log.storage.store import Store
 from galewatch.log.storage.survey import Findings
 from galewatch.replica.causes.hearsay import Hearsay
-from galewatch.replica.feeding.shares import Share
 from galewatch.replica.repair import deltas
+from galewatch.replica.server.feeding.shares import Share
 from galewatch.replica.voting.stances import Stances
 
 Condition = Callable[..., object]

@@ -30,8 +30,8 @@ from galewatch.policy.world import Edit, Need, World
 from galewatch.replica.beliefs.foresight import SERIES_EXAMINED_MAX, Foresight
 from galewatch.replica.beliefs.steps import Change, Past, Step
 from galewatch.replica.beliefs.unseen import Unseen
+from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.causes.surroundings import Surroundings
-from galewatch.replica.graph.graph import Graph, Rewirer
 from galewatch.replica.lineage import Belief, Recent, Weigher
 
 RECENT_SERIES_MAX = 16

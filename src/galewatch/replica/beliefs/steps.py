@@ -10,7 +10,7 @@ from galewatch.policy.schema import Target
 from galewatch.policy.slices.cut import Cut, PolicyCut
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import Edit
-from galewatch.replica.graph.graph import Graph, Rewiring
+from galewatch.replica.causes.graph import Graph, Rewiring
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -16,6 +16,7 @@ from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import NO_ALERT
 from galewatch.policy.catalog import BLANK
+from galewatch.replica.causes.columns import Members, Slots
 from galewatch.replica.causes.weighing import CLEARED, Suspect, Witness
 from galewatch.replica.causes.witnesses import (
     FAILING,
@@ -26,7 +27,6 @@ from galewatch.replica.causes.witnesses import (
     Witnesses,
     together,
 )
-from galewatch.replica.graph.columns import Members, Slots
 
 Flags = NDArray[np.bool_]
 

@@ -16,9 +16,9 @@ from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import RECENT, SURELY, Reader
 from galewatch.policy.catalog import BLANK, lengthened
 from galewatch.policy.slices.slice import Slice
+from galewatch.replica.causes.graph import Graph, Rewiring
 from galewatch.replica.causes.hearsay import Bulletin, Bulletins, Hearsay
 from galewatch.replica.causes.summaries import Summaries
-from galewatch.replica.graph.graph import Graph, Rewiring
 
 ELEVATED_SHARES = (0.95, 0.8), (0.5, 0.2)
 """A failing series has most of its samples elevated, or less often half: each share, with its chance."""

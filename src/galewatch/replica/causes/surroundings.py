@@ -25,11 +25,11 @@ from galewatch.policy.slices.audience import reads_across
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched, distinct
 from galewatch.policy.world import Need
+from galewatch.replica.causes.graph import Graph, Rewiring
 from galewatch.replica.causes.hearsay import Bulletin, hashed
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.summaries import Summaries
 from galewatch.replica.causes.suspects import Heard, Survey, Surveyor
-from galewatch.replica.graph.graph import Graph, Rewiring
 
 SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
 SURVEYS_PER_S, SURVEYS_AT_ONCE = 500, 50

@@ -20,6 +20,7 @@ from galewatch.native.library import Integers
 from galewatch.native.witnesses import Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.world import Need
+from galewatch.replica.causes.graph import Graph, Rewired
 from galewatch.replica.causes.panorama import SPREADS_WITHIN_S, Panorama
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.weighing import (
@@ -42,7 +43,6 @@ from galewatch.replica.causes.witnesses import (
     Reading,
     Witnesses,
 )
-from galewatch.replica.graph.graph import Graph, Rewired
 from galewatch.replica.lineage import Belief
 
 DEPENDENCIES_MAX, DEPENDANTS_FIRST, DEPENDANTS_MAX = 24, 4, 48

@@ -18,8 +18,8 @@ from galewatch.native.library import Floats, Integers
 from galewatch.native.witnesses import SURELY, TOLD, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Subject
+from galewatch.replica.causes.graph import Graph, Rewired
 from galewatch.replica.causes.sources import Sources
-from galewatch.replica.graph.graph import Graph, Rewired
 
 FAILING = 30.0
 """The ratio from which something is spoken of as failing."""

@@ -18,7 +18,7 @@ from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
 from galewatch.replica import api
-from galewatch.replica.feeding.shares import Share, Shares
+from galewatch.replica.server.feeding.shares import Share, Shares
 from galewatch.replica.server.source import Source
 from galewatch.wire.parcels import PIECE, Parcels
 from galewatch.wire.rpc import Server

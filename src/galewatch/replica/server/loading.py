@@ -11,7 +11,7 @@ from galewatch.gate.api import EVIDENCE, EvidenceWanted
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer.opening import read_evidence
 from galewatch.replica.beliefs.steps import Past
-from galewatch.replica.feeding.starting import Start
+from galewatch.replica.server.feeding.starting import Start
 from galewatch.replica.server.source import TRANSFER_S, fetch
 from galewatch.replica.server.streams import Starved, Stream
 from galewatch.replica.voting.stances import Stances

@@ -16,9 +16,15 @@ from galewatch.errors import Unavailable
 from galewatch.gate.api import WAIT_S
 from galewatch.policy.slices.slice import Slice
 from galewatch.replica import api
-from galewatch.replica.feeding.portions import Delivery, Portion, delivered, read_opening, take_delivery
-from galewatch.replica.feeding.shares import TAKEN_BYTES_MAX
-from galewatch.replica.graph.graph import Graph
+from galewatch.replica.causes.graph import Graph
+from galewatch.replica.server.feeding.portions import (
+    Delivery,
+    Portion,
+    delivered,
+    read_opening,
+    take_delivery,
+)
+from galewatch.replica.server.feeding.shares import TAKEN_BYTES_MAX
 from galewatch.replica.server.source import TRANSFER_S, Source
 from galewatch.wire import parcels
 from galewatch.wire.rpc import Link

@@ -9,8 +9,8 @@ from galewatch.policy.slices.slice import Slice
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.beliefs.steps import pass_over
 from galewatch.replica.beliefs.unseen import decided_by
-from galewatch.replica.feeding.portions import Delivery
-from galewatch.replica.graph.graph import Graph
+from galewatch.replica.causes.graph import Graph
+from galewatch.replica.server.feeding.portions import Delivery
 
 Targets = dict[Target, list[str]]
 

@@ -11,7 +11,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.api import Update
 from galewatch.policy.slices.slice import Slice
 from galewatch.replica.beliefs.steps import Change, Step
-from galewatch.replica.graph.graph import Graph, StoredGraph
+from galewatch.replica.causes.graph import Graph, StoredGraph
 from galewatch.wire import parcels
 
 

@@ -15,7 +15,7 @@ from galewatch.policy.catalog import BLANK, SUBJECTS, Numbers
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject
 from galewatch.policy.topology import Topology, Touched
-from galewatch.replica.graph.columns import Edges, Members, Names, Slots
+from galewatch.replica.causes.columns import Edges, Members, Names, Slots
 
 
 class Rewiring(msgspec.Struct, frozen=True, omit_defaults=True):

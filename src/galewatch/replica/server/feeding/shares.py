@@ -25,9 +25,9 @@ from galewatch.policy.slices.cut import Cut
 from galewatch.policy.slices.cutter import Cutter
 from galewatch.policy.world import Edit, World, split_key
 from galewatch.replica.beliefs.steps import Step
-from galewatch.replica.feeding.board import Board
-from galewatch.replica.feeding.portions import Portion, write_opening
-from galewatch.replica.graph.graph import Graph, Rewirer
+from galewatch.replica.causes.graph import Graph, Rewirer
+from galewatch.replica.server.feeding.board import Board
+from galewatch.replica.server.feeding.portions import Portion, write_opening
 
 QUEUED_BYTES_MAX = 64 << 20
 QUEUED_S_MAX = 20.0
