@@ -144,7 +144,7 @@ def test_an_entry_with_many_notices_reaches_the_workers_before_the_gate_folds_it
     assert fleet.feeds.foretell(entry, fleet.gate.world) == [feed]
     fleet.feeds.deliver(fleet.feeds.cut()())
     early.absorb(over_the_wire(feed.collect()))
-    assert (early.index, early.beliefs.seen.notices("s0")[-1].version) == (entry.index, "v2")
+    assert (early.index, early.beliefs.seen.notices(fleet.services[0])[-1].version) == (entry.index, "v2")
     late_feed, late = fleet.worker("n2")
     fleet.take(fleet.gate.apply([entry]))
     assert not feed.take().samples

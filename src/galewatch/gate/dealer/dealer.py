@@ -202,6 +202,7 @@ class Dealer:
                 self._arbiter.tell(cues.Answered(self.clock.position, answer))
             case records.Join():
                 self.roster.join(record, self.clock)
+                self._share_seats()
                 self._share_attendance()
             case records.Request():
                 self._shards.tell(cues.Examine([Need(record.kind, record.target)]))
@@ -386,7 +387,5 @@ class Dealer:
                 self._shards.tell(cues.AwaitRecoveries(vetoed))
             self.roster.follow(touched)
             self._share_seats()
-            if touched.regrouped:
-                self._share_attendance()
         self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))
         self._editor.dealt.edits.append(Edit(clock.position, clock.time, policy, patch))

@@ -100,7 +100,7 @@ class Roster(msgspec.Struct):
     """Each group's events a second, as last reported."""
     moved_steady: float = -math.inf
     placements: int = 0
-    """Counts the changes to any worker's groups."""
+    """Counts the changes to any worker's groups, and to any machine's crew."""
     short_steady: float = math.inf
     """Since when some group has been silent in most zones."""
 
@@ -154,6 +154,7 @@ class Roster(msgspec.Struct):
         zone = [worker for worker in self.workers.values() if worker.machine.zone == machine.zone]
         groups = [group for worker in zone for group in worker.groups]
         self._dismiss(machine.name, size)
+        self.placements += 1
         for number in range(len(self.crew(machine.name)), size):
             new = Worker(machine, heard_steady=clock.steady, number=number)
             self.workers[worker_name(machine.name, number)] = new
