@@ -5,7 +5,6 @@ import random
 
 import numpy as np
 import pytest
-from galewatch.replica.graph import columns
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
@@ -14,7 +13,7 @@ from galewatch.lab.replay.zone import fetch_witnesses
 from galewatch.policy import slots
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import Need, World
-from galewatch.replica.causes import hearsay
+from galewatch.replica.causes import columns, hearsay
 from galewatch.replica.causes.graph import Graph, Rewirer
 from galewatch.replica.reasoner import Seat
 from galewatch.replica.repair.divergence import Fingerprints
