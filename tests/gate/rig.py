@@ -71,6 +71,7 @@ class Followed:
 class Rig:
     def __init__(self, policy=None, inventory=None):
         self.gate, self.entries, self.decisions, self.acts = Gate(), [], [], {}
+        self.judged = []
         self.time, self.steady, self.term, self.calls = 1e9, 0.0, 1, 0
         founders = [Machine(name, "localhost", 1, zone, True) for zone, name in enumerate(WORKERS)]
         self.configure(policy or default_policy_text(), inventory or small_inventory(), founders)
@@ -128,6 +129,7 @@ class Rig:
     def take(self, output):
         self.decisions += [decision for decision, _, _ in output.decisions]
         self.acts.update(output.acts)
+        self.judged += output.judged
 
     def record(self, record):
         position = self.head + 1

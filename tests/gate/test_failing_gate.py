@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from galewatch.gate import records
-from galewatch.gate.arbiter.aftercare import Aftercare
+from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.gate import Gate
 from galewatch.gate.shard.watches import Watch

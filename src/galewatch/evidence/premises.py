@@ -228,6 +228,10 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     kinds in shadow mode rest on."""
     half_undone: tuple[str, ...] = ()
     """Those in force whose undo started and failed. They may be taken again."""
+    tried: tuple[str, ...] = ()
+    """The kinds that wait for their outcomes, and the steps that have been taken in this episode."""
+    admitted: tuple[str, ...] = ()
+    """The steps that follow one which did not help."""
 
 
 class Plan(msgspec.Struct, frozen=True, gc=False):
@@ -257,6 +261,8 @@ def plan(
 ) -> Plan | None:
     """None if past decisions or deploys rule the action out, whatever the symptoms."""
     if (kind in standing.in_force and kind not in standing.half_undone) or kind == standing.unfinished:
+        return None
+    if kind in standing.tried or (action.after and kind not in standing.admitted):
         return None
     if action.undoes is not None and not standing.in_force.get(action.undoes):
         return None

@@ -36,6 +36,8 @@ class Rows(msgspec.Struct, omit_defaults=True):
     """As JSON."""
     ended: list[Any] = []
     """The actions that ended."""
+    judged: list[tuple[int, str]] = []
+    """Actions' outcomes, each after the number of its decision."""
 
     def apply_to(self, state: dict[str, Any]) -> None:
         """`state` is a checkpoint of the release that wrote the rows, decoded without types."""

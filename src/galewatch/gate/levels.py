@@ -1,11 +1,13 @@
 """What a shard tells the arbiter of one need: what is true, and never what to do."""
 
 import enum
+import math
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import msgspec
 
+from galewatch.evidence.conditions.conditions import CLEAR, State
 from galewatch.evidence.deploys.redeploys import Repeat
 from galewatch.evidence.deploys.releases import Notice
 from galewatch.evidence.premises import Symptoms
@@ -68,13 +70,23 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """For a rollback: the current version's rollout is past its progress deadline."""
     down_since: float = NEVER
     """For a rollback: since when most instances have answered no scrape or fired, after a deploy."""
+    shows: State = CLEAR
+    """Its `firing` premises together, by which an action's outcome is judged. Not given for an undo."""
+    ailed_ts: float = -math.inf
+    """While those fire: the `ts` of a recent sample that did not meet `clears`. It may lag."""
     tally: Tally | None = None
     """Left out while the votes agree and are merely too few."""
 
     @property
     def is_quiet(self) -> bool:
         """Neither side remembers such a level."""
-        return self.has_gone and self.symptoms is None and not self.is_stalled and self.ailing_since == NEVER
+        return (
+            self.has_gone
+            and self.symptoms is None
+            and self.shows is CLEAR
+            and not self.is_stalled
+            and self.ailing_since == NEVER
+        )
 
     @property
     def ailing_since(self) -> float:

@@ -81,6 +81,8 @@ class Output:
     decisions: list[tuple[Decision, bytes, int]] = field(default_factory=list)
     """Each with its JSON, and the index of the entry at which it was made."""
     acts: dict[str, Act] = field(default_factory=dict)
+    judged: list[tuple[int, str]] = field(default_factory=list)
+    """As in `lasting.Rows`."""
     targets: set[str] = field(default_factory=set)
     needs: set[Need] = field(default_factory=set)
     steps: list[Step] = field(default_factory=list)

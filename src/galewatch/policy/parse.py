@@ -253,6 +253,7 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         elif caution.failing_before_deploy not in [premise.condition for premise in action.when]:
             yield place, f"{caution.failing_before_deploy!r} is not one of this action's conditions"
     yield from _matcher_problems("select", action.select)
+    yield from _ladder_problems(policy, name, action)
     if action.select and action.undoes is not None:
         yield "select", f"an undo follows {action.undoes} wherever that was taken, so select there"
     if action.second_group and action.target == "service":
@@ -276,6 +277,25 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             "reverts_deploy_within_s",
             "this needs a service as the target, and a signal with the role deploy",
         )
+
+
+def _ladder_problems(policy: Policy, name: str, action: Action) -> Problems:
+    if action.undoes is not None and action.settles_s is not None:
+        yield "settles_s", "an undo is never judged"
+    if action.after is None:
+        return
+    before = policy.actions.get(action.after)
+    first_heir = next(kind for kind, other in policy.actions.items() if other.after == action.after)
+    if before is None:
+        yield "after", f"{action.after!r} is not declared under actions"
+    elif action.undoes is not None or before.undoes is not None:
+        yield "after", "an undo cannot be a step of a ladder"
+    elif before.target != action.target:
+        yield "after", f"{action.after} is taken on a {before.target}, and not on a {action.target}"
+    elif name in policy.steps_before(name):
+        yield "after", f"these steps make a cycle: {', '.join(reversed(policy.steps_before(name)))}"
+    elif first_heir != name:
+        yield "after", f"{first_heir} already follows {action.after}, and a ladder cannot fork"
 
 
 def _window_problems(rule: Window) -> Problems:

@@ -18,6 +18,7 @@ Params = dict[str, str | float]
 
 SECONDS_MAX = 10 * 366 * 86_400
 COUNT_MAX = 1000
+SETTLES_S = 60.0
 OUT_OF_MAX = 64
 QUERY_EVERY_S = 15.0
 
@@ -154,6 +155,15 @@ class Action(Declared, frozen=True):
     """The NAME of the setting `actuator.NAME`. Without one, the kind goes to the setting `actuator`."""
     select: MatcherTexts = ()
     """The agent takes it only on targets whose labels match."""
+    settles_s: Span | None = None
+    """If it is given, the kind is not taken again until the last one has been judged."""
+    after: str | None = None
+    """The step before it in a ladder."""
+
+    @property
+    def settling_s(self) -> float:
+        """How long after its end an action is judged."""
+        return SETTLES_S if self.settles_s is None else self.settles_s
 
     def selects(self, labels: Mapping[str, str]) -> bool:
         return compiled(self.select).match(labels)
@@ -282,6 +292,13 @@ class Policy(Declared, frozen=True):
         """The setting `actuator.NAME` of each kind that has one. An undo has that of its action."""
         names = {kind: self.actions[one.undoes or kind].actuator for kind, one in self.actions.items()}
         return {kind: f"actuator.{name}" for kind, name in names.items() if name}
+
+    def steps_before(self, kind: str) -> list[str]:
+        """The nearest first. In a cycle, which is refused, it ends where it would repeat."""
+        steps: list[str] = []
+        while kind in self.actions and (after := self.actions[kind].after) is not None and after not in steps:
+            steps.append(kind := after)
+        return steps
 
     def undo_of(self, kind: str) -> str | None:
         """The action that ends `kind`. An action that has one stays in force until then."""

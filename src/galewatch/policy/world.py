@@ -86,6 +86,12 @@ class Needs:
             if kind in self.undos and action.target == "host" and not action.stays_in_service
         ]
         """The kinds that take a host out of service until they are undone."""
+        self.next_steps = {action.after: kind for kind, action in policy.actions.items() if action.after}
+        steps = {*self.next_steps, *self.next_steps.values()}
+        self.first_steps = {kind: [kind, *policy.steps_before(kind)][-1] for kind in steps}
+        """For each step of a ladder: the one that begins it."""
+        self.patient = steps | {kind for kind, one in policy.actions.items() if one.settles_s is not None}
+        """The kinds that are not taken again while the last one awaits its outcome."""
         self._kinds_on = {of: [k for k, a in policy.actions.items() if a.target == of] for of in targets}
 
     def key_of(self, need: Need) -> str:

@@ -3,10 +3,12 @@
 import msgspec
 
 from galewatch.gate import records
-from galewatch.gate.arbiter.aftercare import Aftercare
+from galewatch.gate.arbiter.aftermath.aftercare import Aftercare
+from galewatch.gate.arbiter.aftermath.expiry import Expiry
+from galewatch.gate.arbiter.aftermath.ladders import Ladders
+from galewatch.gate.arbiter.aftermath.trials import Trials
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.arbiter.expiry import Expiry
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.orders import Orders
@@ -62,6 +64,7 @@ class Arbiter:
         self._lifecycle = lifecycle
         self.expiry = Expiry(outline, clock, targets)
         self._aftercare = Aftercare(outline, clock, targets, cases, plans)
+        self._trials = Trials(outline, clock, targets, cases, Ladders(outline, targets, cases, plans))
         self.outages = outages = Outages(outline, clock, targets, cases, pages, state.outages)
         unremedied = Unremedied(outline, clock, targets, plans, rules, outages, state.bad_deploys)
         self.slots = Slots(
@@ -89,6 +92,7 @@ class Arbiter:
         """For a new policy. It takes over the round's output so far, which the gate has yet to collect."""
         new = Arbiter(Outline(policy, self.outline.fleet), memory, self.state)
         new.sequence.decided, new.targets.acts = self.sequence.decided, self.targets.acts
+        new.targets.judged = self.targets.judged
         new.retitled, new.cases.asked = self.retitled, self.cases.asked
         new.pages.changed, new.vetoes.changed = self.pages.changed, self.vetoes.changed
         return new
@@ -286,14 +290,17 @@ class Arbiter:
         causes, act_wakes_at = (
             self._lifecycle.review(act) if (act := targets[key].unfinished) else ([], NEVER)
         )
+        unhelped, judges_at = self._trials.review(key)
         later_causes, wakes_at = self._aftercare.review(key)
         excused_until = self.outages.review_target(key)
         unexpired = targets[key]
         returns, expires_at = self.expiry.review(key)
-        self.pages.give(f"target {key}", causes + later_causes + returns)
+        self.pages.give(f"target {key}", causes + unhelped + later_causes + returns)
         if has_changed or targets[key] is not unexpired:
             self.commons.recount(key)
-        targets.wake(key, soonest(self._clock.time, act_wakes_at, wakes_at, excused_until, expires_at))
+        targets.wake(
+            key, soonest(self._clock.time, act_wakes_at, judges_at, wakes_at, excused_until, expires_at)
+        )
 
 
 def _progress(act: Act) -> tuple[object, ...]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.arbiter.expiry import Expiry
+from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.targets import Spent, TargetState
 from galewatch.gate.records import SetMode
 from galewatch.gate.state.controls import Controls
@@ -78,6 +78,8 @@ def follow_policy(
             rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
             spent=_bequeathed(expiry.spent(key, None, dropped), dropped, added),
             departures=expiry.departures(key, dropped),
+            # With no kind, a trial is judged as unknown at its next review.
+            trials=tuple(replace(one, kind="") if one.kind in dropped else one for one in state.trials),
         )
     for hold in [hold for hold in controls.holds.values() if hold.kind in dropped]:
         controls.hold(replace(hold, held=False, prefix=None), position)

@@ -244,11 +244,16 @@ class ArbiterEnd:
         if decided or acts:
             rows.decisions = decided
             rows.ended = sorted([act for act in acts if act.finished is not None], key=attrgetter("number"))
+        if judged := self.arbiter.targets.judged:
+            rows.judged = sorted(judged.items())
+            judged.clear()
         if rows != lasting.NO_ROWS:
             rows.origin = b"" if memory.digest else self._origin()
             encoded = msgspec.msgpack.encode(rows)
             memory.digest = lasting.digest_after(memory.digest, index, encoded)
-            self._unsent.steps.append(Step(index, memory.digest, encoded, bool(decided or acts)))
+            self._unsent.steps.append(
+                Step(index, memory.digest, encoded, bool(decided or acts or rows.judged))
+            )
         decided.clear()
         acts.clear()
 

@@ -26,7 +26,7 @@ from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.targets import Force, Past, Targets, Undone
+from galewatch.gate.arbiter.targets import Force, Past, Targets, Trial, Undone
 from galewatch.gate.arbiter.vetoes import UNAPPROVED, Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
@@ -42,6 +42,7 @@ UNCLAIMED_PAGE_S = 60.0
 BLOCKED_PAGE_S = 60.0
 NOTE_CHARACTERS_MAX = 1000
 OVERDUE = "it has passed its deadline"
+SYMPTOM_GONE = "its symptom has gone"
 
 Effect = Literal["none", "some", "all"]
 """How much of an action that has ended took effect."""
@@ -106,7 +107,16 @@ class Lifecycle:
     def _templates(self, need: Need) -> dict[str, str]:
         return dict(self._outline.fleet.details("service", need.target).templates)
 
-    def end(self, act: Act, ending: State, effect: Effect, note: str = "", *, refused: bool = False) -> None:
+    def end(
+        self,
+        act: Act,
+        ending: State,
+        effect: Effect,
+        note: str = "",
+        *,
+        refused: bool = False,
+        overruled: bool = False,
+    ) -> None:
         clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"
         *past, own = state.past
         if effect == "none":
@@ -144,7 +154,8 @@ class Lifecycle:
             for one in state.spent
             if not (one.is_unfinished and ending == "cancelled")
         )
-        ended = replace(ended, spent=spent, has_left=False)
+        trials = state.trials + self._trial_of(act, ending, overruled or state.has_left)
+        ended = replace(ended, spent=spent, has_left=False, trials=trials)
         self._targets.put(act.key, ended.settled(clock.position, is_shadow))
         self._targets.live.pop(act.id, None)
         self._targets.acts.append(
@@ -158,6 +169,26 @@ class Lifecycle:
             )
         )
         self._notices.tell_of(self._targets.acts[-1])
+
+    def _trial_of(self, act: Act, ending: State, is_moot: bool) -> tuple[Trial, ...]:
+        """One or none. An action that was stopped for no fault of its own shows nothing about the remedy."""
+        declared, is_shadow, by_person = (
+            self._outline.policy.actions.get(act.kind),
+            ending == "shadow",
+            act.by != AGENT,
+        )
+        if ending == "cancelled" or declared is None or declared.undoes:
+            return ()
+        if (is_shadow or by_person) and act.kind not in self._outline.patient:
+            return ()
+        is_moot = is_moot or act.abort not in ("", OVERDUE, SYMPTOM_GONE)
+        is_cut_short = is_moot or ending == "failed"
+        trial = Trial(act.kind, act.number, self._clock.now, None, is_cut_short, is_shadow, by_person)
+        if is_cut_short:
+            trial = self._targets.judge(
+                trial, "unknown" if is_moot or act.abort == SYMPTOM_GONE else "did_not_help"
+            )
+        return (trial,)
 
     def _other_drains(self, in_force: dict[str, Force], kind: str, is_undone: bool) -> dict[str, Force]:
         """A host's other drains, once one kind has taken the host out or its undo has returned it."""
@@ -293,7 +324,7 @@ class Lifecycle:
             return OVERDUE
         if act.by == AGENT and act.kind in self._outline.undos:
             level = self._cases[act.need].level
-            return "its symptom has gone" if level.has_gone else level.look_alike
+            return SYMPTOM_GONE if level.has_gone else level.look_alike
         return None
 
     def _objection(self, act: Act) -> str | None:
@@ -417,8 +448,15 @@ class Lifecycle:
         state = self._targets[key]
         in_force = dict(state.in_force)
         undone = Undone(kind, self._clock.time, note) if in_force.pop(kind).by == AGENT else None
+        trials = tuple(
+            self._targets.judge(replace(one, is_cut_short=True), "unknown")
+            if one.kind == kind and not one.outcome
+            else one
+            for one in state.trials
+        )
         self._targets.put(
-            key, replace(state, in_force=in_force, undone=undone, settled_at=self._clock.position)
+            key,
+            replace(state, in_force=in_force, undone=undone, trials=trials, settled_at=self._clock.position),
         )
 
     def _learn(self, act: Act, outcome: Learnt) -> None:
@@ -431,7 +469,7 @@ class Lifecycle:
                 self._fail(act, "some", act.note)
             case "overruled":
                 self._vetoes.cast(act.need, AGENT, "someone else changed the target", act.reverts)
-                self._fail(act, "none", note := act.note or "someone else changed the target")
+                self._fail(act, "none", note := act.note or "someone else changed the target", overruled=True)
                 earlier = self._targets[act.key].in_force.get(act.kind)
                 if earlier and not earlier.shadow and act.kind in self._outline.undos:
                     self._end_force(act.key, act.kind, note)
@@ -467,9 +505,11 @@ class Lifecycle:
         else:
             self._targets.put_act(self._with_approval(pending))
 
-    def _fail(self, act: Act, effect: Effect, note: str, *, refused: bool = False) -> None:
+    def _fail(
+        self, act: Act, effect: Effect, note: str, *, refused: bool = False, overruled: bool = False
+    ) -> None:
         note = f"aborted, because {act.abort}. {note}".strip() if act.abort and effect == "some" else note
-        self.end(act, "failed", effect, note, refused=refused)
+        self.end(act, "failed", effect, note, refused=refused, overruled=overruled)
         summary = f"{act.kind} of {act.target} failed" + _quoted(note)
         self._pages.notify(Cause(f"failed {act.kind} {act.target}", summary, {"action": act.id}))
 

@@ -187,7 +187,9 @@ class Orders:
             }
             past = tuple(past for past in state.past if not (past.shadow and past.kind in real))
             rollbacks = tuple(pair for pair in state.rollbacks if pair[1] not in real)
-            if (left := replace(state, in_force=in_force, past=past, rollbacks=rollbacks)) != state:
+            trials = tuple(one for one in state.trials if not (one.shadow and one.kind in real))
+            left = replace(state, in_force=in_force, past=past, rollbacks=rollbacks, trials=trials)
+            if left != state:
                 targets.put(key, replace(left, settled_at=self._clock.position))
 
     def _approve(self, order: records.Approve) -> None:

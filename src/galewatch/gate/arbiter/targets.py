@@ -11,7 +11,7 @@ from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.histories import rollback_standards
 from galewatch.evidence.deploys.releases import Rollback, Standard
 from galewatch.evidence.premises import AGENT, Standing
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import Act, Judgement
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
@@ -108,6 +108,25 @@ class Undone(msgspec.Struct, frozen=True, gc=False):
     note: str
 
 
+class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    """An action that has ended, until it has been judged and nothing more depends on that."""
+
+    kind: str
+    number: int
+    """Of its decision."""
+    ended: Moment
+    outcome: Judgement | None = None
+    is_cut_short: bool = False
+    """It failed, or was aborted or overruled, and so was not judged by its symptom."""
+    shadow: bool = False
+    by_person: bool = False
+    """These two settle like any other, but their outcomes are never shown, and admit no step."""
+
+    @property
+    def admits_a_step(self) -> bool:
+        return self.outcome == "did_not_help" and not (self.shadow or self.by_person)
+
+
 class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     unfinished: Act | None = None
     past: tuple[Past, ...] = ()
@@ -127,6 +146,8 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     spent: tuple[Spent, ...] = ()
     pretended_at: int = 0
     """As `settled_at`, for what only shadows are to heed."""
+    trials: tuple[Trial, ...] = ()
+    """Oldest first."""
 
     def rolled_back(self, rollback: Rollback, pretended: str | None = None) -> "TargetState":
         """`pretended` is its kind, if it was only a shadow. Those push out no real one."""
@@ -137,11 +158,11 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def has_aftermath(self) -> bool:
         """Whether any action that has finished is still remembered."""
-        return bool(self.in_force or self.rollbacks or (self.past and self.past[0].finished))
+        return bool(self.in_force or self.rollbacks or self.trials or (self.past and self.past[0].finished))
 
     @property
     def is_blank(self) -> bool:
-        has_actions = self.unfinished or self.past or self.in_force or self.rollbacks
+        has_actions = self.unfinished or self.past or self.in_force or self.rollbacks or self.trials
         return not (has_actions or self.departures or self.spent or self.excuse or self.undone)
 
     def settled(self, position: int, is_shadow: bool) -> "TargetState":
@@ -219,6 +240,7 @@ class Standings:
             p.kind: p.finished.time for p in state.past if p.finished and (with_shadows or not p.shadow)
         }
         excuse = state.excuse
+        tried, admitted = self._steps(state, with_shadows) if self._kinds.patient else ((), ())
         return Standing(
             {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
             unfinished,
@@ -231,7 +253,17 @@ class Standings:
             half_undone=tuple(
                 k for k, f in forces.items() if f.half_undone and f.by == AGENT and not with_shadows
             ),
+            tried=tried,
+            admitted=admitted,
         )
+
+    def _steps(self, state: TargetState, with_shadows: bool) -> tuple[tuple[str, ...], tuple[str, ...]]:
+        """A standing's `tried` and `admitted`."""
+        patient, next_steps = self._kinds.patient, self._kinds.next_steps
+        trials = [one for one in state.trials if one.kind in patient and (with_shadows or not one.shadow)]
+        admitted = (next_steps[one.kind] for one in trials if one.admits_a_step and one.kind in next_steps)
+        tried = (one.kind for one in trials if one.outcome is None or one.kind in self._kinds.first_steps)
+        return tuple(tried), tuple(admitted)
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:
         """For each kind that would be pretended on a target that has shadows."""
@@ -253,6 +285,13 @@ class Targets(Standings):
         """Targets whose needs must be looked at again, and whose replicas must be told."""
         self.acts: list[Act] = []
         """Each new state of an action, until the gate takes them."""
+        self.judged: dict[int, Judgement] = {}
+        """Likewise each new outcome, by the number of its action's decision."""
+
+    def judge(self, trial: Trial, outcome: Judgement) -> Trial:
+        if not (trial.shadow or trial.by_person):
+            self.judged[trial.number] = outcome
+        return msgspec.structs.replace(trial, outcome=outcome)
 
     def put(self, key: str, state: TargetState) -> None:
         self.states[key] = state
@@ -279,6 +318,9 @@ class Targets(Standings):
                 departures[kind] = Departure(
                     kind, action, now, needs_undoing, is_out, is_tentative=kind not in earlier
                 )
+        for trial in state.trials:
+            if trial.outcome is None:
+                self.judge(trial, "unknown")
         past = state.past[-1:] if act else ()
         left = TargetState(act, past, has_left=bool(act), departures=tuple(departures.values()), spent=spent)
         self.put(key, left)

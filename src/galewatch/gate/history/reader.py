@@ -10,7 +10,7 @@ import msgspec
 
 from galewatch.gate import api
 from galewatch.gate.history.repair import Repair
-from galewatch.gate.history.rows import CHUNK_ROWS, Chunk, History
+from galewatch.gate.history.rows import CHUNK_ROWS, Chunk, History, Rows
 
 CHUNKS_CACHED = 4
 
@@ -63,11 +63,17 @@ class Reader:
         return [lines[at] for at in found[: read.limit]], after + looked_at
 
     async def finished_action(self, number: int) -> bytes | None:
-        actions = self._history.actions
-        for row in reversed(actions.recent):
+        """With its outcome, if it has one."""
+        action = await self._numbered(self._history.actions, number)
+        if action and (outcome := await self._numbered(self._history.outcomes, number)):
+            return msgspec.json.encode(msgspec.json.decode(action) | msgspec.json.decode(outcome))
+        return action
+
+    async def _numbered(self, rows: Rows, number: int) -> bytes | None:
+        for row in reversed(rows.recent):
             if row.number == number:
                 return row.json
-        for chunk in [chunk for chunk in actions.chunks if chunk.lowest <= number <= chunk.highest]:
+        for chunk in [chunk for chunk in rows.chunks if chunk.lowest <= number <= chunk.highest]:
             if line := (await self._open(chunk)).by_number.get(number):
                 return line
         return None

@@ -3,6 +3,8 @@
 `decisions` is in order of number. `actions` has each action as it ended, in order of ending. Every
 `CHUNK_ROWS` rows become a file of JSON Lines. Later rows are kept in memory, and in each snapshot.
 
+`outcomes` has each action's outcome, in order of judging. That may be long after the action is in a chunk.
+
 `catalogs` has the last catalog of each closed epoch, which names the events of that epoch's frames. Each is
 large, and a chunk by itself.
 
@@ -74,10 +76,11 @@ class History(msgspec.Struct):
     decisions: Rows = msgspec.field(default_factory=lambda: Rows("decisions"))
     actions: Rows = msgspec.field(default_factory=lambda: Rows("actions"))
     catalogs: Rows = msgspec.field(default_factory=lambda: Rows("catalogs"))
+    outcomes: Rows = msgspec.field(default_factory=lambda: Rows("outcomes"))
 
     @property
     def sequences(self) -> tuple[Rows, ...]:
-        return self.decisions, self.actions, self.catalogs
+        return self.decisions, self.actions, self.catalogs, self.outcomes
 
     @property
     def chunk_names(self) -> list[str]:
@@ -101,6 +104,13 @@ class History(msgspec.Struct):
         ended.sort(key=attrgetter("finished_position", "number"))
         self.actions.recent += [Row(act.number, act.finished or 0, msgspec.json.encode(act)) for act in ended]
         self.record_catalogs(output.closed_catalogs)
+        self.record_outcomes(output.judged)
+
+    def record_outcomes(self, judged: Iterable[tuple[int, str]]) -> None:
+        for number, outcome in judged:
+            self.outcomes.recent.append(
+                Row(number, 0.0, msgspec.json.encode({"number": number, "outcome": outcome}))
+            )
 
     def record_catalogs(self, closed: Iterable[ClosedEpoch]) -> None:
         self.catalogs.recent += [Row(one.last_version, 0.0, one.catalog) for one in closed]

@@ -178,7 +178,7 @@ class Partition:
         if tally is not level.tally:
             level = replace(level, tally=tally)
         watch.told = QUIET if level.is_quiet else level
-        reads_at = self._next_reading(found, watch) if found else NEVER
+        reads_at = min(watch.looks_at, self._next_reading(found, watch) if found else NEVER)
         is_usual = level.is_quiet if self._usual_level(need) is QUIET else not level.has_gone
         if (
             is_usual

@@ -9,6 +9,8 @@ An event that comes late shows only that the symptom was gone back then (`went_t
 A symptom stays present while its target has no instances, or only new ones that have never reported.
 """
 
+import math
+
 import msgspec
 from msgspec.structs import replace
 
@@ -19,6 +21,7 @@ from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census
 from galewatch.evidence.deploys.releases import without_proofs
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.gate.levels import Level
+from galewatch.gate.shard import ailments
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
@@ -91,6 +94,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     failing_since: float = NEVER
     """For a rollback. A gap in the samples, as when Prometheus restarts, does not begin it afresh."""
     wake_at: float = NEVER
+    fired_at: float = NEVER
+    """The log time since which its symptom has fired."""
+    looks_at: float = NEVER
+    """When it is next read for the sake of an outcome. It is kept until then."""
 
     def read(self, found: Premises, position: int) -> Level:
         """The level, less the votes."""
@@ -99,7 +106,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
 
     def _read(self, found: Premises, position: int) -> Level:
         if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
-            self.failing_since = NEVER
+            self.failing_since = self.looks_at = NEVER
             return Level(
                 went_at=self.went_at,
                 went_ts=self.went_ts,
@@ -121,6 +128,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.absent_since = found.time
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
+        shows = State.CLEAR if found.action.undoes else ailments.shown(found, has_gone)
         is_unknown = not (symptoms or has_gone) and found.is_blind()
         is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
         return Level(
@@ -140,7 +148,25 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             may_be_old=may_be_old,
             is_stalled=is_rollback and found.is_stalled(),
             down_since=self._down_since(found) if is_rollback else NEVER,
+            shows=shows,
+            ailed_ts=self._look(found, shows),
         )
+
+    def _look(self, found: Premises, shows: State) -> float:
+        """Plans the next look, and returns the level's `ailed_ts`."""
+        time, ailed_ts = found.time, -math.inf
+        if shows is State.FIRING and self.fired_at == NEVER:
+            self.fired_at, self.looks_at = time, ailments.next_look(found, time)
+        elif shows is State.FIRING:
+            if time < self.looks_at:
+                return self.told.ailed_ts
+            self.looks_at, ailed_ts = ailments.next_look(found, self.fired_at), ailments.ailed_ts(found)
+        elif self.told.shows is not State.CLEAR and found.need.kind in found.seen.world.patient:
+            # It may fall silent before its action is judged, and only a need that has a watch hears of that.
+            self.fired_at, self.looks_at = NEVER, time + found.action.timeout_s + found.action.settling_s
+        elif self.fired_at < NEVER or time >= self.looks_at:
+            self.fired_at = self.looks_at = NEVER
+        return ailed_ts
 
     def _down_since(self, found: Premises) -> float:
         is_fresh = found.time <= found.notices[-1].last_ts + (found.action.reverts_deploy_within_s or 0)

@@ -8,6 +8,8 @@ from galewatch.policy.schema import Params, Target
 from galewatch.policy.world import Need, target_key
 
 State = Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
+Judgement = Literal["helped", "did_not_help", "unknown"]
+"""An action's `outcome`."""
 
 ATTEMPTS_MAX = 100
 """So that a log which has lost entries can settle every attempt that they may have held."""

@@ -115,6 +115,7 @@ class Reopening:
         for line in rows.decisions:
             decision = msgspec.json.decode(line)
             self.history.decisions.recent.append(Row(decision["number"], decision["time"], line))
+        self.history.record_outcomes(rows.judged)
         for act in rows.ended:
             self.history.actions.recent.append(Row(act["number"], act["finished"], msgspec.json.encode(act)))
 

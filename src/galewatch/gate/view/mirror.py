@@ -16,6 +16,7 @@ class StepRows(msgspec.Struct, gc=False):
     put: dict[str, msgspec.Raw] = {}
     decisions: list[bytes] = []
     ended: list[Act] = []
+    judged: list[tuple[int, str]] = []
 
 
 decode_rows = Decoder(StepRows).decode

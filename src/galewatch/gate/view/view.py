@@ -109,6 +109,7 @@ class View:
         for act in rows.ended:
             self.live.pop(act.id, None)
             output.acts[act.id] = act
+        output.judged += rows.judged
         output.decisions += [(_decode_decision(line), line, step.index) for line in rows.decisions]
 
     def _pose(self, need: Need, outcome: Outcome) -> None:

@@ -11,7 +11,7 @@ from galewatch.errors import InvalidInput
 from galewatch.gate import api, records
 from galewatch.gate.decisions import Outcome
 from galewatch.gate.history.rows import CHUNK_ROWS
-from galewatch.gate.state.actions import number_of
+from galewatch.gate.state.actions import Judgement, number_of
 from galewatch.gateway.api.orders import obey
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import (
@@ -177,6 +177,8 @@ class ActionState(msgspec.Struct):
     abort: str = ""
     claimed_position: int | None = None
     """Where its latest claim was granted."""
+    outcome: Judgement | None = None
+    """Whether it helped, once that has been judged."""
 
 
 async def read_action(backend: Backend, action: str) -> ActionState:

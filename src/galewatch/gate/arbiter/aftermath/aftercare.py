@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT
+from galewatch.gate.arbiter.aftermath.trials import no_better
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
@@ -62,17 +63,12 @@ class Aftercare:
             level = self._cases[Need(kind, target)].level
             if not (level.persists if level.notices else level.symptoms):
                 continue
-            is_due = time >= finished + SHOULD_HELP_IN_S
-            wake_at = min(wake_at, until if is_due else finished + SHOULD_HELP_IN_S)
-            if is_due:
-                causes.append(
-                    Cause(
-                        f"no better {kind}",
-                        f"{kind} of {target} did not help",
-                        {"target": target},
-                        is_own_incident=True,
-                    )
-                )
+            if kind in self._outline.patient and (kind not in in_force or in_force[kind].by == AGENT):
+                continue  # Its trial pages for it.
+            due_at = finished + self._outline.policy.actions[kind].settling_s
+            wake_at = min(wake_at, until if time >= due_at else due_at)
+            if time >= due_at:
+                causes.append(no_better(Need(kind, target), f"{kind} of {target} did not help"))
         return causes, wake_at
 
     def _bypassed(self, host: str, in_force: dict[str, Force]) -> list[Cause]:

@@ -1,0 +1,74 @@
+"""What an action's outcome is judged by: whether its symptom fires, and how new its last bad sample is.
+
+The fold announces no sample that changes no state, and a shard knows of no action. So it looks again, now
+and then, at every need whose symptom fires.
+"""
+
+import math
+
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.deploys.census import Census
+from galewatch.evidence.premises import Premises
+from galewatch.native.layouts import DEPTH, FIRES
+from galewatch.native.table import Table
+from galewatch.policy.schema import share_of
+
+PATIENT_EVERY_S = 1.0, 5.0
+OTHER_EVERY_S = 10.0, 60.0
+"""The shortest and the longest time between looks. Only a patient kind's outcome holds anything up."""
+SERIES_EXAMINED_MAX = 32
+
+
+def shown(found: Premises, has_gone: bool) -> State:
+    """The state of the symptom, on instances of all versions."""
+    state = FIRING
+    for census in _symptom(found):
+        too_few = share_of(census.premise.on_more_than, census.total)
+        if census.agreeing + census.unknown <= too_few:
+            return CLEAR if has_gone or census.agreeing or not found.is_unobserved() else UNKNOWN
+        if census.agreeing <= too_few:
+            state = UNKNOWN
+    return state
+
+
+def next_look(found: Premises, fired_at: float) -> float:
+    """For a symptom that has fired since then."""
+    is_patient = found.need.kind in found.seen.world.patient
+    if not is_patient and found.time < (settled_at := fired_at + found.action.settling_s):
+        return settled_at + OTHER_EVERY_S[0]
+    shortest_s, longest_s = PATIENT_EVERY_S if is_patient else OTHER_EVERY_S
+    return found.time + min(max(shortest_s, (found.time - fired_at) / 30), longest_s)
+
+
+def ailed_ts(found: Premises) -> float:
+    """Of the newest sample that does not meet `clears`, among the series that have fired longest."""
+    tables, newest = found.seen.tables, -math.inf
+    for census in _symptom(found):
+        if census.premise.state != "firing":
+            return found.time
+        table = tables.by_condition[census.premise.condition]
+        firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
+        cut = sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX][-1]
+        for series in {one.series for one in firing if one.since <= cut}:
+            newest = max(newest, _ailed_ts(table, tables.slots.item(series)))
+    return newest
+
+
+def _symptom(found: Premises) -> list[Census]:
+    """Its `firing` premises. A kind that has none is meant to end all of them."""
+    censuses = found.censuses
+    if len(censuses) == 1:
+        return censuses
+    return [census for census in censuses if census.premise.state == "firing"] or censuses
+
+
+def _ailed_ts(table: Table, slot: int) -> float:
+    rule, number, newest = table.rule_at(slot), table.first.item(slot), -math.inf
+    while number:
+        row = table.rows[number]
+        samples = zip(row["ts"][-DEPTH:].tolist(), row["value"].tolist(), strict=True)
+        for ts, value in samples if row["flags"] & FIRES else ():
+            if value * rule.clears_sign <= rule.clears:
+                newest = max(newest, ts)
+        number = row["next"]
+    return newest

@@ -1,0 +1,147 @@
+"""`settles_s`, and how each action is judged."""
+
+import pytest
+
+from galewatch.gate import records
+from tests.gate.rig import Rig
+
+FAULTY = """format: 1
+signals: {hw_errors: {of: host}, busy: {of: host}}
+conditions:
+  bad: {signal: hw_errors, fires: {above: 10}, clears: {below: 1}}
+  busy: {signal: busy, fires: {above: 10}, clears: {below: 1}}
+actions:
+"""
+WHEN = "target: host, when: [{condition: bad, is: firing}]"
+
+
+def rig_with(*kinds):
+    rig = Rig((FAULTY + "".join(f"  {kind}\n" for kind in kinds)).encode())
+    rig.fail("h1")
+    return rig
+
+
+def restarted(more=", settles_s: 30"):
+    rig = rig_with(f"restart: {{{WHEN}{more}}}")
+    rig.do("restart", "h1")
+    return rig, rig.last_act()
+
+
+def go_on(rig, seconds, value=50):
+    for _ in range(seconds // 2):
+        rig.send("hw_errors", value, host="h1")
+        rig.wait(2)
+
+
+def no_better(rig):
+    return sorted(key for key in rig.pages if key.startswith("no better"))
+
+
+@pytest.mark.parametrize(("value", "outcome"), [(0, "helped"), (50, "did_not_help"), (5, "did_not_help")])
+@pytest.mark.parametrize(("more", "settles_s", "late_s"), [(", settles_s: 30", 30, 4), ("", 60, 12)])
+def test_an_action_is_judged_once_after_its_settling_time(value, outcome, more, settles_s, late_s):
+    rig, act = restarted(more)
+    go_on(rig, settles_s - 2, value)
+    assert rig.judged == []
+    go_on(rig, 2 + late_s, value)
+    assert rig.judged == [(act.number, outcome)]
+    go_on(rig, 20, 50 - value)
+    assert len(rig.judged) == 1
+
+
+def test_a_kind_is_not_repeated_and_nobody_is_paged_until_it_has_been_judged():
+    rig, _ = restarted(", settles_s: 100")
+    go_on(rig, 98)
+    assert (rig.vote("restart", "h1"), no_better(rig)) == (["act"], [])
+    go_on(rig, 10)
+    assert (rig.vote("restart", "h1"), no_better(rig)) == (["act", "act"], ["no better restart"])
+
+
+def test_a_symptom_that_fires_only_on_older_samples_is_no_verdict():
+    rig, act = restarted()
+    go_on(rig, 28)
+    for _ in range(10):
+        rig.wait(10)
+    assert rig.judged == []
+    rig.wait(30)
+    assert rig.judged == [(act.number, "unknown")]
+
+
+def test_a_run_that_is_clearing_at_the_settling_time_is_waited_for():
+    rig, act = restarted()
+    go_on(rig, 30)
+    rig.wait(1)
+    go_on(rig, 6, 0)
+    assert rig.judged == [(act.number, "helped")]
+
+
+def test_a_host_that_recovers_and_then_falls_silent_was_not_seen_to_be_helped():
+    rig, act = restarted(", settles_s: 200")
+    rig.heal("h1")
+    rig.wait(0)
+    rig.wait(150)
+    rig.wait(51)
+    assert rig.judged == [(act.number, "unknown")]
+
+
+def test_only_firing_premises_are_the_symptom():
+    when = "[{condition: bad, is: firing}, {condition: busy, is: clear}]"
+    rig = rig_with(f"restart: {{target: host, when: {when}, settles_s: 10}}")
+    rig.do("restart", "h1")
+    rig.send("busy", 50, 50, 50, host="h1")
+    go_on(rig, 14)
+    assert rig.judged == [(1, "did_not_help")]
+
+
+@pytest.mark.parametrize(
+    ("is_aborted", "result", "outcome"),
+    [
+        (False, "failed", "did_not_help"),
+        (False, "refused", "did_not_help"),
+        (False, "overruled", "unknown"),
+        (True, "failed", "unknown"),
+        (True, "done", "unknown"),
+    ],
+)
+def test_some_endings_are_judged_at_once(is_aborted, result, outcome):
+    rig = rig_with(f"restart: {{{WHEN}, settles_s: 30}}")
+    rig.vote("restart", "h1")
+    rig.claim(act := rig.last_act())
+    if is_aborted:
+        rig.record(records.Approve(act.id, False))
+    rig.result(act, result)
+    assert rig.judged == [(act.number, outcome)]
+    go_on(rig, 10)
+    assert no_better(rig) == []
+
+
+def test_an_unknown_action_settles_from_when_it_is_resolved():
+    rig = rig_with(f"restart: {{{WHEN}, settles_s: 10}}")
+    rig.vote("restart", "h1")
+    rig.claim(act := rig.last_act())
+    rig.result(act, "unknown")
+    go_on(rig, 20)
+    rig.record(records.Resolve(act.id, "done"))
+    go_on(rig, 8)
+    assert rig.judged == []
+    go_on(rig, 6)
+    assert rig.judged == [(act.number, "did_not_help")]
+
+
+def test_a_target_that_leaves_makes_the_outcome_unknown():
+    rig = rig_with(f"restart: {{{WHEN}}}")
+    rig.patch(hosts=[{"id": "spare", "rack": "r1"}])
+    rig.fail("spare")
+    rig.do("restart", "spare")
+    rig.patch(remove={"hosts": ["spare"]})
+    assert rig.judged == [(rig.last_act().number, "unknown")]
+
+
+def test_a_persons_action_has_no_outcome_but_is_left_to_settle():
+    rig = rig_with(f"restart: {{{WHEN}, settles_s: 30}}")
+    rig.request("restart", "h1")
+    rig.finish()
+    go_on(rig, 28)
+    assert rig.vote("restart", "h1").count("act") == 1
+    go_on(rig, 6)
+    assert (rig.vote("restart", "h1").count("act"), rig.judged) == (2, [])
