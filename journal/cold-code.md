@@ -25,6 +25,9 @@ three times. The load average was 10 to 40, so trust the ratios.
 | An executor skips resting jobs: ms a step, with 5,000 that others have claimed | 10.3 | 0.12 | |
 | The certificates' library is loaded on need: MB of imports in the log; executor; gateway | 36; 62; 76 | 27; 56; 69 | |
 
+Two lone runs, before and after all this and an hour of changes to the gate and workers, took 4.26 and 3.96 cores at gauges of 63 and 68 ms. The gateways went from 0.89 to 0.70, and the log from 0.72 to 0.65.
+The second run's p99 to a decision, over 80 actions, was 12 s. I did not find out why.
+
 Longer rounds also slow a client that waits for each answer and then takes over 10 ms to send again, from 40 requests a second to 25.
 
 ## The express path
