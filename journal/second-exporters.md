@@ -16,6 +16,6 @@ A newcomer that was refused stays refused. Signals of instances are left out: tw
 
 **Cost.** In such a family, a real move pages. Each table has 32 KiB of counts, which are worked out from the rows when it is loaded. A row takes the slow path only while it is young beside another.
 Not timed. This is the one rule of the samples' fold by which one host's reading depends on another's. A replica that holds only some hosts may follow a move that the gate does not, and the gate decides.
-Whoever splits the gate's fold by subject must share these counts, and `evidence/facts/doubles.py`.
+Shards now share these counts by [surveys](pure-partitions.md), and each holds every host's facts.
 
 **Tests.** `tests/evidence/facts/test_second_exporters.py`. Its last test is the limit that remains, which the manual states.

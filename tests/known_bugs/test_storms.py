@@ -19,10 +19,10 @@ class UncheckedRig(Rig):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="bug 190: past the first 1,500, failing deploys are looked at in turn, 250 a second",
+    reason="bug 190: past the first 2,250, failing deploys are looked at in turn, 250 a second",
 )
 def test_190_every_rollback_of_a_bad_deploy_of_the_whole_fleet_has_its_slot_within_15_s():
-    rig = UncheckedRig(inventory=(inventory := small_inventory(6000)))
+    rig = UncheckedRig(inventory=(inventory := small_inventory(8000)))
     instances = [(one["id"], host) for one in inventory["services"] for host in one["hosts"]]
     for value in 0, 0, 0, None, 0.5, 0.5, 0.5:
         rig.wait(1)
