@@ -296,6 +296,13 @@ class Enlist(msgspec.Struct, frozen=True, tag="enlist"):
 class Join(msgspec.Struct, frozen=True, tag="join"):
     worker: str
     session: str
+    crew: int = 0
+    """From a machine's first worker: how many workers the machine has from now on. 0 changes nothing."""
+
+
+def machine_of(worker: str) -> str:
+    """A machine's first worker has its name, and the others are named as in `n6#2`."""
+    return worker.partition("#")[0]
 
 
 class Withdrawal(msgspec.Struct, frozen=True, gc=False):

@@ -20,6 +20,7 @@ from galewatch.lab.check.api import (
     Service,
     Stop,
     digest,
+    machine_of,
 )
 from galewatch.lab.check.controls import Orders
 from galewatch.lab.check.edits import Edits
@@ -182,12 +183,12 @@ class Log:
         return True
 
     def recovered_at(self, culprit: Culprit | None, since: int) -> float:
-        """When a second worker had said that this cause is over, after that position."""
-        workers = set()
+        """When a second machine had said that this cause is over, after that position."""
+        machines = set()
         for position, report in self._recoveries:
             if position > since and any(each.culprit == culprit for each in report.recoveries):
-                workers.add(report.worker)
-                if len(workers) > 1:
+                machines.add(machine_of(report.worker))
+                if len(machines) > 1:
                     return self.time_at(position)
         return np.inf
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
-from galewatch.lab.check.api import Proposal, Report
+from galewatch.lab.check.api import Proposal, Report, machine_of
 from galewatch.lab.check.history import History
 from galewatch.lab.check.live import DECIDE_S
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
@@ -70,7 +70,7 @@ class _Answers:
             (each.report.worker, each.proposal.second) for each in answers if self._is_wrong(need, each)
         }
         backers = {
-            each.report.worker
+            machine_of(each.report.worker)
             for each in answers
             if need.position <= each.proposal.reasoned_at < each.position < at
             and (each.report.worker, each.proposal.second) not in against

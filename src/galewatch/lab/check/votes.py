@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from galewatch.lab.check.api import Decision, Enlist, Join, Proposal, Report
+from galewatch.lab.check.api import Decision, Enlist, Join, Proposal, Report, machine_of
 from galewatch.lab.check.fresh import LAG_S_MAX
 from galewatch.lab.check.history import History
 from galewatch.lab.check.log import ROUNDING_S, Log
@@ -40,8 +40,10 @@ class _Ballots:
         self._votes: dict[tuple[str, str], dict[tuple[str, str], _Vote]] = defaultdict(dict)
         self._enlisted: dict[str, int] = {}
         self._zones = {each.name: each.zone for _, n in notes if isinstance(n, Enlist) for each in n.machines}
-        self._sizes = Counter(self._zones.values())
+        self._crews: dict[str, int] = {}
         self._last_session = {note.worker: note.session for _, note in notes if isinstance(note, Join)}
+        self._sizes = Counter(map(self.zone_of, self._zones.keys() | self._last_session.keys()))
+        """How many workers each zone ever has."""
         self._read_to: dict[tuple[str, str], int] = defaultdict(int)
         """How far each worker read the log in each session. Had the session ended by then, it would know."""
         for _, note in notes:
@@ -50,11 +52,21 @@ class _Ballots:
                 self._read_to[session] = max(self._read_to[session], note.prefix)
 
     def zone_of(self, worker: str) -> int | str:
-        return self._zones.get(worker, worker)
+        return self._zones.get(machine := machine_of(worker), machine)
+
+    def _crew(self, machine: str) -> list[str]:
+        return [machine, *(f"{machine}#{number}" for number in range(1, self._crews.get(machine, 1)))]
+
+    def _resize(self, machine: str, size: int, position: int) -> None:
+        """The sessions of the workers that go end, and their votes with them."""
+        for worker in self._crew(machine)[size:]:
+            self._sessions.pop(worker, None)
+            self._joined_at[worker] = position
+        self._crews[machine] = size
 
     def _surely_heard(self, position: int, report: Report) -> bool:
         return (
-            self._sizes[self._zones.get(report.worker, -1)] <= 1
+            self._sizes[self.zone_of(report.worker)] <= 1
             or self._last_session[report.worker] == report.session
             or position <= self._read_to[report.worker, report.session]
         )
@@ -63,12 +75,14 @@ class _Ballots:
         if isinstance(note, Enlist):
             staying = {name: zone for name, zone in self._enlisted.items() if name not in note.without}
             self._enlisted = staying | {machine.name: machine.zone for machine in note.machines}
-            for name in note.without:  # Its session ends, and its votes with that.
-                self._sessions.pop(name, None)
-                self._joined_at[name] = position
+            for name in note.without:
+                self._resize(name, 0, position)
         elif isinstance(note, Join):
-            if note.session != self._sessions.get(note.worker):  # One that was resent begins nothing.
+            machine, is_resent = machine_of(note.worker), note.session == self._sessions.get(note.worker)
+            if note.worker in self._crew(machine) and not is_resent:
                 self._sessions[note.worker], self._joined_at[note.worker] = note.session, position
+                if note.worker == machine and note.crew:
+                    self._resize(machine, note.crew, position)
         elif note.session == self._sessions.get(note.worker):
             _, last = self._last_report.get(note.worker, (0, None))
             if not (last and last.session == note.session and note.seq <= last.seq):
@@ -100,7 +114,7 @@ class _Ballots:
             for worker, (position, report) in self._last_report.items()
             if is_fresh(report) and self._surely_heard(position, report)
         }
-        workers = self._enlisted.keys() or alive
+        workers = {worker for machine in self._enlisted for worker in self._crew(machine)} or alive
         return set(map(self.zone_of, workers)) - set(map(self.zone_of, workers - alive))
 
 
@@ -129,7 +143,7 @@ def _check_cause(decision: Decision, votes: list[_Vote], findings: Findings) -> 
     ]
     findings.expect(
         Check.CAUSE_SUPPORTED,
-        len({vote.worker for vote in noes if vote.proposal.cause}) >= MACHINES_MIN
+        len({machine_of(vote.worker) for vote in noes if vote.proposal.cause}) >= MACHINES_MIN
         and any(vote.proposal.cause == decision.cause for vote in noes if decision.cause)
         and len(noes) > len(ayes),
         lambda: f"{decision.label} blames {decision.cause}, and the votes that stood are {votes}",
@@ -142,7 +156,7 @@ def _check_backers(decision: Decision, votes: list[_Vote], findings: Findings) -
     findings.expect(
         Check.SUPPORTED,
         len(backers) == len(decision.supporters) == len({voter.replica for voter in decision.supporters})
-        and len({vote.worker for vote in backers}) >= MACHINES_MIN,
+        and len({machine_of(vote.worker) for vote in backers}) >= MACHINES_MIN,
         lambda: f"{decision.label} names {decision.supporters}, and the votes that stood are {votes}",
     )
     return backers

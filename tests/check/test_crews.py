@@ -1,0 +1,73 @@
+"""How the checker counts the votes of machines that have several workers."""
+
+import pytest
+
+from galewatch.lab.check.api import Culprit
+from galewatch.lab.check.log import Log
+from galewatch.lab.check.promises import Findings
+from tests.check.scene import MACHINES, Scene
+
+
+@pytest.fixture
+def scene():
+    scene = Scene()
+    scene.add_machines(n6=0)
+    for machine in MACHINES:
+        scene.append("join", worker=machine, session="with a crew", crew=3)
+        for number in 1, 2, 3:
+            scene.append("join", worker=f"{machine}#{number}", session="s")
+    scene.fail("h0")
+    return scene
+
+
+def vote(scene, worker, **fields):
+    return scene.vote(worker, "drain_host", "h0", **fields)
+
+
+def broken_by_a_drain(scene, *backers):
+    scene.act("drain_host", "h0", supporters=[*backers])
+    return set(scene.judge().broken)
+
+
+def test_workers_of_two_machines_second_an_action(scene):
+    assert not broken_by_a_drain(scene, vote(scene, "n1#1"), vote(scene, "n2#2"))
+
+
+@pytest.mark.parametrize(
+    ("other", "group"),
+    [
+        pytest.param("n1#2", "g2", id="the same machine, for a second group"),
+        pytest.param("n6", "", id="the same zone and group"),
+        pytest.param("n2#3", "", id="beyond its machine's crew"),
+    ],
+)
+def test_a_vote_that_seconds_nothing(scene, other, group):
+    assert "SUPPORTED" in broken_by_a_drain(scene, vote(scene, "n1#1"), vote(scene, other, second=group))
+
+
+@pytest.mark.parametrize(("crew", "broken"), [(0, set()), (3, set()), (2, {"SUPPORTED"})])
+def test_a_vote_ends_with_its_workers_place_in_the_crew(scene, crew, broken):
+    backers = vote(scene, "n1#1"), vote(scene, "n2#2")
+    scene.append("join", worker="n2", session="again", crew=crew)
+    assert broken_by_a_drain(scene, *backers) == broken
+
+
+def test_a_removed_machine_takes_all_its_workers_votes_with_it(scene):
+    backers = vote(scene, "n1#1"), vote(scene, "n2#2")
+    scene.append("enlist", without=["n2"])
+    assert broken_by_a_drain(scene, *backers) == {"SUPPORTED"}
+
+
+def test_a_groups_new_worker_replaces_the_no_of_its_old_one(scene):
+    for worker in "n1#1", "n2#1":
+        vote(scene, worker, act=False)
+    assert not broken_by_a_drain(scene, vote(scene, "n1#2"), vote(scene, "n2#2"))
+
+
+def test_a_cause_is_over_when_a_second_machine_says_so(scene):
+    culprit = Culprit("dependency", "pair")
+    for worker in "n1#1", "n1#2", "n2#1":
+        scene.tick(1)
+        scene.append("report", worker=worker, session="s", seq=1, prefix=1, recoveries=[{"culprit": culprit}])
+    seconded = scene.time
+    assert Log(scene.record(), 1, Findings()).recovered_at(culprit, 0) == seconded
