@@ -203,11 +203,13 @@ def test_labels_give_racks_groups_and_tenants(plane):
         ("?rack=absent,row&group=team&tenant=customer", "7", "blue", "acme"),
     ]:
         found = asyncio.run(read_once(plane.actuator_url + query, None))
-        assert Tenant(tenant, by_label=bool(query)) in found.tenants
-        assert Host("labelled", rack, ("10.0.0.9",), ready=False) in found.hosts
+        labels = {"customer": "acme", "kubernetes.io/metadata.name": "data"}
+        assert Tenant(tenant, by_label=bool(query), labels=labels) in found.tenants
+        labels = {"topology.kubernetes.io/zone": "east", "row": "7"}
+        assert Host("labelled", rack, ("10.0.0.9",), ready=False, labels=labels) in found.hosts
         (db,) = (service for service in found.services if service.id == "data/db")
         assert (db.group, db.tenant, db.depends_on) == (group, tenant, ("data/disk", "a/b"))
-        assert (db.version, db.instances) == ("12", (instance,))
+        assert (db.version, db.instances, db.labels["team"]) == ("12", (instance,), "blue")
 
 
 def test_tenants_by_label_are_refused_with_the_kubernetes_actuator(plane, cluster, tmp_path):

@@ -193,7 +193,7 @@ class Rollouts:
             symptoms = {name: table for name, table in tables.items() if name in self._deploys.shares}
             for slot in move.joined if symptoms and self._series(signal, move.joined) else ():
                 if (id_ := ids[slot]) and (
-                    its := unlisted.traces((signal, move.service, id_), symptoms, self._time)
+                    its := unlisted.traces((signal, move.service, id_), slot, symptoms, self._time)
                 ):
                     found[slot] |= its
         return dict(found)

@@ -60,12 +60,12 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """The `ts` of the sample that came first."""
         return float(_SAMPLE.unpack_from(self.samples)[1])
 
-    def traces(self, table: Table) -> list[Trace]:
+    def traces(self, table: Table, choice: int) -> list[Trace]:
         """A sample that has been retracted still shows that its instance ran."""
         rows, heard = defaultdict[int, bytes](bytes), defaultdict[int, float](lambda: -math.inf)
         for variant, ts, value, position in _SAMPLE.iter_unpack(self.samples):
             if variant in rows or len(rows) < VARIANTS_MAX:
-                rows[variant] = table.with_late_sample(rows[variant], variant, ts, value, position)
+                rows[variant] = table.with_late_sample(rows[variant], variant, ts, value, position, choice)
                 heard[variant] = max(ts, heard[variant])
         found = [
             replace(trace, heard=heard[variant])
@@ -186,14 +186,18 @@ class Unlisted:
         found = self._newcomers[partition].pop(name, None)
         return found if found and found.time + KEPT_S >= time else None
 
-    def traces(self, name: Name, tables: Mapping[str, Table], time: float) -> dict[str, list[Trace]]:
+    def traces(
+        self, name: Name, slot: int, tables: Mapping[str, Table], time: float
+    ) -> dict[str, list[Trace]]:
         """By condition, of an instance that is now listed. Its samples are given up."""
         one = self._take(partition := partition_of("service", name[1]), name, time)
         places = (partition, name[1]), (partition, ANY_SERVICE), (COMMON, ANY_SERVICE)
         gaps = [gap for place in places if (gap := self._gap(*place, time))]
         cost = one.count * len(tables) if one else 0
-        if one and not gaps and self._rations.take(partition, "reading", cost, time) == cost:
-            return {condition: one.traces(table) for condition, table in tables.items()}
+        # A counter's or a text's samples mean nothing without the meter, which has not seen them.
+        is_readable = not gaps and not any(table.rule.window_s for table in tables.values())
+        if one and is_readable and self._rations.take(partition, "reading", cost, time) == cost:
+            return {condition: one.traces(table, table.choice_at(slot)) for condition, table in tables.items()}
         lost: list[Newcomer | Gap] = [one, *gaps] if one else [*gaps]
         if not lost:
             return {}

@@ -88,6 +88,8 @@ class Summaries:
     def absorb(self, run: Samples) -> None:
         """The run has been resolved, and holds no edit."""
         for signal in self.symptoms if len(run.series) else ():
+            if self.world.policy.signals[signal].window_s:
+                continue  # What is sent is not its value. Like an alert, it shows only whether it fires.
             gap_s = self._random.uniform(*BUSY_GAPS_S)
             self._take(signal, run.columns, run.variants, run.spans[-1][1], gap_s)
 
@@ -116,6 +118,8 @@ class Summaries:
         """Takes the fold's last few samples of each series, or of some, as far as they are news."""
         for signal, symptom in self.symptoms.items():
             table, ours = seen.tables.by_condition[symptom.condition], self.rows[self.spans[signal]]
+            if table.rule.window_s:
+                continue
             slots = np.flatnonzero(table.first)
             slots = slots if only is None else slots[np.isin(self.world.series[signal][slots], only)]
             series, rows = self.world.series[signal][slots], table.rows[table.first[slots]]
