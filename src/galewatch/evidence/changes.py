@@ -68,7 +68,8 @@ class Changes:
         actions = (
             action for action in self._seen.world.policy.actions.values() if action.target != "service"
         )
-        elsewhere, slots = {p.condition for action in actions for p in action.when}, self._seen.tables.slots
+        members, slots = self._seen.world.policy.members, self._seen.tables.slots
+        elsewhere = {name for action in actions for one in action.when for name in members(one.condition)}
         passed_on = [
             table.stand_in(slots.item(left), slots.item(joined), UNLABELLED, time, position)
             for name, table in self._seen.tables.of_series(left).items()

@@ -94,14 +94,16 @@ class Observations(Readings):
 
     def variants(self, series: int, condition: str) -> list[labels.Variant]:
         """Each of a series' variants by itself, such as a host's disks. Those that fire have their labels."""
+        if condition in self.tables.unions:
+            return [variant for one in self.members(series, condition) for variant in self.variants(*one)]
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return labels.variants_of(self._changes.labels.get(series, ()), table, slot, self.time)
 
-    def recovery_is_unproven(self, series: int, time: float) -> bool:
+    def recovery_is_unproven(self, series: int, time: float, condition: str = "") -> bool:
         """Whether it has a resolved alert that cannot support an undo yet. Alertmanager also says "resolved"
         when the subject has died, so it must stay resolved, and the subject must have sent samples since."""
         return self._surveyor.signs.recovery_is_unproven(
-            self.tables, series, self._any_reading(series, time), time
+            self.tables, series, self._any_reading(series, time, condition), time
         )
 
     # Silence

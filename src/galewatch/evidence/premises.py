@@ -76,7 +76,7 @@ class Premises:
     def witnesses(self, census: Census) -> list[Instance]:
         """The instances that bear a premise out, the longest-standing first."""
         if self.is_recovery(census):
-            return [one for one in census.witnesses if not self.is_unproven(one.series)]
+            return [one for one in census.witnesses if not self.is_unproven(census, one.series)]
         return census.witnesses
 
     def symptoms(self) -> Symptoms | None:
@@ -110,14 +110,16 @@ class Premises:
     def is_recovery(self, census: Census) -> bool:
         return self.action.undoes is not None and census.premise.state == "clear"
 
-    def is_unproven(self, series: int) -> bool:
+    def is_unproven(self, census: Census, series: int) -> bool:
         """A series starts clear, and an alert resolves when its host dies. Neither is a recovery."""
-        return math.isnan(self.seen.newest(series)) or self.seen.recovery_is_unproven(series, self.time)
+        seen, condition = self.seen, census.premise.condition
+        return not census.was_heard(series) or seen.recovery_is_unproven(series, self.time, condition)
 
     def awaits_proof(self) -> bool:
         """Whether healthy samples alone could make an undo admissible. The fold announces none of those."""
         return any(
-            self.is_recovery(one) and any(map(self.is_unproven, one.instances)) for one in self.censuses
+            self.is_recovery(one) and any(self.is_unproven(one, series) for series in one.instances)
+            for one in self.censuses
         )
 
     def has_gone(self, since: float | None = None) -> bool:
@@ -144,12 +146,9 @@ class Premises:
         """Whether some premise has no instance to speak of it, as on a host that a drain has emptied. A
         rollback's new instances need not have reported, since a deploy ends its symptom."""
         return any(
-            not (census.total and (self.notices or any(map(self._was_heard, census.instances))))
+            not (census.total and (self.notices or any(map(census.was_heard, census.instances))))
             for census in self.censuses
         )
-
-    def _was_heard(self, series: int) -> bool:
-        return not math.isnan(self.seen.newest(series))
 
     def _is_all_unknown(self, census: Census) -> bool:
         if not self.is_recovery(census):
@@ -157,8 +156,8 @@ class Premises:
         policy = self.seen.world.policy
         patience_s = policy.resolved_for_s + min(policy.unknown_after_s, PROOF_PATIENCE_MAX_S)
         return all(
-            not self.time < self.seen.newest(series) + patience_s
-            if self.is_unproven(series)
+            not self.time < self.seen.newest(series, census.premise.condition) + patience_s
+            if self.is_unproven(census, series)
             else all(one.is_dark for one in instances)
             for series, instances in census.instances.items()
         )

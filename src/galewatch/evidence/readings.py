@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from galewatch.evidence.conditions import silence
+from galewatch.evidence.conditions import silence, unions
 from galewatch.evidence.conditions.conditions import Reading, reading_of
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.histories import Histories
@@ -30,13 +30,26 @@ class Readings:
 
     # Conditions
 
+    def members(self, series: int, condition: str) -> list[tuple[int, str]]:
+        """Each member of a condition with `any`, after its own series of the same subject. Any other
+        condition is its only member."""
+        conditions, slot = self.world.policy.conditions, self.tables.slots.item(series)
+        found = [
+            (self.world.series[conditions[one].signal].item(slot), one) for one in conditions[condition].any
+        ]
+        return found or [(series, condition)]
+
     def reading(self, series: int, condition: str, time: float | None = None) -> Reading:
         """All of a series' pods that count, taken together."""
+        if condition in self.tables.unions:
+            return unions.together([self.reading(*one, time) for one in self.members(series, condition)])
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return reading_of(table.read(slot, self.time if time is None else time))
 
     def pods(self, series: int, condition: str, time: float | None = None) -> list[Reading]:
         """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
+        if condition in self.tables.unions:
+            return unions.pods_together([self.pods(*one, time) for one in self.members(series, condition)])
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return list(map(reading_of, table.read_pods(slot, self.time if time is None else time)))
 
@@ -47,16 +60,22 @@ class Readings:
 
     def run_dates(self, series: Integers, pods: Integers, condition: str) -> Floats:
         """`Reading.dated` of many pods at once."""
+        if condition in self.tables.unions:
+            dates = ({it.pod: it.dated for it in self.pods(one, condition)} for one in series.tolist())
+            return np.array([its.get(pod, -math.inf) for its, pod in zip(dates, pods.tolist(), strict=True)])
         pods = np.ascontiguousarray(pods, np.int64)
         return self.tables.by_condition[condition].dates(self.tables.slots_of(series), pods, self.time)
 
-    def _any_reading(self, series: int, time: float) -> Reading:
+    def _any_reading(self, series: int, time: float, condition: str) -> Reading:
+        if condition in self.tables.unions:
+            return self.reading(series, condition, time)
         table = self.tables.any_of(self.world.signal_of(series) or "")
         return reading_of(table.read(self.tables.slots.item(series), time))
 
-    def newest(self, series: int) -> float:
-        """The greatest `ts` that came with a value, or NaN if the series has never reported."""
-        heard = self._any_reading(series, self.time).heard
+    def newest(self, series: int, condition: str = "") -> float:
+        """The greatest `ts` that came with a value, or NaN if the series has never reported. With a
+        condition, it is of the series of all its `members`."""
+        heard = self._any_reading(series, self.time, condition).heard
         return heard if heard > -math.inf else math.nan
 
     def firing(self, series: Iterable[int]) -> list[int]:

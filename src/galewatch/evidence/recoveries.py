@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import reduce
 
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.traces import Trace, traces_of
+from galewatch.evidence.deploys.traces import Trace, traces_at
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.retraction import Retraction
 from galewatch.native.layouts import CLEAR, FIRING
@@ -33,15 +33,19 @@ def has_recovered_since(found: Premises, since: float, retractions: Iterable[Ret
 
 def _was_false(census: Census, found: Premises, since: float, retracted_to: dict[int, float]) -> bool:
     tables, opposite = found.seen.tables, CLEAR if census.premise.state == "firing" else FIRING
-    table = tables.by_condition[census.premise.condition]
-    traces, spans = traces_of(table, tables.slots_of(list(census.instances))), []
-    for series in census.instances:
-        start = max(since, math.nextafter(retracted_to.get(series, -math.inf), math.inf))
-        if not (own := traces[tables.slots.item(series)]):
-            return False
-        rule = table.rule_at(tables.slots.item(series))
-        run = (rule.clears_samples, rule.clears_for_s) if opposite == CLEAR else (rule.samples, rule.for_s)
-        spans += [list(_proven_spans(trace, opposite, *run, start)) for trace in own]
+    seen, spans = found.seen, []
+    for subject in census.instances:
+        members = seen.members(subject, census.premise.condition)
+        for series, name in [one for one in members if not math.isnan(seen.newest(one[0]))] or members:
+            table, slot = tables.by_condition[name], tables.slots.item(series)
+            retracted = retracted_to.get(series, -math.inf)
+            if not (own := traces_at(table, slot)):
+                return False
+            rule, start = table.rule_at(slot), max(since, math.nextafter(retracted, math.inf))
+            run = (
+                (rule.clears_samples, rule.clears_for_s) if opposite == CLEAR else (rule.samples, rule.for_s)
+            )
+            spans += [list(_proven_spans(trace, opposite, *run, start)) for trace in own]
     return bool(spans and reduce(_overlaps, spans))
 
 

@@ -87,11 +87,37 @@ def parse_accepted_policy(text: bytes) -> Policy:
         parts = document.get(section) if isinstance(document, dict) else None
         for name, part in parts.items() if isinstance(parts, dict) else ():
             _convert(part, shape, f"policy: {section}.{name}")
+            for place, cause in _shape_problems(part) if shape is Condition else ():
+                raise InvalidInput(f"policy: {section}.{name}.{place}: {cause}")
     policy = _convert(document, Policy, "policy")
     assert isinstance(policy, Policy)
+    _fill_in_unions(policy.conditions)
     for place, cause in _problems(policy):
         raise InvalidInput(f"policy: {place}: {cause}")
     return with_zone_data(policy)
+
+
+def _shape_problems(condition: dict[str, object]) -> Problems:
+    """Which fields a condition needs depends on its sort."""
+    if "any" not in condition:
+        yield from (
+            (field, "this field is required")
+            for field in ("signal", "fires", "clears")
+            if field not in condition
+        )
+    elif not condition["any"]:
+        yield "any", "name at least one condition"
+    else:
+        yield from (
+            (field, "`any` takes the place of all other fields") for field in condition if field != "any"
+        )
+
+
+def _fill_in_unions(conditions: dict[str, Condition]) -> None:
+    for name, condition in conditions.items():
+        if members := [conditions[one] for one in condition.any if one in conditions]:
+            is_reset = any(one.reset_by_deploy for one in members)
+            conditions[name] = Condition(members[0].signal, reset_by_deploy=is_reset, any=condition.any)
 
 
 def _convert(part: object, shape: object, place: str) -> object:
@@ -171,8 +197,8 @@ def _problems(policy: Policy) -> Problems:
     for name, signal in policy.signals.items():
         for place, cause in _signal_problems(policy, signal):
             yield f"signals.{name}.{place}", cause
-    for name, condition in policy.conditions.items():
-        for place, cause in _condition_problems(policy, condition):
+    for name, condition in sorted(policy.conditions.items(), key=lambda named: bool(named[1].any)):
+        for place, cause in (_union_problems if condition.any else _condition_problems)(policy, condition):
             yield f"conditions.{name}.{place}", cause
     for name, action in policy.actions.items():
         for place, cause in _action_problems(policy, name, action, bool(deploys)):
@@ -180,6 +206,16 @@ def _problems(policy: Policy) -> Problems:
     for name, rule in policy.rules.items():
         for place, cause in _rule_problems(policy, rule):
             yield f"rules.{name}.{place}", cause
+
+
+def _union_problems(policy: Policy, condition: Condition) -> Problems:
+    for number, name in enumerate(condition.any):
+        if (member := policy.conditions.get(name)) is None:
+            yield f"any[{number}]", f"{name!r} is not declared under conditions"
+        elif member.any:
+            yield f"any[{number}]", f"{name} has `any` itself, so list its members here"
+        elif (of := policy.signals[member.signal].of) != (firsts := policy.signals[condition.signal].of):
+            yield f"any[{number}]", f"{name} is about a {of}, and {condition.any[0]} about a {firsts}"
 
 
 def _condition_problems(policy: Policy, condition: Condition) -> Problems:
@@ -238,6 +274,11 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         subject = policy.signals[policy.conditions[premise.condition].signal].of
         if subject != action.target and (subject != "instance" or action.target == "tenant"):
             yield f"when[{number}]", f"{premise.condition} is about a {subject}, not a {action.target}"
+        if action.reverts_deploy_within_s and policy.conditions[premise.condition].any:
+            yield (
+                f"when[{number}]",
+                "versions are judged by one signal, so declare a rollback for each member of `any`",
+            )
     for number, caution in enumerate(action.unless):
         place = f"unless[{number}]"
         if (caution.fact is None) == (caution.failing_before_deploy is None):

@@ -93,9 +93,9 @@ class Override(Declared, frozen=True):
 
 
 class Condition(Declared, frozen=True):
-    signal: str
-    fires: Threshold
-    clears: Clearing
+    signal: str = ""
+    fires: Threshold = Threshold()
+    clears: Clearing = Clearing()
     samples: Count = 3
     reset_by_deploy: bool = False
     for_s: Span = 0.0
@@ -104,6 +104,9 @@ class Condition(Declared, frozen=True):
     """It fires when `samples` of the last so many are bad."""
     overrides: Annotated[tuple[Override, ...], Meta(max_length=100)] = ()
     """The first that selects a subject holds for it."""
+    any: Annotated[tuple[str, ...], Meta(max_length=32)] = ()
+    """In place of all else: it fires while one of these conditions does. The parser then fills in `signal`
+    with the first one's, whose series stand for the subjects, and `reset_by_deploy` if any has that."""
 
     def alternatives(self) -> list["Condition"]:
         """Itself, and then what each override makes of it."""
@@ -287,6 +290,10 @@ class Policy(Declared, frozen=True):
     """How long an alert must stay resolved before it supports an undo, or ends a look-alike."""
     follow_exporters: bool = True
     """Whether a host's exporter at a new address may end a symptom or a look-alike that the old one began."""
+
+    def members(self, condition: str) -> tuple[str, ...]:
+        """The conditions with thresholds that one stands for. Most stand for themselves."""
+        return self.conditions[condition].any or (condition,)
 
     def named_actuators(self) -> dict[str, str]:
         """The setting `actuator.NAME` of each kind that has one. An undo has that of its action."""

@@ -271,7 +271,9 @@ class World(Needs):
             policy = world.policy
             if (action := policy.actions.get(kind)) is None:
                 return None
-            conditions = [policy.conditions[premise.condition] for premise in action.when]
+            conditions = [
+                [policy.conditions[name] for name in policy.members(one.condition)] for one in action.when
+            ]
             return action, conditions, [policy.signals[signal] for signal in world.signals_of(kind)]
 
         kinds = self.policy.actions.keys() | old.policy.actions.keys()
@@ -374,7 +376,8 @@ class World(Needs):
     def signals_of(self, kind: str) -> list[str]:
         """Every signal that bears on an action."""
         action = self.policy.actions[kind]
-        signals = [self.policy.conditions[premise.condition].signal for premise in action.when]
+        names = [name for premise in action.when for name in self.policy.members(premise.condition)]
+        signals = [self.policy.conditions[name].signal for name in names]
         signals += [caution.fact for caution in action.unless if caution.fact]
         if action.reverts_deploy_within_s and self.deploy_signal:
             signals.append(self.deploy_signal)

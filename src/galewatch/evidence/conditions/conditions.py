@@ -117,7 +117,7 @@ def meter_of(policy: Policy, signal: str) -> Rule:
     rules = [
         rule
         for one in policy.conditions.values()
-        if one.signal == signal
+        if one.signal == signal and not one.any
         for rule in rules_of(policy, signal, one)
     ]
     greatest = max((abs(limit) for rule in rules for limit in (rule.fires, rule.clears)), default=0)

@@ -35,9 +35,12 @@ def _same_actions(old: Policy, new: Policy) -> Iterator[tuple[Action, Action]]:
 
 def forerunners_of(name: str, old: Policy, new: Policy) -> list[str]:
     """The old condition of this name, and those that an action read where it now reads this one."""
-    found = [name] if name in old.conditions else []
-    for was, action in _same_actions(old, new):
-        before, after = ([premise.condition for premise in one.when] for one in (was, action))
+    found = list(old.members(name)) if name in old.conditions else []
+    for pair in _same_actions(old, new):
+        before, after = (
+            [member for premise in action.when for member in policy.members(premise.condition)]
+            for policy, action in zip((old, new), pair, strict=True)
+        )
         if name in after and name not in before:
             found += [one for one in before if one not in after]
     return list(dict.fromkeys(found))

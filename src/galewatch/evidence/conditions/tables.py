@@ -4,7 +4,8 @@ A rate or a pattern also has a *meter*, a table that works out the values which 
 """
 
 from collections.abc import Iterator
-from functools import cache
+from functools import cache, reduce
+from operator import add
 from typing import Any
 
 import msgspec
@@ -74,7 +75,8 @@ SLOT = np.dtype([("slot", "<i8")])
 def conditions_by_signal(policy: Policy) -> dict[str, list[str]]:
     names: dict[str, list[str]] = {name: [] for name, one in policy.signals.items() if one.role == "sample"}
     for name, condition in policy.conditions.items():
-        names[condition.signal].append(name)
+        if not condition.any:
+            names[condition.signal].append(name)
     return {
         signal: (its or [NO_CONDITION]) + [METER] * bool(policy.signals[signal].window_s)
         for signal, its in names.items()
@@ -120,6 +122,8 @@ class Tables:
             for signal, names in conditions_by_signal(world.policy).items()
         }
         self.by_condition = {name: table for its in self.by_signal.values() for name, table in its.items()}
+        self.unions = {name for name, condition in world.policy.conditions.items() if condition.any}
+        """The conditions with `any`, which have no table."""
         for name in NO_CONDITION, METER:
             self.by_condition.pop(name, None)
         self.route()
@@ -162,6 +166,14 @@ class Tables:
 
     def of_series(self, series: int) -> dict[str, Table]:
         return self.by_signal.get(self.world.signal_of(series) or "", {})
+
+    def of_members(self, condition: str) -> list[Table]:
+        """One, unless the condition has `any`. A subject has the same slot in all."""
+        return [self.by_condition[name] for name in self.world.policy.members(condition)]
+
+    def near(self, condition: str, slots: Integers, state: int, run_min: int) -> Integers:
+        """As `Table.near`, of all its members' rows."""
+        return reduce(add, (table.near(slots, state, run_min) for table in self.of_members(condition)))
 
     def any_of(self, signal: str) -> Table:
         """For what all of a signal's tables have in common: when its series were heard."""

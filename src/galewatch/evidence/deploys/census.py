@@ -123,10 +123,13 @@ class Census:
         dates: list[float] = np.sort(self._seen.run_dates(series, pods, self.premise.condition)).tolist()
         return dates
 
+    def was_heard(self, series: int) -> bool:
+        return not math.isnan(self._seen.newest(series, self.premise.condition))
+
     def all_were_heard(self) -> bool:
         """A first healthy sample is not announced, so it asks again of a series that was unheard."""
         unheard = self._unheard = list(self.instances) if self._unheard is None else self._unheard
-        while unheard and not (unheard[-1] in self.instances and math.isnan(self._seen.newest(unheard[-1]))):
+        while unheard and (unheard[-1] not in self.instances or self.was_heard(unheard[-1])):
             unheard.pop()
         return not unheard
 
@@ -140,6 +143,12 @@ class Census:
                 changed = changed | self.instances.keys()
             elif self._keeping_versions and _versions(before) != _versions(self.notices):
                 changed = changed | self._keeping_versions
+        if world.policy.conditions[self.premise.condition].any:  # It has its first member's series.
+            signals = {
+                world.policy.conditions[one].signal for one in world.policy.members(self.premise.condition)
+            }
+            slots = [world.subject_of(one) for one in changed if world.signal_of(one) in signals]
+            changed = set(world.series[self._signal].take(slots).tolist())
         for series in changed:
             self._keeping_versions.discard(series)
             for instance in self.instances.pop(series, ()):
@@ -147,7 +156,7 @@ class Census:
             is_of_signal = world.present[series] and world.signal_of(series) == self._signal
             if is_of_signal and world.subject_name(series, self._of) == self._target:
                 self._read(series)
-                if self._unheard is not None and math.isnan(self._seen.newest(series)):
+                if self._unheard is not None and not self.was_heard(series):
                     self._unheard.append(series)
 
     def _read(self, series: int) -> None:

@@ -40,7 +40,7 @@ def losses(seen: Observations, time: float) -> Iterator[Loss]:
             yield Loss(signal, subject)
             continue
         deployed = max((notice.ts for notice in changes(seen.notices(subject))), default=-math.inf)
-        names = [name for name, condition in conditions.items() if condition.signal == signal]
+        names = [name for name, one in conditions.items() if one.signal == signal and not one.any]
         lost = [(name, pod) for name in names for pod in seen.pods(series, name) if pod.lost]
         for name, pod in lost:
             if not (pod.pod or listing(series, world)[1]):

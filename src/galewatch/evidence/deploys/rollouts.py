@@ -346,7 +346,7 @@ class Rollouts:
         version, until that has had enough samples for a run. Otherwise a service that keeps replacing its
         instances would never fail."""
         conditions = self._world.policy.conditions.items() if move.left and move.joined else ()
-        for signal, condition in {one.signal: name for name, one in conditions}.items():
+        for signal, condition in {one.signal: name for name, one in conditions if not one.any}.items():
             if failing := self._seen.firing(self._series(signal, move.left)):
                 history, successors = self._seen.notices(move.service), defaultdict[str, list[int]](list)
                 for joined in reversed(self._series(signal, move.joined)):

@@ -197,7 +197,9 @@ class Unlisted:
         # A counter's or a text's samples mean nothing without the meter, which has not seen them.
         is_readable = not gaps and not any(table.rule.window_s for table in tables.values())
         if one and is_readable and self._rations.take(partition, "reading", cost, time) == cost:
-            return {condition: one.traces(table, table.choice_at(slot)) for condition, table in tables.items()}
+            return {
+                condition: one.traces(table, table.choice_at(slot)) for condition, table in tables.items()
+            }
         lost: list[Newcomer | Gap] = [one, *gaps] if one else [*gaps]
         if not lost:
             return {}

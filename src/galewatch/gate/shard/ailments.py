@@ -46,11 +46,11 @@ def ailed_ts(found: Premises) -> float:
     for census in _symptom(found):
         if census.premise.state != "firing":
             return found.time
-        table = tables.by_condition[census.premise.condition]
+        members = tables.of_members(census.premise.condition)
         firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
         cut = sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX][-1]
         for series in {one.series for one in firing if one.since <= cut}:
-            newest = max(newest, _ailed_ts(table, tables.slots.item(series)))
+            newest = max(newest, *(_ailed_ts(table, tables.slots.item(series)) for table in members))
     return newest
 
 

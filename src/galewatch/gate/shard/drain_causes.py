@@ -34,11 +34,11 @@ def _persistence_of(census: Census, drain: Premises) -> Persistence | None:
     if (count := census.agreeing) >= census.enough:
         return Persistence.FIRES
     seen, owing, resolved = drain.seen, 0, 0
-    table = seen.tables.by_condition[census.premise.condition]
+    tables = seen.tables.of_members(census.premise.condition)
     for series, instances in census.instances.items():
-        if table.owing.item(seen.tables.slots.item(series)):
+        if any(table.owing.item(seen.tables.slots.item(series)) for table in tables):
             owing += sum(one.state is State.UNKNOWN for one in instances)
-        elif seen.recovery_is_unproven(series, drain.time):
+        elif seen.recovery_is_unproven(series, drain.time, census.premise.condition):
             resolved += len(instances)
     if count + owing >= census.enough:
         return Persistence.OWES_A_RUN

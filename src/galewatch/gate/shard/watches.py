@@ -12,6 +12,7 @@ A symptom stays present while its target has no instances, or only new ones that
 import math
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import State
@@ -69,7 +70,8 @@ def _is_reporting(census: Census, found: Premises) -> bool:
     """A series does not count if a variant of it fell silent while firing: the others say nothing of that."""
     seen, condition = found.seen, census.premise.condition
     slots = seen.tables.slots_of([one for one in census.instances if not seen.reading(one, condition).lost])
-    newest = seen.tables.by_condition[condition].sampled(slots, LONG_AGO)
+    each = np.array([table.sampled(slots, LONG_AGO) for table in seen.tables.of_members(condition)])
+    newest = np.where(each > -np.inf, each, each.max(axis=0)).min(axis=0)  # Of the members that were heard.
     return bool((newest + seen.world.policy.unknown_after_s >= found.time).any())
 
 

@@ -223,9 +223,14 @@ def _premise_relied(decision: Decision, record: Retract, policy: Policy, followi
     """Whether the run that made a premise true can have reached into the range."""
     retraction = record.retraction
     deployed = max((int(premise["since"]) for premise in decision.premises if "deploy" in premise), default=0)
-    for premise in decision.premises:
-        condition, since = policy.conditions.get(str(premise.get("condition"))), int(premise["since"])
-        if condition is None or condition.signal != record.signal or since < retraction.first:
+    members = [
+        (policy.conditions[member], int(premise["since"]))
+        for premise in decision.premises
+        if (name := str(premise.get("condition"))) in policy.conditions
+        for member in policy.members(name)
+    ]
+    for condition, since in members:
+        if condition.signal != record.signal or since < retraction.first:
             continue
         if policy.signals[record.signal].of == "instance":
             # A decision records when enough instances agreed, and not which. Any of them may have counted.

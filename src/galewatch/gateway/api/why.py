@@ -51,6 +51,7 @@ async def get_why(request: web.Request) -> web.Response:
     premises = decision.premises if with_evidence else []
     own = await _policy_at(backend, decision.position)
     policy = own or backend.settings.policy
+    premises = [member for premise in premises for member in _by_member(premise, policy)]
     return json_response(
         {
             "decision": decision,
@@ -61,6 +62,12 @@ async def get_why(request: web.Request) -> web.Response:
             "evidence": [await _evidence(backend, decision, premise, policy) for premise in premises],
         }
     )
+
+
+def _by_member(premise: Premise, policy: Policy) -> list[Premise]:
+    """A condition with `any` has no samples of its own, so each member's are shown."""
+    condition = policy.conditions.get(str(premise.get("condition")))
+    return [premise | {"member": name} for name in (condition.any if condition else ())] or [premise]
 
 
 async def _policy_at(backend: Backend, position: int) -> Policy | None:
@@ -153,7 +160,7 @@ async def _evidence(
 ) -> dict[str, object]:
     since = int(premise["since"])
     condition, action = (
-        policy.conditions.get(str(premise.get("condition"))),
+        policy.conditions.get(str(premise.get("member", premise.get("condition")))),
         policy.actions.get(decision.kind),
     )
     signal = condition.signal if condition else None

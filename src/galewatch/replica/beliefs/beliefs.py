@@ -77,9 +77,10 @@ class Beliefs:
         """The last values of the need's most telling series, and the positions of the newest of them."""
         found, positions, summaries = list[Recent](), list[int](), self.surroundings.summaries
         for census in self.seen.censuses.of(need):
-            name = census.premise.condition
-            table, signal = self.seen.tables.by_condition[name], self.world.policy.conditions[name].signal
-            for series in self._most_telling(list(census.instances), name, RECENT_SERIES_MAX):
+            condition = census.premise.condition
+            for subject in self._most_telling(list(census.instances), condition, RECENT_SERIES_MAX):
+                series, name = self._telling_member(subject, condition)
+                table, signal = self.seen.tables.by_condition[name], self.world.policy.conditions[name].signal
                 summary, symptom = summaries.rows[summaries.places[series]], summaries.symptoms.get(signal)
                 usual = symptom.sign * float(summary["usual"]) if symptom and summary["learnt"] else None
                 rows = list(table.rows_of(self.seen.tables.slots.item(series)))
@@ -155,11 +156,24 @@ class Beliefs:
         """Of a wide target, a belief rests on a few series: first those that fire, or are about to."""
         if len(series) <= count:
             return series
-        near = self.seen.tables.by_condition[condition].near(self.seen.tables.slots_of(series), FIRING, 1)
+        near = self.seen.tables.near(condition, self.seen.tables.slots_of(series), FIRING, 1)
         return [series[at] for at in np.argsort(near == 0, kind="stable")[:count]]
 
+    def _telling_member(self, series: int, condition: str) -> tuple[int, str]:
+        """The member that a condition with `any` has its run or its state from."""
+        if len(members := self.seen.members(series, condition)) == 1:
+            return members[0]
+        whole, readings = (
+            self.seen.reading(series, condition),
+            {one: self.seen.reading(*one) for one in members},
+        )
+        if whole.toward:
+            return next(one for one, its in readings.items() if its.run_began == whole.run_began)
+        return next(one for one, its in readings.items() if its.since == whole.since)
+
     def _symptom(self, series: int, name: str, reading: Reading) -> Belief:
-        signal = self.world.policy.conditions[name].signal
+        series, member = self._telling_member(series, name)
+        signal = self.world.policy.conditions[member].signal
         subject = self._subject(series)
         claim, cited = f"{name} is {reading.state} on {subject}", sorted({reading.began, reading.since})
         if reading.toward:

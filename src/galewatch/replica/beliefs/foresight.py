@@ -107,17 +107,25 @@ class Foresight:
         }
         self._quorums: dict[str, list[Quorums]] = {}
         """By condition, for those of instances."""
+        self._in_unions: set[str] = set()
+        """The members of the conditions with `any` that actions read. No quorum counts those."""
         for kind, action in policy.actions.items():
             for premise in action.when:
-                if policy.signals[policy.conditions[premise.condition].signal].of == "instance":
+                condition = policy.conditions[premise.condition]
+                self._in_unions.update(condition.any)
+                if policy.signals[condition.signal].of == "instance" and not condition.any:
                     self._quorums.setdefault(premise.condition, []).append(Quorums(seen, kind, premise))
         self._read = {premise.condition for action in policy.actions.values() for premise in action.when}
+        self._read |= self._in_unions
         for name, table in seen.tables.by_condition.items():
             table.set_hint_run(self._hint_run(name))
 
+    def _is_only_counted(self, condition: str) -> bool:
+        return condition in self._quorums and condition not in self._in_unions
+
     def _hint_run(self, condition: str) -> int:
         return (
-            self._spikes[condition].shortest[condition in self._quorums]
+            self._spikes[condition].shortest[self._is_only_counted(condition)]
             if condition in self._read
             else _NO_RUN
         )
@@ -138,7 +146,7 @@ class Foresight:
             slots = table.take_hints()
             if name in self._quorums:
                 needs.update(*[quorums.recount(slots) for quorums in self._quorums[name]])
-            elif name in self._read:
+            if name in self._read and not self._is_only_counted(name):
                 for series in seen.world.series[signal][slots].tolist():
                     needs.update(seen.world.needs_reading(series))
         return needs
@@ -152,7 +160,8 @@ class Foresight:
             witnesses = found.witnesses(census)[: (enough := census.enough)]
             began = max([began, *[one.began for one in witnesses]])
             if missing := enough - len(witnesses):
-                shortest = self._spikes[census.premise.condition].shortest[enough > 1]
+                members = self._seen.world.policy.members(census.premise.condition)
+                shortest = min(self._spikes[name].shortest[enough > 1] for name in members)
                 if not (coming := self._coming(found, census, missing, shortest)):
                     return None
                 due_s, began = max(due_s, coming[-1].due_s), max(began, *[one.began for one in coming])
@@ -161,13 +170,14 @@ class Foresight:
     def _coming(self, found: Premises, census: Census, missing: int, shortest: int) -> list[Forecast]:
         """The soonest of the instances that are turning, if there are so many."""
         seen, name, state = self._seen, census.premise.condition, State(census.premise.state)
-        table = seen.tables.by_condition[name]
         shortest = shortest if state is State.FIRING else 1
         sampled = None
         if len(census.instances) > SERIES_EXAMINED_MAX:
             every, wanted = np.array(list(census.instances)), STATES.index(state)
             slots = seen.tables.slots_of(every)
-            counts = table.near(slots, wanted, shortest) - table.near(slots, wanted, _NO_RUN)
+            counts = seen.tables.near(name, slots, wanted, shortest) - seen.tables.near(
+                name, slots, wanted, _NO_RUN
+            )
             if counts.sum() < missing:
                 return []
             step = 1 + int(np.count_nonzero(counts)) // SERIES_EXAMINED_MAX
@@ -177,6 +187,6 @@ class Foresight:
             left = pod.left
             # A slow series still gives enough warning at its last sample but one.
             is_near = pod.run >= shortest and (left * pod.interval_s <= LEAD_S or left == 1)
-            if is_near and not (is_recovery and found.is_unproven(series)):
+            if is_near and not (is_recovery and found.is_unproven(census, series)):
                 coming.append(Forecast(left * pod.interval_s, pod.run_began))
         return sorted(coming)[:missing] if len(coming) >= missing else []
