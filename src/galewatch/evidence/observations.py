@@ -346,7 +346,7 @@ class Observations(Readings):
             self.changed[self.numbers.own_numbers(changed.astype(np.int64))] = positions
             self.changed[STRAY] = 0
             self._restore_rooms(saved)
-        self.censuses = Censuses(weakref.proxy(self))
+        self._count_afresh()
 
     def _owned(self, by_fleet_series: dict[int, T]) -> Iterator[tuple[int, T]]:
         own = self.numbers.own_numbers(np.fromiter(by_fleet_series, np.int64)).tolist()
@@ -371,4 +371,4 @@ class Observations(Readings):
             self.facts.pop(one, None)
             self._changes.labels.pop(one, None)
             self.histories.forget(one)
-        self.censuses = Censuses(weakref.proxy(self))
+        self._count_afresh()
