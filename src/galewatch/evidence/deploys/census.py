@@ -12,6 +12,7 @@ Invariant: a census that was kept says the same as a new one would. So none is e
 
 import math
 from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
@@ -237,6 +238,8 @@ class Censuses:
         self._seen = seen
         self._kept: dict[Need, list[Census]] = {}
         self._changed: dict[Need, set[int]] = {}
+        self._targets = Counter[str]()
+        """Of the kept ones."""
 
     def of(self, need: Need) -> list[Census]:
         """One for each premise. The inventory must have the need's target."""
@@ -250,6 +253,7 @@ class Censuses:
         ]
         if any(len(census.instances) > NARROW_SERIES_MAX for census in new):
             self._kept[need] = new
+            self._targets[need.target] += 1
         return new
 
     def moved(self, series: int) -> None:
@@ -260,22 +264,27 @@ class Censuses:
     def follow(self, touched: Touched) -> None:
         if not self._kept:
             return
-        world = self._seen.world
-        come_or_gone = [
-            (of, name)
-            for of in TARGETS
-            for name in map(world.catalog.names(of).__getitem__, touched.left[of] + touched.joined[of])
+        world, catalog, kept = self._seen.world, self._seen.world.catalog, self._targets
+        for of in TARGETS:
+            for slot in touched.left[of] + touched.joined[of]:
+                for need in world.needs_on_all([(of, catalog.names(of)[slot])]):
+                    self._drop(need)
+        slots = [
+            slot
+            for slot in (*touched.left["instance"], *touched.joined["instance"], *touched.reversioned)
+            if catalog.services[catalog.instance_services[slot]] in kept
+            or catalog.hosts[catalog.instance_hosts[slot]] in kept
         ]
-        for need in world.needs_on_all(come_or_gone):
-            self._drop(need)
-        slots = [*touched.left["instance"], *touched.joined["instance"], *touched.reversioned]
-        for signal, declared in world.policy.signals.items():
+        for signal, declared in world.policy.signals.items() if slots else ():
             for series in world.series[signal].take(slots).tolist() if declared.of == "instance" else ():
                 self.moved(series)
 
     def _drop(self, need: Need) -> None:
-        self._kept.pop(need, None)
-        self._changed.pop(need, None)
+        if self._kept.pop(need, None) is not None:
+            self._changed.pop(need, None)
+            self._targets[need.target] -= 1
+            if not self._targets[need.target]:
+                del self._targets[need.target]
 
 
 def _versions(notices: Sequence[Notice]) -> tuple[list[tuple[str, float]], bool]:

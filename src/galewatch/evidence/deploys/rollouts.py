@@ -61,7 +61,7 @@ class Rollouts:
         self._world, self._topology, self._deploys = seen.world, seen.world.topology, deploys
         self._changes = changes
         self._rollouts = set(touched.rollouts)
-        moved = (*touched.left["instance"], *touched.joined["instance"])
+        moved = (*touched.left["instance"], *touched.joined["instance"]) if touched.renamed else ()
         ids = {self._world.catalog.instance_ids[slot] for slot in moved}
         self._realiased = {service for service, name in touched.renamed if name not in ids}
         """The services that gained or lost an alias."""
@@ -74,8 +74,9 @@ class Rollouts:
             reversioned[names[self._world.catalog.instance_services[slot]]].append(slot)
         listing_anew = filter(self._topology.lists_instances, touched.joined["service"])
         others = map(names.__getitem__, [*touched.old_census, *touched.rollouts, *listing_anew])
+        blank = {names[slot] for slot in touched.joined["service"] if self._joins_with_no_news(slot)}
         for service in dict.fromkeys([*moves, *touched.old_versions, *reversioned, *others]):
-            if service in self._topology:
+            if service in self._topology and service not in blank:
                 move = moves.get(service) or Move(service, [], [])
                 if signal:
                     self._follow_history(move, reversioned[service])
@@ -83,6 +84,12 @@ class Rollouts:
                 self._pass_on_failures(move)
         if signal and touched.host_readiness:
             self._follow_unready_hosts()
+
+    def _joins_with_no_news(self, service: int) -> bool:
+        """So it needs no timeline or ledger, as with nearly every service of a first inventory."""
+        if service in self._rollouts or not self._topology.lists_instances(service):
+            return service not in self._rollouts
+        return is_mostly_ready(self._topology.census(service), bounded(self._topology.versions[service]))
 
     def _follow_unready_hosts(self) -> None:
         """The patch that says a host is down may come after the one that says so of its instances."""
@@ -297,9 +304,11 @@ class Rollouts:
                     was is None and slot not in self._touched.reversioned
                 )
                 successors += self._on_its_host(service, slot) if trace.by_host else []
+        if not (lingering or echoes or ledger.lingering):
+            return ledger
         versions = {
             name: bounded(topology.instance_version(slot) or "")
-            for slot in (successors if lingering or echoes else ())
+            for slot in successors
             for name in self._names_in_rules(slot)
         }
         for name, was, until, condition in lingering:

@@ -49,6 +49,8 @@ def with_notice(history: History, new: Notice) -> History:
 def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
     """The history with its holes and the deploys that only the inventory tells of. And the ledger with only
     the changes and holes that still matter."""
+    if len(history) == 1 and not (ledger.shown or ledger.holes):
+        return history, ledger
     shown: Sequence[Shown] = ledger.shown
     open_holes = holes.still_open(ledger.holes, history)
     dated = [history[0], *(one for one in history[1:] if one.sent_ts is not None)]
