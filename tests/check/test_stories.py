@@ -236,3 +236,29 @@ def test_a_silent_instance_leaves_a_version_unknown_only_if_it_would_make_a_fail
     story.errors(0.1, hosts=hosts)
     assert story.taken() == taken
     assert len(judge(story.record()).needs) == len(taken)
+
+
+def with_a_host_replaced_on_an_undated_version(*failing):
+    """All hosts fail on v2, and these on v3 too. Then h1 is replaced twice, and v4 fails."""
+    story, web = Story(), replace(INVENTORY.services[0], version="v3")
+    story.errors(0.0)
+    story.order(records.Stop(stopped=True))
+    story.deploy("v2")
+    story.errors(0.1)
+    story.wait(0.4)
+    story.change(api.Patch(services=[web]))
+    story.errors(0.1, hosts=failing)
+    for heir in "h3", "h5":
+        story.wait(0.1)
+        story.change(api.Patch(services=[replace(web, hosts=(hosts := ["h0", heir, "h2"]))]))
+    story.errors(0.0, 1, hosts)
+    story.deploy("v4")
+    story.order(records.Stop(stopped=False))
+    story.errors(0.1, hosts=hosts)
+    return story
+
+
+def test_an_undated_version_is_blamed_for_a_host_that_failed_on_it_and_left():
+    story = with_a_host_replaced_on_an_undated_version("h0", "h1")
+    assert story.taken() == []
+    assert judge(story.record()).look_alikes == 1

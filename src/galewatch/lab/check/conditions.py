@@ -17,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.lab.check.policy import Condition
-from galewatch.lab.check.stretch import LOG_END, Happened, Reset, Stretch
+from galewatch.lab.check.stretch import LOG_END, Happened, Place, Reset, Stretch
 
 WINDOW = 4
 """The last few samples, among which a late one takes its place and a repeat is recognised."""
@@ -366,6 +366,18 @@ class Fold:
             fired=predecessor.fired.date,
         )
 
+    def stands_in_for_errors(self, start: Place, end: Place) -> bool:
+        """Whether at `end` it fires in the place of one that was unhealthy after `start`."""
+        earlier = self._predecessor
+        if earlier is None or not self._readings[bisect_left(self._happened, end)].borrowed:
+            return False
+        return earlier.was_unhealthy(start, end) or earlier.stands_in_for_errors(start, end)
+
+    def was_unhealthy(self, start: Place, end: Place) -> bool:
+        (low, high), happened = self._clears, self._happened
+        between = happened[bisect_left(happened, start) : bisect_left(happened, end)]
+        return any(each.what == "sample" and not low < each.value < high for each in between)
+
     def replace(self, earlier: Iterable["Fold"], position: int) -> None:
         """An edit brings it into force, after those conditions on its signal."""
         self._fired_before_edit = any(e.possible & State.FIRING or e._fired_before_edit for e in earlier)
@@ -482,6 +494,12 @@ class _AnyOf(Fold):
 
     def is_unwell(self, surely: bool) -> bool:
         return any(fold.is_unwell(surely) for fold in self._folds)
+
+    def stands_in_for_errors(self, start: Place, end: Place) -> bool:
+        return any(fold.stands_in_for_errors(start, end) for fold in self._folds)
+
+    def was_unhealthy(self, start: Place, end: Place) -> bool:
+        return any(fold.was_unhealthy(start, end) for fold in self._folds)
 
     def was_well_since(self, position: int) -> bool:
         return any(fold.was_well_since(position) for fold in self._folds)

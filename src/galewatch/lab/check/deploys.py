@@ -387,6 +387,8 @@ class Deploys:
         condition may still fire, since no notice reset it, but then for the version before."""
         if old.by != "inventory" or not old.position or member.is_named or not condition.reset_by_deploy:
             return False
+        if self.history(service, condition.signal, member)[condition].stands_in_for_errors(_moment(old), end):
+            return False
         kept = self._kept(service, condition.signal, member)
         well = count_between(kept.within(condition.clears.interval), _moment(old), end)
         return 0 < well == count_between(kept.all, _moment(old), end)
