@@ -5,8 +5,9 @@ from galewatch.lab.simulation.run import Scope, simulate
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(seed):
-    outcome = simulate(Scope.RESTORES, seed)
+@pytest.mark.parametrize("scope", [Scope.RESTORES, Scope.SIGNALS])
+def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(scope, seed):
+    outcome = simulate(scope, seed)
     assert outcome.failure is None
     assert outcome.marks["gate: a restore matched"] == RESTORES
     assert outcome.marks["decision: act"]

@@ -133,7 +133,5 @@ def test_a_query_is_answered_after_a_failover_and_a_dead_prometheus_undoes_nothi
     stack.exports("h3", free=2)
     eventually(lambda: stack.ran("h3")[-1] == "stop_writes", "the action again")
     stack.server.close()
-    eventually(
-        lambda: "query disk_free" in {one["key"] for one in stack.cluster.lines("/v1/pages")}, "the page"
-    )
+    eventually(lambda: "query disk_free" in {one["key"] for one in logged(stack.cluster, "warn")}, "the page")
     assert stack.ran("h3") == ["stop_writes", "allow_writes", "stop_writes"]

@@ -19,6 +19,7 @@ from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entri
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
 from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.json_schema import json_schema
 from galewatch.policy.parse import check_new_names, default_policy_text, parse_accepted_policy, parse_policy
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
@@ -46,6 +47,12 @@ def show_policy(
         else msgspec.json.decode(_get(cluster, token, "/v1/policy"))["text"]
     )
     typer.echo(text, nl=False)
+
+
+@policy.command("schema")
+def print_schema() -> None:
+    """Print a JSON Schema of the policy file, for editors. This needs no cluster."""
+    typer.echo(msgspec.json.format(msgspec.json.encode(json_schema())).decode())
 
 
 @policy.command("check")

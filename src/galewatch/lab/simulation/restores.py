@@ -35,6 +35,7 @@ from galewatch.lab.fleet.random_policy import (
     with_rival_causes,
 )
 from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
+from galewatch.lab.fleet.random_signals import Dress, random_labels
 from galewatch.lab.replay.rehearsal import NAME, Rehearsal
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.gates import first_difference, plain
@@ -42,7 +43,7 @@ from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.rounds import ends_round
-from galewatch.policy.inventory import parse_inventory
+from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import parse_policy
 
 LIFE_S = 240
@@ -65,9 +66,12 @@ class _Life(Rehearsal):
         self._fleet, self._deployed = Fleet(self._whole), dict[str | None, str]()
         self.entries: list[Entry] = []
         reasoner = ReasonerSettings(error=rng.choice([0, 0.05, 0.4]), seed=rng.getrandbits(32))
-        policy, inventory = parse_policy(_encode(self._policy)), parse_inventory(_encode(self._whole))
+        policy, inventory = parse_policy(self._policy_text()), parse_inventory(_encode(self._whole))
         super().__init__(policy, inventory, EPOCH, reasoner)
         self.founded, self.entries = self._gate.checkpoint(), []
+
+    def _policy_text(self) -> bytes:
+        return _encode(self._policy)
 
     def live(self) -> None:
         rng = self._rng
@@ -155,12 +159,33 @@ class _Life(Rehearsal):
 
     def _edit_policy(self) -> None:
         self._policy = edited(self._rng, self._policy)
-        self._edit(records.Configure(self._gate.world.version, NAME, parse_policy(_encode(self._policy))))
+        self._edit(records.Configure(self._gate.world.version, NAME, parse_policy(self._policy_text())))
 
     def _edit(self, record: records.Record) -> None:
         self._record(record)
         self._apply()
         self.series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
+
+
+class _DressedLife(_Life):
+    """Its policy has every sort of signal and condition, and its subjects' labels change."""
+
+    def __init__(self, rng: Random) -> None:
+        self._dress = Dress(rng)
+        super().__init__(rng)
+
+    def _policy_text(self) -> bytes:
+        return self._dress.policy(self._policy)
+
+    def send(self, events: list[Event]) -> None:
+        super().send([Event(**self._dress.event(msgspec.structs.asdict(one))) for one in events])
+
+    def _patch(self) -> None:
+        super()._patch()
+        rng, now = self._rng, self._gate.world.topology.inventory()
+        host = msgspec.structs.replace(rng.choice(now.hosts), labels=random_labels(rng))
+        service = msgspec.structs.replace(rng.choice(now.services), labels=random_labels(rng))
+        self._edit(records.Change(records.pack_patch(Patch([host], [], [service])), key=str(self.position)))
 
 
 class _Moment(NamedTuple):
@@ -171,9 +196,9 @@ class _Moment(NamedTuple):
     steps: int
 
 
-def restore_at_random(timeline: Timeline) -> list[Entry]:
+def restore_at_random(timeline: Timeline, is_dressed: bool = False) -> list[Entry]:
     """Raises `Broken`. Returns the log."""
-    rng, life = timeline.rng, _Life(timeline.rng)
+    rng, life = timeline.rng, (_DressedLife if is_dressed else _Life)(timeline.rng)
     life.live()
     entries, timeline.now = life.entries, float(LIFE_S)
     # Half come just before the state changes, where a timer may be due and not yet have been looked at.

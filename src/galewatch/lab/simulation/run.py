@@ -35,6 +35,7 @@ class Scope(enum.StrEnum):
     UPGRADES = "upgrades"
     DISCOVERY = "discovery"
     RESTORES = "restores"
+    SIGNALS = "signals"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -49,8 +50,8 @@ class Outcome(msgspec.Struct, frozen=True):
 
 def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None) -> Outcome:
     timeline, failure = Timeline(f"{scope} {seed}", trace), None
-    if scope is Scope.RESTORES:
-        return _restore(timeline, seed)
+    if scope in (Scope.RESTORES, Scope.SIGNALS):
+        return _restore(timeline, seed, scope is Scope.SIGNALS)
     with contextlib.ExitStack() as stack:
         gc.disable()  # When a collection comes depends on earlier runs, and finalizers would notice.
         stack.callback(gc.enable)
@@ -81,10 +82,10 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
     return outcome
 
 
-def _restore(timeline: Timeline, seed: int) -> Outcome:
+def _restore(timeline: Timeline, seed: int, is_dressed: bool) -> Outcome:
     entries, failure = [], None
     try:
-        entries = restore_at_random(timeline)
+        entries = restore_at_random(timeline, is_dressed)
     except Exception as error:
         failure = _describe(timeline, error)
     fingerprint = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(entries))
