@@ -112,6 +112,8 @@ def _retract_from(row: np.void, retraction: Retraction) -> bool:
 
 def _fired_from(row: np.void) -> int:
     """A position no later than that of the sample at which its base last fired."""
+    if "trace" not in (row.dtype.names or ()):
+        return 1
     stretches, fired_ts = STRETCH.iter_unpack(row["trace"].tobytes()), row["base_fired_ts"]
     return max([1, *(position for ts, _, position, _, count, *_ in stretches if count and ts <= fired_ts)])
 

@@ -280,10 +280,10 @@ static bool hear_alert(const struct table *t, struct row *row, const struct samp
 
 // An alert's stretches begin when it says that it began or ended, and last until its newest notification.
 static void trace_alert(const struct table *t, struct row *row, const struct sample *s) {
-    if (isnan(s->value) || row->flags & DOUBTED) return;
+    if (!t->trace_at || isnan(s->value) || row->flags & DOUBTED) return;
     const int state = leads_to(t, row, s->value) == FIRING ? FIRING : CLEAR;
-    const double first = larger(smaller(s->sent_ts, s->ts), row->trace->first);
-    extend(row->trace, &(struct stretch){first, s->ts, s->position, 0, 1, state, state}, INFINITY);
+    const double first = larger(smaller(s->sent_ts, s->ts), trace_of(t, row)->first);
+    extend(trace_of(t, row), &(struct stretch){first, s->ts, s->position, 0, 1, state, state}, INFINITY);
 }
 
 // Whether one server of an HA pair has missed scrapes before this sample. The other covered those, so a run
@@ -324,7 +324,7 @@ static bool has_paused(const struct table *t, const struct row *row, double ts) 
 
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
 __attribute__((always_inline)) static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
-    trace_place(&row->base, row->trace, t, row, 0);
+    trace_place(&row->base, trace_of(t, row), t, row, 0);
     t->runs[0]++;
     if (!isnan(value) && s->ts > row->heard + PAUSE_MIN_S && has_paused(t, row, s->ts)) row->resumed = s->ts;
     double *ts = BUFFER_TS(t, row);
@@ -701,6 +701,7 @@ static inline void prefetch(const struct cursor *c, int64_t at) {
     const struct table *t = c->tables[soon->table];
     const char *row = t->rows + t->first[soon->slot] * t->stride;
     for (unsigned line = 0; line < USUAL_ROW_BYTES + 56; line += 64) __builtin_prefetch(row + line, 1);
+    __builtin_prefetch(row + t->trace_at + sizeof(struct stretch) - 1, 1);  // Most samples touch only the newest.
 }
 
 // Returns why it stopped, with `next` at the sample in question.

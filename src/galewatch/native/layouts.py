@@ -45,15 +45,21 @@ SERIES = _record(
 
 
 def row_type(
-    earlier: int, *, counts_bad: bool = False, marks: int = 0, has_choice: bool = False
+    earlier: int,
+    *,
+    counts_bad: bool = False,
+    marks: int = 0,
+    has_trace: bool = True,
+    has_choice: bool = False,
 ) -> np.dtype[Any]:
     """Of a row that keeps so many timestamps beyond its buffer's. Its machine's fields begin with `base_`.
 
-    The other arguments add what a rule with `out_of`, a meter and a condition with overrides need.
+    The other arguments add what a rule with `out_of`, a meter, a reader of the past and overrides need.
     """
     optional = [
         (counts_bad, "bad", ("<i8", earlier + DEPTH)),
         (marks, "marks", ("<f8", 2 * marks)),
+        (has_trace, "trace", ("<u8", STRETCHES * _STRETCH_WORDS)),
         (has_choice, "choice", "<i8"),
     ]
     return _record(
@@ -61,7 +67,6 @@ def row_type(
         flags="<u2", kinship="<u2", heard="<f8", born="<f8", ended="<f8", until="<f8", ahead_from="<f8",
         resumed="<f8", since="<i8", began="<i8",
         **{f"base_{name}": MACHINE[name] for name in MACHINE.names or ()},
-        trace=("<u8", STRETCHES * _STRETCH_WORDS),
         value=("<f8", DEPTH), sent_ts=("<f8", DEPTH),
         position=("<i8", DEPTH), stamp=("<u4", DEPTH), ts=("<f8", earlier + DEPTH),
         **{name: kind for is_needed, name, kind in optional if is_needed},

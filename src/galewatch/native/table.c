@@ -230,7 +230,7 @@ struct past {
 static void read_past(const struct table *t, const struct row *row, struct past *out) {
     struct stretch trace[STRETCHES + DEPTH] = {0};  // The newest first, with empty places anywhere.
     struct machine m = row->base;
-    memcpy(trace + DEPTH, row->trace, sizeof row->trace);
+    if (t->trace_at) memcpy(trace + DEPTH, trace_of(t, row), STRETCHES * sizeof *trace);
     for (int place = 0; place < DEPTH && ORIGIN(row->variant) != ALERT; place++) {
         take_place(&m, t, row, place);
         const double ts = BUFFER_TS(t, row)[place];

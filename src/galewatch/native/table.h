@@ -59,13 +59,12 @@ struct row {
     double resumed;  // The `ts` of its first sample, or of the first since it last paused.
     int64_t since, began;  // Where the state was taken, and where the run for it began.
     struct machine base;
-    struct stretch trace[STRETCHES];  // Of the samples that `base` has taken, or by `trace_alert`. It outlasts a `restart`.
     double value[DEPTH];
     double sent_ts[DEPTH];  // 0 in an empty place.
     int64_t position[DEPTH];
     uint32_t stamp[DEPTH];  // A hash of the `ts` as it was sent, which may have been ahead of log time.
     double ts[];  // `rule.earlier` that have left the buffer, and then its own. An empty place has -infinity.
-    // What follows is there only if the table needs it: `bad_beside` or a meter's marks, and last `choice_of`.
+    // What follows is there only if the table needs it: `bad_beside` or a meter's marks, `trace_of`, and last `choice_of`.
 };
 
 // A place in a series' order of samples. `position` is 0 if there is none.
@@ -90,6 +89,7 @@ struct series {
 struct table {
     struct rule rule;
     char *rows;
+    int64_t trace_at;  // Where a row's trace begins, or 0 if rows have none.
     int64_t stride, used, capacity, free;
     int64_t further;  // Rows in use that are not the first of their series.
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
@@ -125,6 +125,11 @@ static inline struct row *row_at(const struct table *t, uint32_t number) {
 
 #define FOR_ROWS(name, t, slot) for (struct row *name = row_at(t, (t)->first[slot]); name; name = row_at(t, name->next))
 #define BUFFER_TS(t, row) ((row)->ts + (t)->rule.earlier)
+
+// Of the samples that `base` has taken, or by `trace_alert`. It outlasts a `restart`. Null if nothing reads it.
+static inline struct stretch *trace_of(const struct table *t, const struct row *row) {
+    return t->trace_at ? (struct stretch *)((char *)row + t->trace_at) : NULL;
+}
 
 // A row has its own, so that a copy of it can still be read when its subject has left.
 static inline int64_t *choice_of(const struct table *t, const struct row *row) { return (int64_t *)((char *)row + t->stride) - 1; }
@@ -240,11 +245,11 @@ static inline double longest_gap(const double *ts) {
 
 // Has a machine take a place of the buffer, and a trace record how that left it.
 __attribute__((always_inline)) static inline void trace_place(
-    struct machine *m, struct stretch trace[STRETCHES], const struct table *t, const struct row *row, int place
+    struct machine *m, struct stretch *trace, const struct table *t, const struct row *row, int place
 ) {
     take_place(m, t, row, place);
     const double *ts = BUFFER_TS(t, row) + place;
-    if (*ts == -INFINITY || isnan(row->value[place]) || ORIGIN(row->variant) == ALERT) return;
+    if (!trace || *ts == -INFINITY || isnan(row->value[place]) || ORIGIN(row->variant) == ALERT) return;
     const struct stretch sample = stretch_of(m, *ts, row->position[place]);
     const double usual_s = longest_gap(ts - 1);
     extend(trace, &sample, usual_s ? usual_s : USUAL_SCRAPE_S);
@@ -253,7 +258,8 @@ __attribute__((always_inline)) static inline void trace_place(
 // A row's trace with its buffer taken too.
 static inline void whole_trace(const struct table *t, const struct row *row, struct stretch out[STRETCHES]) {
     struct machine m = row->base;
-    memcpy(out, row->trace, sizeof row->trace);
+    if (t->trace_at) memcpy(out, trace_of(t, row), STRETCHES * sizeof *out);
+    else memset(out, 0, STRETCHES * sizeof *out);
     for (int place = 0; place < DEPTH; place++) trace_place(&m, out, t, row, place);
 }
 
@@ -401,7 +407,7 @@ static inline void empty_buffer(const struct table *t, struct row *row) {
 static inline void restart(struct table *t, struct row *row, int state, double ts) {
     const struct series *series = &t->series[row->slot];
     if (row->heard)  // It is not new.
-        for (int place = 0; place < DEPTH; place++) trace_place(&row->base, row->trace, t, row, place);
+        for (int place = 0; place < DEPTH; place++) trace_place(&row->base, trace_of(t, row), t, row, place);
     t->firing[row->slot] -= row->flags & FIRES;
     if (row->flags & FIRES || state == FIRING) hint(t, row->slot);
     const struct machine was = row->base;

@@ -83,7 +83,17 @@ class _Table(ctypes.Structure):
         ("rows", c_void_p),
         *(
             (name, c_int64)
-            for name in ("stride", "used", "capacity", "free", "further", "is_full", "last_found", "slots")
+            for name in (
+                "trace_at",
+                "stride",
+                "used",
+                "capacity",
+                "free",
+                "further",
+                "is_full",
+                "last_found",
+                "slots",
+            )
         ),
         *(
             (name, c_void_p)
@@ -97,8 +107,13 @@ class _Table(ctypes.Structure):
     )
 
 
+def _offset_of(field: str, dtype: np.dtype[Any]) -> int:
+    assert dtype.fields
+    return dtype.fields[field][1]
+
+
 *_sizes, VARIANTS_MAX = constants("layout_sizes", 4)
-if _sizes != [row_type(0).fields["ts"][1], SERIES.itemsize, ctypes.sizeof(_Table)]:  # type: ignore[index]
+if _sizes != [_offset_of("ts", row_type(0)), SERIES.itemsize, ctypes.sizeof(_Table)]:
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
 _READING = struct.Struct("<6qd3q4d2q2d2q")
@@ -146,16 +161,27 @@ class Listener(Protocol):
 
 class Table:
     def __init__(
-        self, rule: Rule, slots: int, gives_hints: bool = False, overrides: Sequence[Rule] = ()
+        self,
+        rule: Rule,
+        slots: int,
+        gives_hints: bool = False,
+        overrides: Sequence[Rule] = (),
+        has_trace: bool = True,
     ) -> None:
         """A slot follows one of `overrides`, in place of `rule`, once `choices` says so."""
         longest = max(rule.samples, *(one.clears_samples for one in (rule, *overrides)))
         self._earlier = earlier = max(min(longest - 1, EARLIER_MAX), EARLIER_MIN, rule.out_of)
         self.row_type = row_type(
-            earlier, counts_bad=rule.out_of > 0, marks=rule.marks, has_choice=bool(overrides)
+            earlier,
+            counts_bad=rule.out_of > 0,
+            marks=rule.marks,
+            has_trace=has_trace,
+            has_choice=bool(overrides),
         )
         self._gives_hints = gives_hints
         self.native = _Table(stride=self.row_type.itemsize, used=1, hint_run=1)
+        self.has_trace = has_trace
+        self.native.trace_at = _offset_of("trace", self.row_type) if has_trace else 0
         self.address = ctypes.addressof(self.native)
         self.listeners: list[weakref.ref[Listener]] = []
         self._readings = ctypes.create_string_buffer((VARIANTS_MAX + 1) * _READING.size)

@@ -19,6 +19,7 @@ from galewatch.evidence.conditions.tables import (
     Tables,
     choices_of,
     conditions_by_signal,
+    needs_trace,
     new_table,
     rules_for,
 )
@@ -49,6 +50,8 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
             """The forerunners whose debts its rows bring with them."""
             if name in earlier and before.conditions.get(name) == condition:
                 table = earlier[name]
+                if table.has_trace != needs_trace(policy, signal, name, old.gives_hints):
+                    _copy(earlier[name], table := new_table(world, signal, name, old.gives_hints))
             else:
                 table = new_table(world, signal, name, old.gives_hints)
                 if condition in by_definition:

@@ -91,9 +91,30 @@ def rules_for(policy: Policy, signal: str, name: str) -> tuple[Rule, ...]:
     )
 
 
+def needs_trace(policy: Policy, signal: str, name: str, in_replica: bool) -> bool:
+    """Whether anything reads the past of a table's rows, which is nearly a third of each.
+
+    A rollback does, of its conditions and of other signals that can show that a version ran. The gate also
+    looks back for the recovery from any action's symptom.
+    """
+    if name == METER:
+        return False
+    is_of_a_version = policy.signals[signal].of in ("service", "instance")
+    if is_of_a_version and any(action.reverts_deploy_within_s for action in policy.actions.values()):
+        return True
+    premises = (premise for action in policy.actions.values() for premise in action.when)
+    return not in_replica and any(name in policy.members(premise.condition) for premise in premises)
+
+
 def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
     rule, *overrides = rules_for(world.policy, signal, name)
-    table = Table(rule, len(world.series[signal]), gives_hints, overrides)
+    table = Table(
+        rule,
+        len(world.series[signal]),
+        gives_hints,
+        overrides,
+        needs_trace(world.policy, signal, name, gives_hints),
+    )
     if overrides:
         live = world.topology.live(world.policy.signals[signal].of)
         table.choices[live] = choices_of(world, name, live)

@@ -19,6 +19,7 @@ from galewatch.gate.upgrade.from_0_5.evidence import observed_from_0_5_0
 from galewatch.gate.upgrade.from_0_5.memory import memory_from_0_5_0
 from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
 from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
+from galewatch.gate.upgrade.from_0_7 import move_traces
 from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.policy.slots import by_subject
 from galewatch.policy.world import Need, World, split_key
@@ -77,6 +78,11 @@ def _from_0_6_0(state: Plain) -> None:
 
 def _from_0_7_0(state: Plain) -> None:
     drop_working_state(state)
+    ledgers = state["partition"]["observed"].get("ledgers", {}).values()
+    if stays := [stay for ledger in ledgers for stay in ledger.get("departed", ()) if stay.get("rows")]:
+        policy = World.unpack(state["world"]).policy
+        for stay in stays:
+            move_traces(stay, policy)
     cases = state["arbiter"]["cases"]
     cases.update({need: {"state": _state_of_case(case)} for need, case in cases.items()})
     for effect in state.get("noted", {}).get("effects", {}).values():
