@@ -23,9 +23,12 @@ from galewatch.gate import api, records
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.opening import opening
-from galewatch.gate.gate import Gate
+from galewatch.gate.dealer.post import shares_of
+from galewatch.gate.gate import Gate, _Line
+from galewatch.gate.messages import ToShard
 from galewatch.gate.output import Output
-from galewatch.gate.shard.shard import Layout, Shard
+from galewatch.gate.parts import ShardPart
+from galewatch.gate.shard.shard import Shard
 from galewatch.gate.view.feed import Feeds
 from galewatch.log.entries import Entry
 
@@ -68,11 +71,31 @@ class WholeGate:
 
 
 class ShardAlone(WholeGate):
-    """All that a gate does but its arbiter's work. Its decisions are only those of its own partition."""
+    """One sliced shard, from its decoded messages to its encoded news."""
 
     def __init__(self, entries: list[Entry], number: int, of: int) -> None:
-        self.gate, self.watch = Gate(layout=Layout(of, [number])), Stopwatch()
-        _around(ARBITERS_CALLS, self.watch.stop, self.watch.start)
+        follow, first = ShardPart.follow, shares_of(of)[number][0]
+
+        def timed(part: ShardPart, message: ToShard) -> None:
+            if not (part.shard and first in part.shard.own):
+                return follow(part, message)
+            self.watch.start()
+            follow(part, message)
+            return self.watch.stop()
+
+        ShardPart.follow, self.watch = timed, Stopwatch()
+        self.gate = Gate(shards=of)
+
+    def round(self, entries: list[Entry]) -> Output:
+        return self.gate.apply(entries)
+
+
+class DealerAlone(WholeGate):
+    """With so many sliced shards."""
+
+    def __init__(self, entries: list[Entry], number: int, of: int) -> None:
+        self.gate, self.watch = Gate(shards=of), Stopwatch()
+        _around([(_Line, "send"), (Gate, "_output")], self.watch.stop, self.watch.start)
 
 
 class CallsAlone(WholeGate):
@@ -121,6 +144,7 @@ class WorkerAlone(WholeGate):
 
 PARTS = {
     "gate": WholeGate,
+    "dealer": DealerAlone,
     "shard": ShardAlone,
     "arbiter": partial(CallsAlone, ARBITERS_CALLS),
     "patches": partial(CallsAlone, [(Dealer, "_change")]),

@@ -21,8 +21,8 @@ def test_any_number_of_partitions_with_late_serialised_batches_gives_the_same_de
         walk.step()
     rig = walk.rig
     assert any(decision.action for decision in rig.decisions)
-    for partitions, shards in (1, 1), (2, 2), (64, 1), (64, 5):
-        split = fold_split(rig.entries, partitions, shards, Random(seed))
+    for shards in 1, 2, 5:
+        split = fold_split(rig.entries, shards, Random(seed))
         assert (split.memory.totals, split.memory.pages) == (rig.gate.memory.totals, rig.gate.memory.pages)
         assert split.arbiter.state == rig.gate.arbiter.state
 
@@ -31,7 +31,7 @@ def test_a_checkpoint_can_be_restored_with_another_number_of_partitions(rig):
     rig.fail("h1", "h2", "h3")
     for host in "h1", "h2", "h3":
         rig.vote("drain_host", host, "y")
-    rig.gate = Gate(rig.gate.checkpoint())
+    rig.gate = Gate(Gate(rig.gate.checkpoint(), shards=5).checkpoint())
     assert rig.vote("drain_host", "h2", ".y") == ["act"]
 
 
@@ -64,7 +64,7 @@ def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
 def without_levels(gate):
     """As an upgrade leaves it."""
     saved, replace = decode(gate.checkpoint()), msgspec.structs.replace
-    shard = ShardState(saved.partition.observed, saved.partition.dismissals)
+    shard = ShardState(gate.seen.save(), dict(gate.shard.dismissals))
     return Gate(b"".join(replace(saved, partition=shard, arbiter=replace(saved.arbiter, cases={})).capture()))
 
 

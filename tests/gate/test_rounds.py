@@ -177,7 +177,8 @@ def fold(entries, attested=None, suspects=range(0)):
     passes = list(one.read(entries))
     for its in passes:
         one.apply(its)
-    return one, [its.entries[-1].index for its in passes if its.period and one.is_seal_due(its.period)]
+    ends, size = [(its.period, its.entries[-1].index) for its in passes], one.gate.world.catalog.size
+    return one, [index for period, index in ends if period and one.is_seal_due(period, index, size)]
 
 
 def test_no_mark_and_no_seal_falls_in_an_open_round(rig):

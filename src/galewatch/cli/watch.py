@@ -89,6 +89,13 @@ def _say_machines(machines: list[Json], can_decide: bool) -> None:
         ["name", "state", "leader", "head", "decisions", "reasoner calls", "room"],
         map(row, machines),
     )
+    for machine in machines:
+        for part in (machine.get("gate") or {}).get("parts", ()):
+            if not part["is_running"]:
+                say(f"The {part['name']} of {machine['node']}'s gate is not running.", style="yellow")
+            elif part["behind_s"]:
+                delay = f"has held {machine['node']}'s gate back for {part['behind_s']} s"
+                say(f"The {part['name']} {delay}.", style="yellow")
     # Each counts only the disks that it is in touch with, so the highest count is the best informed.
     if copies := [
         machine["fewest_copies"] for machine in machines if machine.get("fewest_copies") is not None

@@ -39,6 +39,7 @@ def await_labels(seen: Observations, time: float, undos: Iterable[Need] = ()) ->
     """
     until, guarded = time + HANDOVER_S, awaited_slots(seen.world, undos, "clear")
     for _, condition, table in seen.tables:
+        table.announce()
         rows = table.rows[: table.native.used]
         is_plain = (rows["variant"] == PLAIN) & (rows["pod"] == 0)
         may_be_pooled = (is_plain | (origin_of(rows["variant"]) == Origin.SCRAPE)) & (rows["heard"] > 0)
@@ -59,6 +60,7 @@ def await_scopes(seen: Observations, time: float) -> None:
     until, actions = time + HANDOVER_S, seen.world.policy.actions.values()
     guarded = {one.condition for its in actions if its.undoes for one in its.when if one.state == "clear"}
     for _, condition, table in seen.tables:
+        table.announce()
         rows = table.rows[: table.native.used]
         is_old = (origin_of(rows["variant"]) == Origin.SCRAPE) & (rows["kinship"] == 0)
         is_new_debt = is_old & (rows["flags"] & (OWES | POOLED | HEIR) == OWES)

@@ -309,6 +309,27 @@ class WorkerView(msgspec.Struct, frozen=True):
     prefix: int
 
 
+class PartStatus(msgspec.Struct):
+    """One of the other processes of a gate."""
+
+    name: str
+    position: int
+    time: float
+    """The log time at that position."""
+    is_running: bool
+    behind_s: float = 0
+    """For how long the gate has been behind, if this part is what holds it back."""
+
+
+class Stance(msgspec.Struct, frozen=True):
+    """What a gate tells the others, so that they take turns to change their numbers of shards."""
+
+    zone: int
+    is_current: bool
+    wishes_to_change: bool
+    is_changing: bool
+
+
 class GateStatus(msgspec.Struct, frozen=True):
     """A gate that is down answers with its troubles alone."""
 
@@ -328,6 +349,8 @@ class GateStatus(msgspec.Struct, frozen=True):
     newest_rules: int = 0
     """The version of the rules that it follows."""
     troubles: list[Trouble] = []
+    parts: list[PartStatus] = []
+    """Empty while the gate is one process."""
 
 
 class InForce(msgspec.Struct, frozen=True):
@@ -383,6 +406,7 @@ STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)
 
 # For other gates
 
+STANCE: Method[None, Stance] = Method("stance", None, Stance)
 FILE_PIECE_BYTES = 2 << 20
 FILE: Method[tuple[str, int], bytes | None] = Method("file", tuple[str, int], bytes | None)
 """A piece of a stored file, from an offset. The last is short. None if the gate has no sound copy."""

@@ -2,7 +2,7 @@
 
 It is a map of *sections*. Each process captures its own, and reads only those that it needs:
 
-    the dealer    format, world, dealer
+    the dealer    format, series, world, dealer
     the arbiter   memory, arbiter
     a shard       partitions.N for each of its own, and partition, which all shards hold alike
 
@@ -82,7 +82,8 @@ def _format_section() -> Section:
 def dealers_sections(world: World, state: DealerState) -> list[Section]:
     """Like the next two, it is instant, and the result may be read on another thread as the gate goes on."""
     its_own = section("dealer", capture(state, _DEALERS_BULK))
-    return [_format_section(), section("world", _later(world.pack_later())), its_own]
+    size = section("series", [_encode(world.catalog.size)])
+    return [_format_section(), size, section("world", _later(world.pack_later())), its_own]
 
 
 def arbiters_sections(memory: Memory, state: ArbiterState) -> list[Section]:
@@ -122,15 +123,46 @@ def partitions_in(saved: bytes | Sections, own: Collection[int] = EVERY_PARTITIO
     return (read(sections, name, ShardState) for name in wanted if name in names)
 
 
+def fleet_series(saved: Sections) -> int:
+    return read(saved, "series", int)
+
+
+def dealers_state(saved: Sections | None) -> tuple[World, DealerState]:
+    """Like the next two, it takes None for a gate that stands before the first entry."""
+    if saved is None:
+        return World.empty(), DealerState()
+    _check_format(saved)
+    world = World.unpack(read(saved, "world", bytes))
+    if "dealer" in set(saved):
+        return world, read(saved, "dealer", DealerState)
+    return world, DealerState.taken_from(read(saved, "memory", Memory))
+
+
+def arbiters_state(saved: Sections | None) -> tuple[Memory, ArbiterState, Watch]:
+    memory = read(saved, "memory", Memory) if saved else Memory()
+    state = read(saved, "arbiter", ArbiterState) if saved else ArbiterState()
+    DealerState.taken_from(memory)
+    return memory, state, watch(memory, state)
+
+
+def shards_states(saved: Sections | None, own: Collection[int]) -> Iterator[ShardState]:
+    if saved:
+        yield read(saved, "partition", ShardState)
+        yield from partitions_in(saved, own)
+
+
+def _check_format(saved: Sections) -> None:
+    if (found := msgspec.msgpack.decode(saved["format"])) != FORMAT:
+        raise Malformed(f"a checkpoint has format {found}, and this release opens only {FORMAT}")
+
+
 def encode(saved: Checkpoint) -> bytes:
     return b"".join(saved.capture())
 
 
 def decode(saved: bytes | Sections) -> Checkpoint:
     """All but the `partitions_in` it."""
-    sections = sections_in(saved)
-    if (found := msgspec.msgpack.decode(sections["format"])) != FORMAT:
-        raise Malformed(f"a checkpoint has format {found}, and this release opens only {FORMAT}")
+    _check_format(sections := sections_in(saved))
     memory = read(sections, "memory", Memory)
     if "dealer" in set(sections):
         memory = read(sections, "dealer", DealerState).joined_with(memory)
@@ -149,7 +181,10 @@ def gather_lasting_state(state: dict[str, Any]) -> None:
 # Lasting state
 
 _WORKING = (
-    *(f"memory.{name}" for name in ("digest", "clock", "roster", "chores_steady", "stop_seen_at")),
+    *(
+        f"memory.{name}"
+        for name in ("digest", "clock", "roster", "chores_steady", "chores_time", "stop_seen_at")
+    ),
     "arbiter.silent_hosts",
     "arbiter.silent_series",
 )

@@ -7,67 +7,120 @@ So members agree without talking, and a failover loses nothing.
 """
 
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
+from typing import Any
 
-from galewatch.capture import Parts
+import msgspec
+
+from galewatch.capture import Captured, Sections, sections_in
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.gate import checkpoint as checkpoints
-from galewatch.gate.arbiter.arbiter import Arbiter, ArbiterState
+from galewatch.gate.arbiter.arbiter import Arbiter
 from galewatch.gate.arbiter.end import ArbiterEnd
-from galewatch.gate.checkpoint import Checkpoint
+from galewatch.gate.checkpoint import EVERY_PARTITION
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.editor import Dealt
-from galewatch.gate.dealer.hands import Hands
+from galewatch.gate.dealer.hands import WholeHand
 from galewatch.gate.dealer.outlining import outline_of
+from galewatch.gate.dealer.post import Post
+from galewatch.gate.messages import ToArbiter, ToShard
 from galewatch.gate.news import News
 from galewatch.gate.output import Outcome, Output
+from galewatch.gate.parts import ArbiterPart, ShardPart, sections_of
 from galewatch.gate.shard.end import ShardEnd
-from galewatch.gate.state.memory import DealerState, Memory
+from galewatch.gate.shard.shard import Shard
 from galewatch.gate.view.view import View
 from galewatch.log.entries import Entry
 from galewatch.log.ledger import rounds
-from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.world import World
+
+
+def usual_shards() -> int:
+    """For a gate that is given no number. The simulator draws one in its place."""
+    return 0
+
+
+class _Line:
+    """To a part in this process, which follows each message as it is sent."""
+
+    def __init__(self, messages: Any) -> None:
+        self._decode, self.answers = msgspec.msgpack.Decoder(messages).decode, deque[bytes]()
+        self.follow: Callable[[Any], None]
+
+    def send(self, message: bytes) -> None:
+        self.follow(self._decode(message))
+
+    def receive(self) -> bytes:
+        return self.answers.popleft()
 
 
 class Gate:
     def __init__(
         self,
-        checkpoint: bytes | None = None,
+        checkpoint: bytes | Sections | None = None,
         *,
         world: World | None = None,
-        layout: None = None,
-        shards: int = 1,
+        shards: int | None = None,
     ) -> None:
-        """With no checkpoint it stands before the first entry, and may already know a `world`."""
-        saved = checkpoints.decode(checkpoint) if checkpoint else None
-        world = World.unpack(saved.world) if saved else world or World.empty()
-        self.memory, state = (saved.memory, saved.arbiter) if saved else (Memory(), ArbiterState())
-        """The arbiter's. Its clock and its roster are copies of the dealer's."""
-        dealers = DealerState.taken_from(self.memory)
-        layouts = [
-            range(PARTITIONS * one // shards, PARTITIONS * (one + 1) // shards) for one in range(shards)
-        ]
-        mail = [deque[News]() for _ in layouts]
-        ends = [
-            ShardEnd(Slice.whole(world), [saved.partition] if saved else [], its, box.append)
-            for its, box in zip(layouts, mail, strict=True)
-        ]
-        self._shards, self.shard = [end.shard for end in ends], ends[0].shard
+        """With no checkpoint it stands before the first entry, and may already know a `world`.
+
+        With 0 `shards`, one shard shares the dealer's world. With more, each has only its slice and every
+        message passes as bytes, as between processes. That is slower, and gives the same results.
+        """
+        saved = sections_in(checkpoint) if checkpoint else None
+        saved_world, state = checkpoints.dealers_state(saved)
+        world, shards = world or saved_world, usual_shards() if shards is None else shards
         self._outcomes: list[Outcome] = []
-        self._arbiter = ArbiterEnd(
-            outline_of(world),
-            self.memory,
-            state,
-            checkpoints.watch(self.memory, state),
-            lambda: [box.popleft() for box in mail],
-            self._outcomes.append,
-            lambda: Gate().checkpoint(),
-        )
-        self.dealer = Dealer(world, dealers, Hands(ends), self._arbiter)
+        self._parts: list[ShardPart | ShardEnd] = []
+        if shards:
+            self.dealer = Dealer(world, state, post := self._open_apart(saved, world, shards), post.arbiter)
+        else:
+            self.dealer = Dealer(world, state, self._open_together(saved, world), self._arbiter)
         self.clock, self.view = self.dealer.clock, View(self._outcomes.pop())
+        self.memory = self._arbiter.memory
+        """The arbiter's. Its clock and its roster are copies of the dealer's."""
+
+    def _open_together(self, saved: Sections | None, world: World) -> WholeHand:
+        news, states = deque[News](), checkpoints.shards_states(saved, EVERY_PARTITION)
+        self._parts.append(end := ShardEnd(Slice.whole(world), states, EVERY_PARTITION, news.append))
+        self._arbiter: ArbiterEnd = ArbiterEnd(
+            outline_of(world),
+            *checkpoints.arbiters_state(saved),
+            lambda: [news.popleft()],
+            self._outcomes.append,
+            blank_checkpoint,
+        )
+        return WholeHand(end)
+
+    def _open_apart(self, saved: Sections | None, world: World, shards: int) -> Post:
+        def take_outcome(encoded: bytes) -> None:
+            self._outcomes.append(msgspec.msgpack.decode(encoded, type=Outcome))
+
+        lines, to_arbiter = [_Line(ToShard) for _ in range(shards)], _Line(ToArbiter)
+        news = [deque[bytes]() for _ in lines]
+        for line, its in zip(lines, news, strict=True):
+            self._parts.append(part := ShardPart(saved, line.answers.append, its.append))
+            line.follow = part.follow
+        from_shards = [its.popleft for its in news]
+        arbiter = ArbiterPart(saved, to_arbiter.answers.append, from_shards, take_outcome, blank_checkpoint)
+        to_arbiter.follow = arbiter.follow
+        post = Post(world, lines, to_arbiter)
+        self._arbiter = arbiter.end
+        return post
+
+    @property
+    def shards(self) -> list[Shard | None]:
+        """None for one that idles."""
+        return [part.shard for part in self._parts]
+
+    @property
+    def shard(self) -> Shard:
+        """Of a gate that has only one."""
+        (shard,) = filter(None, self.shards)
+        return shard
 
     @property
     def world(self) -> World:
@@ -112,20 +165,16 @@ class Gate:
     def ends_round(self, entry: Entry) -> bool:
         return self.dealer.ends_round(entry)
 
-    def _state(self) -> Checkpoint:
-        if self.has_waiting:
-            raise AssertionError(f"no checkpoint holds the round that is open at entry {self.clock.index}")
-        memory = self.dealer.state.joined_with(self.memory)
-        return Checkpoint(
-            checkpoints.FORMAT, self.world.pack(), memory, self.shard.save(), self.arbiter.state
-        )
-
     def checkpoint(self) -> bytes:
         return b"".join(self.capture())
 
-    def capture(self) -> Parts:
+    def capture(self) -> Captured:
         """The checkpoint, to be read on another thread while the gate goes on."""
-        return self._state().capture()
+        if self.has_waiting:
+            raise AssertionError(f"no checkpoint holds the round that is open at entry {self.clock.index}")
+        dealers = checkpoints.dealers_sections(self.world, self.dealer.state)
+        arbiters = checkpoints.arbiters_sections(self.memory, self.arbiter.state)
+        return Captured(chain(dealers, arbiters, *map(sections_of, filter(None, self.shards))))
 
     def apply(self, entries: Iterable[Entry], samples: Samples | None = None) -> Output:
         """The caller may have read their `samples` already."""
@@ -144,3 +193,7 @@ class Gate:
         output = self.view.take(self._outcomes.pop())
         output.samples, output.revisions = dealt.samples, dealt.revisions
         return output
+
+
+def blank_checkpoint() -> bytes:
+    return Gate(shards=0).checkpoint()

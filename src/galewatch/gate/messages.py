@@ -24,8 +24,8 @@ from galewatch.gate.state.clock import Lapse, Moment
 from galewatch.gate.state.controls import EndedVeto
 from galewatch.gate.state.memory import Answer
 from galewatch.gate.state.roster import Roster, Worker
-from galewatch.log.entries import Entry
 from galewatch.policy.schema import Policy, Target
+from galewatch.policy.slices.cut import Cut, PolicyCut
 from galewatch.policy.topology import ClosedEpoch
 from galewatch.policy.world import Edit, Need
 
@@ -83,14 +83,6 @@ class Attendance(Cue, frozen=True):
             worker.session, worker.seq, worker.prefix, worker.heard_steady = heard
 
 
-class NewPolicy(Cue, frozen=True):
-    world: Any
-
-
-class Patched(Cue, frozen=True):
-    touched: Any
-
-
 # For the shards. Each ignores the needs of other shards.
 
 
@@ -100,6 +92,14 @@ class Reach(Cue, frozen=True):
     position: int
     time: float
     steady: float
+
+
+class NewPolicy(Cue, frozen=True):
+    cut: PolicyCut
+
+
+class Patched(Cue, frozen=True):
+    cut: Cut
 
 
 class Votes(Cue, frozen=True):
@@ -168,7 +168,9 @@ class ExamineAll(Cue, frozen=True):
 class Salvage(Cue, frozen=True):
     """Take the facts and deploy notices of an entry that is set aside."""
 
-    entry: Entry
+    position: int
+    rows: PackedSamples | None
+    """None if it cannot be read."""
 
 
 class Undermined(Cue, frozen=True):
@@ -215,11 +217,28 @@ ShardCue = (
 )
 
 
-class Deal(msgspec.Struct, frozen=True, array_like=True):
+class Deal(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """One shard's rows and cues, of any stretch of the log."""
 
     rows: PackedSamples | None
     cues: list[ShardCue]
+    wants_findings: bool
+    """Of the last cue."""
+
+
+class OpenShard(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    own: list[int]
+    pieces: list[bytes]
+    """Of its slice."""
+    sections: dict[str, bytes] | None
+    """None at a start, when the shard reads the seal for itself."""
+
+
+class GiveUp(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """The shard answers with its sections, and idles until it is opened again."""
+
+
+ToShard = Deal | OpenShard | GiveUp
 
 
 # For the arbiter
@@ -399,7 +418,6 @@ class Inquire(Cue, frozen=True):
     in_play: bool = False
     awaited: bool = False
     ended: bool = False
-    on: object = None
 
 
 _EachRound = Advance | Answered | OutlineChange | Chores | Attendance | Hear | Settle | Close | Bulletin
@@ -407,10 +425,20 @@ _Rare = Seating | Absence | NewEra | Judge | Adopt | BeginGeneration | Hindsight
 ArbiterCue = _EachRound | _Rare | Skip | StayHaltedOrResume | HearAfresh
 
 
-class Agenda(msgspec.Struct, frozen=True, array_like=True):
+class Agenda(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """The arbiter's cues, of any stretch of the log."""
 
     cues: list[ArbiterCue]
+    wants_ruling: bool
+    """On the last cue."""
+
+
+class OpenArbiter(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    policy: Policy
+    pieces: list[OutlineChange]
+
+
+ToArbiter = Agenda | OpenArbiter
 
 
 class Terms(msgspec.Struct, frozen=True):

@@ -14,6 +14,8 @@ THREAD_EVENTS_MIN = 40_000
 READ_BYTES_MAX = 2 << 20
 READ_WAIT_S = 1.0
 RETRY_S = 0.1
+SWITCH_INTERVAL_S = 0.0003
+"""A pass on another thread needs the interpreter for a moment between long steps that do not."""
 
 
 async def read_after(log: LogClient, index: int) -> list[Entry]:

@@ -19,6 +19,7 @@ MODULES = {
     "machine": "galewatch.node.supervisor",
     "log": "galewatch.log.server.process",
     "gate": "galewatch.gate.server.process",
+    **dict.fromkeys(["dealer", "shard", "arbiter"], "galewatch.gate.crew.child"),  # The gate starts these.
     "replicas": "galewatch.replica.server.worker",
     "executor": "galewatch.executor.server",
     "gateway": "galewatch.gateway.server",

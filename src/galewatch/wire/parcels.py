@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 
 import zstandard
 
@@ -19,21 +19,29 @@ PIECE: Method[tuple[str, int], bytes | None] = Method("piece", tuple[str, int], 
 
 class Parcels:
     def __init__(self) -> None:
-        self._waiting: dict[tuple[str, int], Iterator[bytes]] = {}
+        self._waiting: dict[tuple[str, int], AsyncIterator[bytes]] = {}
 
     def offer(self, pieces: Iterator[bytes]) -> str:
         """Returns its ticket. The pieces are read on another thread."""
+
+        async def read() -> AsyncIterator[bytes]:
+            while (piece := await asyncio.to_thread(next, pieces, None)) is not None:
+                yield piece
+
+        return self.relay(read())
+
+    def relay(self, pieces: AsyncIterator[bytes]) -> str:
         self._keep((ticket := secrets.token_hex(8), 0), pieces)
         return ticket
 
     async def piece(self, wanted: tuple[str, int]) -> bytes | None:
         if (pieces := self._waiting.pop(wanted, None)) is None:
             raise Unavailable("a transfer was interrupted")
-        if (piece := await asyncio.to_thread(next, pieces, None)) is not None:
+        if (piece := await anext(pieces, None)) is not None:
             self._keep((wanted[0], wanted[1] + 1), pieces)
         return piece
 
-    def _keep(self, key: tuple[str, int], pieces: Iterator[bytes]) -> None:
+    def _keep(self, key: tuple[str, int], pieces: AsyncIterator[bytes]) -> None:
         self._waiting[key] = pieces
         asyncio.get_running_loop().call_later(ABANDONED_AFTER_S, lambda: self._waiting.pop(key, None))
 

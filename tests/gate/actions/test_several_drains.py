@@ -164,4 +164,4 @@ def test_separate_shards_decide_the_same(rig):
     undo(rig)
     ecc(rig, 0, 0, 0)
     assert rig.vote("undrain_host", "h5") == [WAITS, "act"]
-    assert fold_split(rig.entries, 64, 5, Random(1)).arbiter.state == rig.gate.arbiter.state
+    assert fold_split(rig.entries, 5, Random(1)).arbiter.state == rig.gate.arbiter.state

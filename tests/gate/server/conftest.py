@@ -2,6 +2,7 @@ import contextlib
 import os
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -19,13 +20,19 @@ def planting(folder):
         yield
 
 
+@pytest.fixture(scope="module", params=[0, 2], ids=["one process", "two shards"])
+def shards(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(tmp_path_factory, shards):
     """Its gates seal every second, and put four rows in a chunk."""
     folder = tmp_path_factory.mktemp("seals")
     (folder / "archive").mkdir()
     options = "--archive", folder / "archive"
     with (
+        mock.patch.dict(os.environ, GALEWATCH_PROCESSES=f"shards={shards}"),
         planting(folder),
         webhook() as target,
         running_cluster(folder, actuator=target.url, extra=options) as running,

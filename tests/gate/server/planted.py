@@ -17,24 +17,27 @@ def plant_in_gate(name):
     import msgspec
 
     from galewatch.errors import Unavailable
-    from galewatch.gate import api
+    from galewatch.gate import api, watchdog
     from galewatch.gate.arbiter.slots import Slots
-    from galewatch.gate.gate import Gate
+    from galewatch.gate.crew import crew
+    from galewatch.gate.dealer.dealer import Dealer
     from galewatch.gate.history import cadence, rows, snapshot
-    from galewatch.gate.server import handover, suspects
+    from galewatch.gate.server import handover
+    from galewatch.gate.shard.shard import Shard
     from galewatch.log.client import LogClient
     from galewatch.log.storage.disk import Folder
 
-    cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, suspects.CPU_S_MAX = 1.0, 4, 1.0
+    cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, watchdog.CPU_S_MAX = 1.0, 4, 1.0
     cadence.PERIODS_APART_MAX, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
     api.FILE_PIECE_BYTES = 2000
+    crew.STILL_S_MAX = 5.0
     upgraded = (HERE / f"upgraded-{name}").exists()
     if upgraded:
         from galewatch.lab.simulation import later_release
 
         later_release.install(True)
     load = handover.load
-    apply, write, read = Gate.apply, Folder.write, LogClient.entries
+    apply, write, read = Dealer.apply, Folder.write, LogClient.entries
 
     def read_as_planted(entry):
         planted = re.search(rb"plant:(\w+):([\w,]+):", entry.payload) if entry.holds_record else None
@@ -60,6 +63,12 @@ def plant_in_gate(name):
             raise OverflowError("planted")
         consider(slots, need)
 
+    def planted_examine(shard, needs, examine=Shard.examine):
+        needs = list(needs)
+        if any(need.target == "unexaminable" and shard.owns(need) for need in needs):
+            raise OverflowError("planted")
+        examine(shard, needs)
+
     def planted_load(content):
         if upgraded and (HERE / "cannot-load").exists():
             raise ValueError("planted")
@@ -80,11 +89,11 @@ def plant_in_gate(name):
             raise Unavailable("the archive is down")
         return await read(log, from_index, *limits)
 
-    handover.load, Slots.consider = planted_load, planted_consider
-    Gate.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
+    handover.load, Slots.consider, Shard.examine = planted_load, planted_consider, planted_examine
+    Dealer.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 
 
 if "galewatch.node" in sys.orig_argv:
     role, _, machine = sys.orig_argv[sys.orig_argv.index("galewatch.node") + 1 :][:3]
-    if role == "gate":
+    if role in ("gate", "dealer", "shard", "arbiter"):
         plant_in_gate(machine)

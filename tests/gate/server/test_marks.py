@@ -15,7 +15,6 @@ from galewatch.gate.server.fold import Failed, Fold
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal, Vote, Waiting
 from galewatch.log.ledger.orders import FORMAT
-from galewatch.log.ledger.rounds import ends_round
 
 
 def entry(index, kind=Kind.TICK, payload=b"", steady=0.0):
@@ -51,7 +50,7 @@ class ToyGate:
         self.clock, self.digest, self.outcome = SimpleNamespace(index=0), "", "folded"
 
     has_waiting, round_index = False, property(lambda gate: gate.clock.index)
-    ends_round, is_awaited = staticmethod(ends_round), True
+    view, is_awaited = property(lambda gate: gate), True
 
     def apply(self, entries, samples=None):
         output = Output()

@@ -81,7 +81,7 @@ class ArbiterEnd:
         ruling.retractions = list(self.memory.retractions.values())
         if wanted.in_play:
             ruling.in_play = self.arbiter.needs_in_play(self.arbiter.outline.policy)
-        if wanted.awaited and not wanted.on:
+        if wanted.awaited:
             ruling.awaited = self.arbiter.vetoes.awaited()
         if wanted.ended:
             ended, actions = self.memory.controls.ended_vetoes.values(), self.arbiter.outline.policy.actions

@@ -25,7 +25,6 @@ from galewatch.gate.checkpoint import Effect
 from galewatch.gate.dealer import outlining
 from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.hands import Hands
-from galewatch.gate.levels import joined_targets
 from galewatch.gate.messages import ArbiterCue, Link, Ruling
 from galewatch.gate.state.answers import PatchAnswers, refusal
 from galewatch.gate.state.clock import DOWN_S, Moment
@@ -41,7 +40,7 @@ from galewatch.policy.world import Edit, Need, World
 PLACE_EVERY_S = 5.0
 RESTORE_S_MIN = 1.0
 """No cluster acts, is put back from snapshots and elects a leader in less."""
-_WORKING = [f"memory.{name}" for name in ("clock", "roster", "chores_steady", "stop_seen_at")]
+_WORKING = [f"memory.{name}" for name in ("clock", "roster", "chores_steady", "chores_time", "stop_seen_at")]
 """The part of its state that does not last."""
 
 
@@ -221,8 +220,14 @@ class Dealer:
             return
         heading = report.worker, report.session, report.seq, report.prefix
         if worker and (report.proposals or report.withdrawals):
-            self._shards.tell(cues.Votes(records.Report(*heading, report.withdrawals, report.proposals)))
+            proposals = [self._checked(said) if said.cause else said for said in report.proposals]
+            self._shards.tell(cues.Votes(records.Report(*heading, report.withdrawals, proposals)))
         self._waiting.append(records.Report(*heading, recoveries=report.recoveries))
+
+    def _checked(self, said: records.Proposal) -> records.Proposal:
+        """A vote may blame any service, and a shard knows only its own."""
+        is_known = said.cause and said.cause.could_explain(said.need.target, self.world)
+        return said if is_known else replace(said, cause=None)
 
     # A round's end
 
@@ -233,7 +238,9 @@ class Dealer:
             # The rest of this round may be lost, so the part that is left must not cancel an action that ran.
             self._begin_generation(record)
         elif record:
-            if self.has_waiting:  # They came before this record, so it has no bearing on them.
+            # This record has no bearing on those before it. And a policy may move partitions to another
+            # shard, so they must have no untold news.
+            if self.has_waiting or isinstance(record, records.Configure):
                 self._rule_on_waiting()
             if isinstance(record, records.Retract):
                 retraction = self._retract(record)
@@ -249,6 +256,7 @@ class Dealer:
         if not self._terms.is_halted:
             self._tell(cues.Settle(decides=self.clock.index > self.decides_after))
         self._close()
+        self._shards.after_round()
 
     def _do_chores(self) -> None:
         state, terms, before, now = self.state, self._terms, self.state.chores_steady, self.clock.steady
@@ -259,6 +267,8 @@ class Dealer:
             self._share_seats()
         if is_new_second and terms.is_halted and not terms.fails_while_halted:
             self._shards.tell(cues.LookForRecoveries())  # A new series' healthy run moves nothing.
+        self._editor.survey_if_due(state.chores_time)
+        state.chores_time = float(self.clock.time)
         self._tell(cues.Chores(before, state.stop_seen_at))
         if state.stop_seen_at:
             state.stop_seen_at, self._terms = 0, replace(terms, unseen_stop=0)
@@ -352,7 +362,7 @@ class Dealer:
             return
         self._edit(order.policy, patch, is_founding=bool(order.founders))
         self._shards.tell(cues.Retell(ruling.in_play))
-        self.world.version += 1
+        self._editor.end_configuring()
         if order.founders:
             self._enlist(records.Enlist(order.founders))
 
@@ -382,9 +392,6 @@ class Dealer:
             touched = self._editor.follow_patch(patch)
             numbering = touched.numbering
             self._arbiter.tell(outlining.change(self.world, patch, touched, clock))
-            if joined := list(joined_targets(self.world, touched)):
-                vetoed = self._ask(cues.Inquire(awaited=True, on=joined)).awaited
-                self._shards.tell(cues.AwaitRecoveries(vetoed))
             self.roster.follow(touched)
             self._share_seats()
         self._lasting.note("noted.effects", clock.position, Effect(None, numbering, has_freed))

@@ -6,6 +6,7 @@ It judges nothing. A dealer says which edits were accepted or, after an upgrade,
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
+from galewatch.evidence import fleet
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as cues
@@ -70,7 +71,19 @@ class Editor:
         never be stated again. Returns whether the evidence may have changed."""
         self._advance(entry)
         self._shards.reach(self._clock)
-        return self._shards.ask(cues.Salvage(entry)).has_salvaged
+        return self._shards.salvage(entry)
+
+    def survey_if_due(self, last_time: float) -> None:
+        """At a round's end. `last_time` is that of the round before."""
+        if fleet.is_due(self.world.policy, last_time, self._clock.time):
+            self._survey()
+
+    def end_configuring(self) -> None:
+        self.world.version += 1
+        self._survey()
+
+    def _survey(self) -> None:
+        self._shards.tell(cues.Share(fleet.merged(self._shards.ask(cues.Survey()).surveys)))
 
     def _advance(self, entry: Entry) -> None:
         if entry.index != self._clock.index + 1 or entry.first != self._clock.position + 1:
@@ -79,15 +92,17 @@ class Editor:
 
     def follow_policy(self, policy: Policy, frees_signals: bool = True) -> bool:
         """Returns whether it freed the numbers of dropped signals."""
+        self._shards.before_edit(policy)
         closed = self.world.free_dropped_signals(policy, self._clock.time) if frees_signals else None
         self.world = self.world.with_policy(policy)
-        self._shards.tell(cues.NewPolicy(self.world))
+        self._shards.follow_policy(self.world)
         self._note(None, closed)
         return bool(closed)
 
     def follow_patch(self, patch: Patch, numbering: Numbering | None = None) -> Touched:
+        self._shards.before_edit(None)
         touched = self.world.apply(patch, self._clock.time, numbering)
-        self._shards.tell(cues.Patched(touched))
+        self._shards.follow_patch(patch, touched)
         self._note(touched, touched.closed)
         return touched
 

@@ -1,32 +1,69 @@
 """The dealer's way to all its shards at once."""
 
-from collections.abc import Sequence
+from typing import Protocol
 
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as cues
-from galewatch.gate.messages import NOTHING_FOUND, Findings, ShardCue
+from galewatch.gate.messages import Findings, Link, ShardCue
 from galewatch.gate.shard.end import ShardEnd
+from galewatch.gate.shard.shard import readable
 from galewatch.gate.state.clock import Clock
+from galewatch.log.entries import Entry
+from galewatch.policy.inventory import Patch
+from galewatch.policy.schema import Policy
+from galewatch.policy.topology import Touched
+from galewatch.policy.world import World
 
 
-class Hands:
-    """Shards that share the dealer's world and samples, and so must follow each cue at once."""
-
-    def __init__(self, ends: Sequence[ShardEnd]) -> None:
-        self._ends = ends
-
+class Hands(Link[ShardCue, Findings], Protocol):
     def take(self, samples: Samples) -> None:
         """The rows of the next entries."""
-        for end in self._ends:
-            end.take(samples)
 
     def reach(self, clock: Clock) -> None:
-        """Call it before the world changes."""
-        self.tell(cues.Reach(clock.position, clock.time, clock.steady))
+        """What follows takes effect here, after the rows so far."""
+
+    def before_edit(self, policy: Policy | None) -> None:
+        """The world is about to take this policy, or a patch."""
+
+    def follow_policy(self, world: World) -> None: ...
+
+    def follow_patch(self, patch: Patch, touched: Touched) -> None: ...
+
+    def after_round(self) -> None: ...
+
+    def salvage(self, entry: Entry) -> bool:
+        """As `Shard.salvage`."""
+
+
+class WholeHand(Hands):
+    """One shard that shares the dealer's world and samples, and so must follow each cue at once."""
+
+    def __init__(self, end: ShardEnd) -> None:
+        self._end = end
+
+    def take(self, samples: Samples) -> None:
+        self._end.take(samples)
+
+    def reach(self, clock: Clock) -> None:
+        self._end.ask(cues.Reach(clock.position, clock.time, clock.steady))
 
     def tell(self, cue: ShardCue) -> None:
-        for end in self._ends:
-            end.ask(cue)
+        self._end.ask(cue)
 
     def ask(self, cue: ShardCue) -> Findings:
-        return sum((end.ask(cue) for end in self._ends), NOTHING_FOUND)
+        return self._end.ask(cue)
+
+    def before_edit(self, policy: Policy | None) -> None:
+        return
+
+    def follow_policy(self, world: World) -> None:
+        self._end.shard.follow_policy(world)
+
+    def follow_patch(self, patch: Patch, touched: Touched) -> None:
+        self._end.shard.follow(touched)
+
+    def after_round(self) -> None:
+        return
+
+    def salvage(self, entry: Entry) -> bool:
+        return self._end.shard.salvage(readable([entry]), entry.first)

@@ -1,6 +1,6 @@
 """What workers and feeders start from: the gate's world, and its fold of some targets' evidence."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import chain, takewhile
 
 import msgspec
@@ -13,7 +13,7 @@ from galewatch.evidence.stored.observed import COMMON, Observed
 from galewatch.gate.api import EvidenceWanted, Opening, Update
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.feed import Feed
-from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.slices.cutter import SHARED
 from galewatch.policy.world import World
 from galewatch.wire import parcels
@@ -42,14 +42,25 @@ def read_start(pieces: Iterable[bytes]) -> tuple[World, Update]:
     return world, msgspec.msgpack.decode(parcels.joined(rest), type=Update)
 
 
-def evidence(seen: Observations, wanted: EvidenceWanted) -> Iterator[bytes]:
-    """What one fold has of it, at this moment. The pieces may be read later, on any thread."""
-    world = seen.world
+def evidence(
+    seen: Observations, wanted: EvidenceWanted, own: Collection[int] = range(PARTITIONS)
+) -> Iterator[bytes]:
+    """One shard's share of it, at this moment. The pieces may be read later, on any thread.
+
+    What all shards hold alike comes from the one with the first partition.
+    """
+    world, partitions = seen.world, sorted([COMMON, *own] if 0 in own else own)
     is_wanted = np.full(world.catalog.size, wanted.targets is None)
     is_wanted[split.of_targets(world, wanted.targets or {})] = True
-    for signal, declared in world.policy.signals.items() if wanted.with_common else ():
-        is_wanted[world.series[signal]] |= declared.role != "sample" and declared.of in SHARED
-    capture, rooms = seen.capture(is_wanted), range(COMMON, PARTITIONS) if wanted.with_common else ()
+    is_own = {of: [partition_of(of, name) in own for name in world.catalog.names(of)] for of in SHARED}
+    for signal, declared in world.policy.signals.items():
+        if declared.of == "host" or declared.of == "tenant":
+            series = world.series[signal]
+            if declared.role == "sample":
+                is_wanted[series] &= np.array(is_own[declared.of], np.bool_)
+            else:
+                is_wanted[series] = (is_wanted[series] | wanted.with_common) & (COMMON in partitions)
+    capture, rooms = seen.capture(is_wanted), partitions if wanted.with_common else ()
     pieces = enumerate(split.in_pieces(np.flatnonzero(is_wanted)))
     parts = (capture.part(series, () if number else rooms) for number, series in pieces)
     return (zstandard.compress(msgspec.msgpack.encode(part), 1) for part in parts)

@@ -1,78 +1,68 @@
-"""The few answers that need the world or the evidence, from a dealer and shards in the server's own process.
+"""The history's way to the desks of its dealer and shards, in whichever process those are."""
 
-`Queries` asks for them, and holds each back until what it shows is confirmed.
-"""
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterator, Sequence
+from functools import partial
 
-import asyncio
-from collections.abc import Iterator
-
-import msgspec
-from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from galewatch.gate import api
-from galewatch.gate.dealer import opening
-from galewatch.gate.dealer.names import RecentNames
+from galewatch.gate.crew.crew import Crew
+from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, OPENING, DealersDesk, ShardsDesk
 from galewatch.gate.gate import Gate
-from galewatch.gate.output import Output
-from galewatch.gate.retractions import series_about
-from galewatch.wire.parcels import Parcels
+from galewatch.wire.methods import Method, Rep, Req
+from galewatch.wire.parcels import PIECE, Parcels
+
+_DEALER = range(1)
 
 
-class Drafted(msgspec.Struct, frozen=True):
-    """An answer that may not leave yet."""
+class Desk(ABC):
+    def __init__(self, shards: int) -> None:
+        self._all, self.parcels = range(1 + shards), Parcels()
 
-    encoded: bytes
-    index: int
-    """Where the dealer stood, which may be ahead of the history."""
-    revised_index: int
-    """The numbers of series have not changed since this entry."""
-    must_be_confirmed: int = 0
+    @abstractmethod
+    async def _ask(self, lines: Sequence[int], method: Method[Req, Rep], request: Req) -> list[Rep]:
+        """All answer from one position. The dealer's line is 0, and the shards' follow."""
 
+    async def ask(self, method: Method[Req, Rep], request: Req) -> Rep:
+        """Asks the dealer."""
+        return (await self._ask(_DEALER, method, request))[0]
 
-class Desk:
-    def __init__(self, gate: Gate, epoch: int) -> None:
-        self._gate, self._names = gate, RecentNames(gate, epoch)
-        self.parcels = Parcels()
-
-    def publish(self, output: Output) -> None:
-        self._names.publish(output)
-
-    async def names(self, cursor: api.Cursor, confirmed: int, settings_index: int) -> Drafted:
-        """Of `api.Names`, as in `RecentNames.after`."""
-        names, must_be_confirmed, whole = self._names.after(cursor, confirmed)
-        names, place = replace(names, cursor=replace(names.cursor, settings=settings_index)), self._place
-        if whole:
-            names = replace(names, whole=await asyncio.to_thread(whole))
-        return Drafted(encode(names), *place, must_be_confirmed)
-
-    async def world(self) -> Drafted:
-        place = self._place
-        return Drafted(encode(await asyncio.to_thread(self._gate.world.pack_later())), *place)
-
-    async def series(self, about: api.About) -> Drafted | None:
-        """None if the policy has no such signal. A patch that is set aside would take its numbers back."""
-        world = self._gate.world
-        if about.signal not in world.policy.signals:
-            return None
-        return Drafted(
-            encode(series_about(world, about.signal, about.subject)), *self._place, self._names.changed_index
-        )
+    async def fleet_series(self) -> int:
+        return await self.ask(FLEET_SERIES, None)
 
     async def opening(self, first: api.Update) -> api.Parcel:
-        """Takes a feed's first update. The world may be of that entry, or of any later one."""
-        return self._parcel(opening.start(opening.world_pieces(self._gate.world), first))
+        return self._joined(await self._ask(_DEALER, OPENING, first))
 
     async def evidence(self, wanted: api.EvidenceWanted) -> api.Parcel:
-        return self._parcel(opening.evidence(self._gate.seen, wanted))
+        return self._joined(await self._ask(self._all, EVIDENCE, wanted))
 
-    def _parcel(self, pieces: Iterator[bytes]) -> api.Parcel:
-        return api.Parcel(self.parcels.offer(pieces), self._gate.clock.index, self._gate.clock.position)
+    def _joined(self, by_line: list[api.Parcel]) -> api.Parcel:
+        async def pieces() -> AsyncIterator[bytes]:
+            for line, parcel in enumerate(by_line):
+                count = 0
+                while (piece := (await self._ask([line], PIECE, (parcel.ticket, count)))[0]) is not None:
+                    count += 1
+                    yield piece
 
-    @property
-    def series_count(self) -> int:
-        return self._gate.world.catalog.size
+        return replace(by_line[0], ticket=self.parcels.relay(pieces()))
 
-    @property
-    def _place(self) -> tuple[int, int]:
-        return self._gate.clock.index, self._names.changed_index
+
+class LoneDesk(Desk):
+    def __init__(self, gate: Gate, epoch: int) -> None:
+        super().__init__(len(gate.shards))
+        dealers = DealersDesk(gate.dealer, epoch)
+        shards = (ShardsDesk(partial(lambda at: gate.shards[at], at)) for at in range(len(gate.shards)))
+        self._handlers, self.publish = [dealers.handlers, *(one.handlers for one in shards)], dealers.publish
+
+    async def _ask(self, lines: Sequence[int], method: Method[Req, Rep], request: Req) -> list[Rep]:
+        return [await self._handlers[line][method](request) for line in lines]
+
+
+class CrewsDesk(Desk):
+    def __init__(self, crew: Crew) -> None:
+        super().__init__(len(crew.shards))
+        self._crew = crew
+
+    async def _ask(self, lines: Sequence[int], method: Method[Req, Rep], request: Req) -> list[Rep]:
+        return await self._crew.ask(lines, method, request).all()

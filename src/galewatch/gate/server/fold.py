@@ -1,21 +1,24 @@
 """One gate's way through the log from a seal: passes, entries set aside, and when to seal. It does no IO."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from itertools import groupby
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import numpy as np
 
-from galewatch.capture import Captured, Section
+from galewatch.capture import Section
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.cadence import Cadence, NewPeriod, Periods
 from galewatch.gate.history.rows import History
+from galewatch.gate.history.snapshot import Written
 from galewatch.gate.output import Output
 from galewatch.gate.server.confirmer import Confirmer, Restart
+from galewatch.gate.view.view import View
 from galewatch.log.entries import Entry
+from galewatch.log.ledger import rounds
 from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.log.ledger.orders import type_of
 from galewatch.policy.world import World
@@ -70,17 +73,22 @@ class Candidate(NamedTuple):
     fleet_series: int
     history: History
     sections: Iterable[Section]
+    others: Callable[[], Awaitable[list[Written]]] | None = None
+    """Waits for the sections that other processes are writing."""
 
 
-class Fold:
+class Course:
+    """The history's side, whichever processes fold the passes."""
+
     def __init__(
-        self, member: str, attested: Attested, gate: Gate, history: History, period: int, suspects: range
+        self, member: str, attested: Attested, view: View, history: History, period: int, suspects: range
     ) -> None:
         """`period` is the number of the seal at which the gate stands. `suspects` are folded one by one."""
-        self.gate, self.history, self.suspects = gate, history, suspects
-        gate.decides_after, gate.stepwise = attested.taken_over_at, tuple(attested.stepwise)
-        self.confirmer = Confirmer(member, attested, gate.clock.index, gate.digest)
-        self.read_index, self._periods, self._cadence = gate.clock.index, Periods(period), Cadence(period)
+        self.view, self.history, self.suspects = view, history, suspects
+        self.positions_max, self.records_max = PASS_POSITIONS_MAX, PASS_RECORDS_MAX
+        self.confirmer = Confirmer(member, attested, view.clock.index, view.digest)
+        self.read_index, self._periods, self._cadence = view.clock.index, Periods(period), Cadence(period)
+        self._stepwise = (0, attested.taken_over_at), *attested.stepwise
         self._set_aside = frozenset(attested.set_aside)
         self._has_patch = False
         self._unreleased: deque[int] = deque()
@@ -106,9 +114,9 @@ class Fold:
     def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
         start = held_records = 0
         for end, entry in enumerate(entries, 1):
-            period = self._periods.opened_by(entry, self.gate.ends_round(entry))
+            period = self._periods.opened_by(entry, rounds.ends_round(entry, self._stepwise))
             held_records += entry.holds_record
-            full = held_records == PASS_RECORDS_MAX or entry.last - entries[start].first >= PASS_POSITIONS_MAX
+            full = held_records == self.records_max or entry.last - entries[start].first >= self.positions_max
             alone = self.is_alone(entry.index) or self.is_alone(entry.index + 1)
             if period or full or alone or end == len(entries):
                 yield Pass(entries[start:end], period)
@@ -117,37 +125,49 @@ class Fold:
     def is_alone(self, index: int) -> bool:
         return index in self._set_aside or index in self.suspects
 
-    def apply(self, one: Pass, samples: Samples | None = None) -> Output:
-        """After `Failed`, the gate's state is undefined."""
-        gate, entries, has_waiting = self.gate, one.entries, self.gate.has_waiting
+    def is_set_aside(self, index: int) -> bool:
+        return index in self._set_aside
+
+    def take(self, one: Pass, fold: Callable[[], Output]) -> Output:
+        """`fold` brings the view to the pass's end. After `Failed`, the gate's state is undefined."""
+        view, has_waiting = self.view, self.view.has_waiting
         try:
-            if entries[0].index in self._set_aside:
-                output = gate.set_aside(entries[0])
-            else:
-                output = gate.apply(entries, samples)
-            self.history.record(output)
+            self.history.record(output := fold())
         except Exception as error:
             raise Failed(one.indexes, f"{type(error).__name__}: {error}", has_waiting) from error
         self._unreleased += [index for _, _, index in output.decisions]
-        self.confirmer.folded(gate.round_index, output.steps)
+        self.confirmer.folded(view.round_index, output.steps)
         # A patch's answer waits for marks. Only one gate is asked for it, and it may not be one that marks.
-        self._has_patch |= any(type_of(entry) == b"change" for entry in entries)
-        if self._has_patch and not gate.has_waiting:
+        self._has_patch |= any(type_of(entry) == b"change" for entry in one.entries)
+        if self._has_patch and not view.has_waiting:
             self._has_patch = False
-            self.confirmer.ask_for(gate.round_index)
+            self.confirmer.ask_for(view.round_index)
         if output.ordered or output.paged:
             self.confirmer.hold()
         return output
 
-    def is_seal_due(self, period: NewPeriod) -> bool:
-        """Ask once after each pass that opens one."""
-        return self._cadence.is_due(period, self.gate.world.catalog.size)
+    def is_seal_due(self, period: NewPeriod, index: int, fleet_series: int) -> bool:
+        """Ask once for each entry that opens a period. None is due if the log has a later one."""
+        return self._cadence.is_due(period, fleet_series) and index >= self.attested.sealed
 
-    def capture(self, period: int) -> Candidate:
-        gate = self.gate
-        seal = Seal(period, gate.clock.index, gate.clock.position, gate.digest, "", records.RULES)
-        return Candidate(seal, gate.world.catalog.size, self.history.copy(), sections_of(gate))
+    def candidate(self, period: int, fleet_series: int) -> Candidate:
+        """With the history's own share."""
+        clock = self.view.clock
+        seal = Seal(period, clock.index, clock.position, self.view.digest, "", records.RULES)
+        return Candidate(seal, fleet_series, self.history.copy(), ())
 
 
-def sections_of(gate: Gate) -> Iterable[Section]:
-    return cast(Captured, gate.capture()).sections
+class Fold(Course):
+    """With the whole gate in this process."""
+
+    def __init__(
+        self, member: str, attested: Attested, gate: Gate, history: History, period: int, suspects: range
+    ) -> None:
+        super().__init__(member, attested, gate.view, history, period, suspects)
+        self.gate = gate
+        gate.decides_after, gate.stepwise = attested.taken_over_at, tuple(attested.stepwise)
+
+    def apply(self, one: Pass, samples: Samples | None = None) -> Output:
+        if self.is_set_aside(one.entries[0].index):
+            return self.take(one, lambda: self.gate.set_aside(one.entries[0]))
+        return self.take(one, lambda: self.gate.apply(one.entries, samples))

@@ -1,8 +1,9 @@
-"""Drives one `Fold` with the real log, until it raises `Restart`."""
+"""Drives one `Course` with the real log, until it raises `Restart`."""
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NoReturn
 
@@ -15,9 +16,11 @@ from galewatch.gate import api
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.output import Output
-from galewatch.gate.server.fold import Failed, Fold, Pass, heavy_entries
+from galewatch.gate.server.desk import Desk, LoneDesk
+from galewatch.gate.server.fold import Course, Failed, Fold, Pass, heavy_entries
 from galewatch.gate.server.sealer import Sealer
 from galewatch.gate.server.suspects import Suspects
+from galewatch.gate.shard.shard import readable
 from galewatch.gate.view.feed import Feeds
 from galewatch.log import passes
 from galewatch.log.client import LogClient
@@ -45,17 +48,18 @@ async def attest(log: LogClient, statement: Attestation, is_eager: bool = False)
     return (await log.append(Kind.MARK, payload, resend=True, is_eager=is_eager)).index
 
 
-class Follower:
-    def __init__(self, fold: Fold, log: LogClient, files: Files, repair: Repair, suspects: Suspects) -> None:
-        self.fold, self._gate, self._log, self._suspects = fold, fold.gate, log, suspects
+class Follower(ABC):
+    def __init__(
+        self, fold: Course, desk: Desk, log: LogClient, files: Files, repair: Repair, suspects: Suspects
+    ) -> None:
+        self.fold, self.desk, self._log, self._suspects = fold, desk, log, suspects
         self.bell, self.fed = Bell(), Bell()
         """The first rings when the gate has folded or released something, and the second after a round."""
-        self.feeds = Feeds(fold.gate.view)
+        self.feeds = Feeds(fold.view)
         self.on_output: Callable[[Output], None] = lambda _: None
         self.sound = True
         """False from the moment at which the gate's state may be wrong."""
         self._sealer = Sealer(fold, files, repair, self.bell, self._attest)
-        self._backlog = asyncio.Queue[tuple[Pass, asyncio.Future[Samples | None] | None]](2)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -69,54 +73,32 @@ class Follower:
             cut = list(fold.read(entries))
             self._sealer.check()
             self.bell.ring()
-            self._suspects.note(range(self._gate.clock.index + 1, fold.read_index + 1))
+            self._suspects.note(range(fold.view.clock.index + 1, fold.read_index + 1))
             for one in cut:
-                alone = fold.is_alone(one.entries[0].index)
-                unpack = partial(_samples_or_none, one.entries)
-                await self._backlog.put((one, None if alone else passes.begin(unpack, _count(one.entries))))
+                await self._hand_on(one)
 
-    async def _keep_applying(self) -> NoReturn:
-        while True:
-            one, unpacking = await self._backlog.get()
-            samples = await unpacking if unpacking else None
-            while self.feeds.unpacked > UNPACKED_EVENTS_MAX:
-                await self.fed.wait(lambda: self.feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
-            if samples and (heavy := heavy_entries(samples, self._gate.world)):
-                await self._apply_apart(one, heavy)
-            else:
-                self._apply(one, samples)
-            await asyncio.sleep(BREATH_S if self._backlog.qsize() and len(one.entries) > 1 else 0)
+    @abstractmethod
+    async def _hand_on(self, one: Pass) -> None:
+        """Waits while too much is unfolded."""
 
-    async def _apply_apart(self, whole: Pass, heavy: set[int]) -> None:
-        for one in whole.apart_from(heavy):
-            if one.entries[0].index in heavy:
-                await self._foretell(one.entries[0])
-            self._apply(one, None)
+    @abstractmethod
+    async def _keep_applying(self) -> NoReturn: ...
 
-    async def _foretell(self, entry: Entry) -> None:
-        """The gate will answer nothing for a while, so the workers first get a moment to collect it."""
-        feeds = self.feeds
-        await self.fed.wait(lambda: feeds.delivered_index >= entry.index - 1, FORETELLING_S)
-        try:
-            told = feeds.foretell(entry, self._gate.world)
-        except Exception:
-            return  # The gate then fails on it in its turn.
-        self.fed.ring()
-        deadline = asyncio.get_running_loop().time() + FORETELLING_S
-        while any(feed.has_news for feed in told) and asyncio.get_running_loop().time() < deadline:
-            await asyncio.sleep(BREATH_S)
-        await asyncio.sleep(SENDING_S)
+    def parts(self) -> list[api.PartStatus]:
+        """The gate's other processes."""
+        return []
 
-    def _apply(self, one: Pass, samples: Samples | None) -> None:
+    @contextlib.contextmanager
+    def _folding(self, one: Pass) -> Iterator[None]:
         first = one.entries[0].index
         if self._suspects.is_fatal(first) and first not in self.fold.attested.set_aside:
-            raise Failed(one.indexes, "the gate's process died on it", self._gate.has_waiting)
+            raise Failed(one.indexes, "the gate's process died on it", self.fold.view.has_waiting)
         self.sound = False
         with self._suspects.folding(one.indexes):
-            output = self.fold.apply(one, samples)
+            yield
         self.sound = True
-        if one.period is not None:
-            self._sealer.offer(one.period)
+
+    def _publish(self, output: Output) -> None:
         self.feeds.publish(output)
         self.on_output(output)
         self.bell.ring()
@@ -167,13 +149,61 @@ class Follower:
         self.bell.ring()
 
 
+class LoneFollower(Follower):
+    """With the whole gate in this process."""
+
+    def __init__(self, fold: Fold, log: LogClient, files: Files, repair: Repair, suspects: Suspects) -> None:
+        self._fold, self._gate, self._desk = fold, fold.gate, LoneDesk(fold.gate, fold.confirmer.epoch)
+        super().__init__(fold, self._desk, log, files, repair, suspects)
+        self._backlog = asyncio.Queue[tuple[Pass, asyncio.Future[Samples | None] | None]](2)
+
+    async def _hand_on(self, one: Pass) -> None:
+        alone = self._fold.is_alone(one.entries[0].index)
+        unpack = partial(readable, one.entries)  # The gate fails on an unreadable frame in its turn.
+        await self._backlog.put((one, None if alone else passes.begin(unpack, _count(one.entries))))
+
+    async def _keep_applying(self) -> NoReturn:
+        while True:
+            one, unpacking = await self._backlog.get()
+            samples = await unpacking if unpacking else None
+            while self.feeds.unpacked > UNPACKED_EVENTS_MAX:
+                await self.fed.wait(lambda: self.feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
+            if samples and (heavy := heavy_entries(samples, self._gate.world)):
+                await self._apply_apart(one, heavy)
+            else:
+                self._apply(one, samples)
+            await asyncio.sleep(BREATH_S if self._backlog.qsize() and len(one.entries) > 1 else 0)
+
+    async def _apply_apart(self, whole: Pass, heavy: set[int]) -> None:
+        for one in whole.apart_from(heavy):
+            if one.entries[0].index in heavy:
+                await self._foretell(one.entries[0])
+            self._apply(one, None)
+
+    async def _foretell(self, entry: Entry) -> None:
+        """The gate will answer nothing for a while, so the workers first get a moment to collect it."""
+        feeds = self.feeds
+        await self.fed.wait(lambda: feeds.delivered_index >= entry.index - 1, FORETELLING_S)
+        try:
+            told = feeds.foretell(entry, self._gate.world)
+        except Exception:
+            return  # The gate then fails on it in its turn.
+        self.fed.ring()
+        deadline = asyncio.get_running_loop().time() + FORETELLING_S
+        while any(feed.has_news for feed in told) and asyncio.get_running_loop().time() < deadline:
+            await asyncio.sleep(BREATH_S)
+        await asyncio.sleep(SENDING_S)
+
+    def _apply(self, one: Pass, samples: Samples | None) -> None:
+        with self._folding(one):
+            output = self._fold.apply(one, samples)
+        size = self._gate.world.catalog.size
+        if one.period and self._fold.is_seal_due(one.period, self._gate.clock.index, size):
+            candidate = self._fold.candidate(one.period.number, size)
+            self._sealer.offer(candidate._replace(sections=self._gate.capture().sections))
+        self._desk.publish(output)
+        self._publish(output)
+
+
 def _count(entries: list[Entry]) -> int:
     return sum(entry.count for entry in entries)
-
-
-def _samples_or_none(entries: list[Entry]) -> Samples | None:
-    """A frame that cannot be read is left to the gate, which then fails on it in its turn."""
-    try:
-        return Samples.read(entries)
-    except Exception:
-        return None

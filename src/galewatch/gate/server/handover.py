@@ -23,7 +23,6 @@ from galewatch.gate.history import cadence, snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
-from galewatch.gate.server import fold
 from galewatch.gate.server.follower import attest
 from galewatch.gate.upgrade.from_0_5 import convert as released
 from galewatch.gate.upgrade.from_0_5.memory import carry_tokens
@@ -147,7 +146,7 @@ class HandOver:
     def _write(self, reopening: Reopening) -> Seal:
         gate = reopening.finish()
         index, size = gate.clock.index, gate.world.catalog.size
-        name = snapshot.write(self._files, index, size, reopening.history, fold.sections_of(gate))
+        name = snapshot.write(self._files, index, size, reopening.history, gate.capture().sections)
         period = cadence.period_at(gate.clock.steady)
         return Seal(period, gate.clock.index, gate.clock.position, gate.digest, name, records.RULES, True)
 
@@ -202,4 +201,4 @@ class HandOver:
 
 def load(sealed: snapshot.Sealed) -> tuple[History, Gate]:
     """Of a snapshot in today's layout. It blocks."""
-    return sealed.history(), Gate(whole(sealed))
+    return sealed.history(), Gate(sealed)

@@ -14,30 +14,36 @@ from typing import Any, NoReturn
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
-from galewatch.gate import api, records
+from galewatch.gate import api, checkpoint, records
 from galewatch.gate.client import GateClient
+from galewatch.gate.crew.api import Start
+from galewatch.gate.crew.crew import Crew
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import cadence
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
+from galewatch.gate.history.snapshot import Sealed
 from galewatch.gate.server.confirmer import Diverged, Restart
-from galewatch.gate.server.fold import Failed, Fold
-from galewatch.gate.server.follower import Follower, attest
+from galewatch.gate.server.fold import Course, Failed, Fold
+from galewatch.gate.server.follower import Follower, LoneFollower, attest
+from galewatch.gate.server.foreman import Foreman, PartDown
 from galewatch.gate.server.handover import REASON_CHARACTERS_MAX, HandOver, load
+from galewatch.gate.server.layout import Layout
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
-from galewatch.gate.server.suspects import Suspects, keep_watchdog_fed
+from galewatch.gate.server.suspects import Suspects
 from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
+from galewatch.gate.view.view import View
+from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.client import LogClient
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
+from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method, Server
 
 log = logging.getLogger(__name__)
 
-SWITCH_INTERVAL_S = 0.0003
-"""A pass on another thread needs the interpreter for a moment between long steps that do not."""
 RETRY_S = 0.05
 WATCH_EVERY_S = 1.0
 BEHIND_A_SEAL_S = 3.0
@@ -51,11 +57,16 @@ TROUBLE_AFTER_S = 45.0
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
+FALLS_TO_PAGE, FALLS_WITHIN_S = 3, 120.0
 
 
 async def serve(site: Site) -> NoReturn:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     await GateProcess(site).run()
+
+
+class _CannotStart(Unavailable):
+    """The gate's other processes cannot. An older seal would not help."""
 
 
 class GateProcess:
@@ -68,7 +79,10 @@ class GateProcess:
         self._started_from: str | None = None
         self._distrusted: set[str | None] = set()
         """The snapshots from which this gate came to disagree with the marks. None is the log's start."""
-        self._fold: Fold | None = None
+        self._layout = Layout(site)
+        self._crew: Crew | None = None
+        self._follower: Follower | None = None
+        self._falls: deque[tuple[float, str]] = deque(maxlen=FALLS_TO_PAGE)
         self._queries: Queries | None = None
         self._setback: tuple[float, str] | None = None
         """Since when something has kept this gate from answering, and what did so last."""
@@ -79,6 +93,7 @@ class GateProcess:
         for method in *HELD, *UNHELD:
             server.on(method, partial(self._answer, method))
         server.on(api.STATUS, self._status)
+        server.on(api.STANCE, self._stance)
         server.on(api.FILE, self._file)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(server.serve(Port.GATE))
@@ -94,15 +109,23 @@ class GateProcess:
             await asyncio.create_task(self._follow(started))
         except* Restart as raised:
             restart = _first_leaf(raised)
+        await self._end_crew()
         if isinstance(restart, Failed):
-            await self._after_failure(restart, started.confirmer.epoch)
+            await self._after_failure(restart, started.fold.confirmer.epoch)
         elif isinstance(restart, Diverged):
             self._distrusted.add(self._started_from)
             self._divergences.append(asyncio.get_running_loop().time())
             self._set_back(f"it disagrees with its peers, and starts over: {restart}")
             await asyncio.sleep(WATCH_EVERY_S)
+        elif isinstance(restart, PartDown):
+            self._set_back(str(restart))
         else:
             log.info("starting over: %s", restart)
+
+    async def _end_crew(self) -> None:
+        crew, self._crew = self._crew, None
+        if crew and (fall := await crew.stop()):
+            self._falls.append((asyncio.get_running_loop().time(), fall.cause))
 
     # Starting
 
@@ -115,7 +138,7 @@ class GateProcess:
                 return attested
             await asyncio.sleep(RETRY_S)
 
-    async def _load(self) -> Fold:
+    async def _load(self) -> Follower:
         while True:
             attested = await self._attested()
             with contextlib.suppress(Unavailable):
@@ -135,61 +158,109 @@ class GateProcess:
                     self._set_back(f"it cannot start from the snapshot {attested.seals[-1].snapshot}")
             await asyncio.sleep(2 * RETRY_S)
 
-    async def _from_newest_seal(self, attested: Attested) -> Fold | None:
+    async def _from_newest_seal(self, attested: Attested) -> Follower | None:
         """A snapshot may be nowhere, as after a restore, or be unsound. An older one only takes longer."""
         for seal in reversed(attested.seals):
-            if seal.snapshot not in self._distrusted and (loaded := await self._snapshot_of(seal)):
+            if seal.snapshot not in self._distrusted and (started := await self._from_seal(seal, attested)):
                 self._started_from = seal.snapshot
-                return Fold(self._name, attested, loaded[1], loaded[0], seal.number, self._suspects.indexes)
+                return started
         if None in self._distrusted or any(seal.hands_over for seal in attested.seals):
             self._distrusted.clear()  # Nothing is left to try, so the fault may have been this process's own.
             return None
         self._started_from = None
-        return Fold(self._name, attested, Gate(), History(), 0, self._suspects.indexes)
+        if shards := self._layout.begin(0):
+            return await self._with_crew(shards, attested, None, History(), {})
+        return self._alone(attested, 0, History(), Gate())
 
-    async def _snapshot_of(self, seal: Seal) -> tuple[History, Gate] | None:
+    async def _from_seal(self, seal: Seal, attested: Attested) -> Follower | None:
         try:
-            return await asyncio.to_thread(load, await self._repair.sealed(seal.snapshot))
+            unkept = await self._repair.gather(seal.snapshot)
+            sealed = await asyncio.to_thread(
+                Sealed, seal.snapshot, partial(self._files.content, unkept=unkept)
+            )
+            if shards := self._layout.begin(checkpoint.fleet_series(sealed)):
+                return await self._with_crew(
+                    shards, attested, seal, await asyncio.to_thread(sealed.history), unkept
+                )
+            return self._alone(attested, seal.number, *await asyncio.to_thread(load, sealed))
+        except _CannotStart:
+            raise
         except Exception as error:
             if not isinstance(error, Unavailable):
                 self._distrusted.add(seal.snapshot)
             log.warning("passing over the seal at position %d: %r", seal.position, error)
             return None
 
+    def _alone(self, attested: Attested, period: int, history: History, gate: Gate) -> Follower:
+        fold = Fold(self._name, attested, gate, history, period, self._suspects.indexes)
+        return LoneFollower(fold, self._log, self._files, self._repair, self._suspects)
+
+    async def _with_crew(
+        self, shards: int, attested: Attested, seal: Seal | None, history: History, unkept: dict[str, bytes]
+    ) -> Follower:
+        crew = self._crew = Crew(self._site, shards)
+        manifest, period = (seal.snapshot, seal.number) if seal else (None, 0)
+        try:
+            first = await crew.start(
+                Start(manifest, unkept, attested.epoch, attested.taken_over_at, attested.stepwise)
+            )
+            view = await asyncio.to_thread(View, first)
+        except Exception as error:
+            await self._end_crew()
+            if seal and not isinstance(error, Unavailable | OSError):
+                raise
+            self._set_back(str(error))
+            await asyncio.sleep(WATCH_EVERY_S)
+            raise _CannotStart from error
+        course = Course(self._name, attested, view, history, period, self._suspects.indexes)
+        return Foreman(crew, course, self._log, self._files, self._repair, self._suspects)
+
     # Following
 
-    async def _follow(self, started: Fold) -> None:
-        follower = Follower(started, self._log, self._files, self._repair, self._suspects)
-        self._fold, self._repair.history = started, started.history
+    async def _follow(self, follower: Follower) -> None:
+        started = follower.fold
+        self._follower, self._repair.history = follower, started.history
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._answer_once_current(follower, started.attested.index))
                 tasks.create_task(follower.run())
                 tasks.create_task(self._watch(started))
+                tasks.create_task(self._review_layout(follower))
         finally:
-            self._fold = self._queries = None
+            self._follower = self._queries = None
             follower.sound = False
             follower.bell.ring()
             follower.fed.ring()
 
     async def _answer_once_current(self, follower: Follower, head: int) -> None:
         """By then it is past the start of its epoch, so a caller from an earlier epoch is told everything."""
-        gate = follower.fold.gate
-        while not await follower.bell.wait(lambda: gate.clock.index >= head, api.WAIT_S):
+        view = follower.fold.view
+        while not await follower.bell.wait(lambda: view.clock.index >= head, api.WAIT_S):
             pass
         self._queries = Queries(self._name, follower, Reader(follower.fold.history, self._repair))
         self._setback = None
 
-    async def _watch(self, started: Fold) -> NoReturn:
+    async def _review_layout(self, follower: Follower) -> NoReturn:
+        view = follower.fold.view
+        while True:
+            await asyncio.sleep(WATCH_EVERY_S)
+            held = sum(
+                len(one.groups) for one in view.roster.workers.values() if one.machine.name == self._name
+            )
+            fleet = await follower.desk.fleet_series(), held / max(1, len(view.groups))
+            if self._queries and await self._layout.review(*fleet, view.clock.steady):
+                raise Restart(f"the fleet calls for {self._layout.shards} shards")
+
+    async def _watch(self, started: Course) -> NoReturn:
         """Looks past a backlog, and past entries that cannot be read because their archive is down."""
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
             latest = await self._attested()
             if latest.epoch != started.confirmer.epoch:
                 raise Restart(f"epoch {latest.epoch} has begun")
-            if latest.sealed > started.gate.clock.index and latest.seals[-1].snapshot not in self._distrusted:
+            if latest.sealed > started.view.clock.index and latest.seals[-1].snapshot not in self._distrusted:
                 await asyncio.sleep(BEHIND_A_SEAL_S)
-                if latest.sealed > started.gate.clock.index and self._repair.holds(latest.seals[-1].snapshot):
+                if latest.sealed > started.view.clock.index and self._repair.holds(latest.seals[-1].snapshot):
                     raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")
 
     async def _after_failure(self, failed: Failed, epoch: int) -> None:
@@ -229,24 +300,28 @@ class GateProcess:
         return await asyncio.to_thread(self._files.piece, *wanted, api.FILE_PIECE_BYTES)
 
     async def _status(self, _: None) -> api.GateStatus:
-        troubles, running = self._troubles(), self._fold
+        troubles, running = self._troubles(), self._follower
         if running is None and not troubles:
             raise api.not_folding(self._name, self._why_not())
         if running is None:
             return api.GateStatus(troubles=troubles)
-        gate, seals = running.gate, self._repair.seals
+        view, seals = running.fold.view, self._repair.seals
         return api.GateStatus(
-            gate.clock.index,
-            gate.clock.position,
-            gate.clock.time,
-            running.decisions_released,
-            gate.digest,
+            view.clock.index,
+            view.clock.position,
+            view.clock.time,
+            running.fold.decisions_released,
+            view.digest,
             self._queries is not None and self._repair.complete,
-            gate.world.version,
+            view.version,
             seals[-1].position if seals else 0,
             records.RULES,
             troubles,
+            running.parts(),
         )
+
+    async def _stance(self, _: None) -> api.Stance:
+        return self._layout.stance(is_current=self._queries is not None)
 
     def _troubles(self) -> list[Trouble]:
         troubles, seals, now = self._repair.troubles, self._repair.seals, asyncio.get_running_loop().time()
@@ -255,8 +330,15 @@ class GateProcess:
             troubles.append(Trouble("gate_diverges", summary))
         if self._setback and now - self._setback[0] > TROUBLE_AFTER_S:
             troubles.append(Trouble("gate_down", f"The gate of {self._name} is down: {self._setback[1]}"))
+        if sum(now - then < FALLS_WITHIN_S for then, _ in self._falls) >= FALLS_TO_PAGE:
+            summary = f"The gate of {self._name} keeps starting over. The last time, {self._falls[-1][1]}"
+            troubles.append(Trouble("gate_part_failing", summary))
+        for part in self._follower.parts() if self._follower else ():
+            if part.behind_s > TROUBLE_AFTER_S:
+                summary = f"The gate of {self._name} is behind, because its {part.name} cannot keep up"
+                troubles.append(Trouble("gate_behind", summary))
         sealed_at = seals[-1].number * cadence.SEAL_EVERY_S if seals else 0
-        if self._fold and self._fold.gate.clock.steady - sealed_at > UNSEALED_S_MAX:
+        if self._follower and self._follower.fold.view.clock.steady - sealed_at > UNSEALED_S_MAX:
             summary = "No three gates have agreed on a snapshot for ten minutes, so a restart will be slow"
             troubles.append(Trouble("no_seal", summary))
         return troubles

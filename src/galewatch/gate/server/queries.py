@@ -11,10 +11,10 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Unavailable
-from galewatch.gate import api, work
+from galewatch.gate import api, desks, work
+from galewatch.gate.desks import Drafted
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.output import Output
-from galewatch.gate.server.desk import Desk, Drafted
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.gate.view.dispatch import Dispatcher
@@ -26,9 +26,9 @@ from galewatch.wire.rpc import Method
 class Queries:
     def __init__(self, name: str, follower: Follower, reader: Reader) -> None:
         self._name, self._follower, self._reader = name, follower, reader
-        self._fold, self._view, self._bell = follower.fold, follower.fold.gate.view, follower.bell
+        self._fold, self._view, self._bell = follower.fold, follower.fold.view, follower.bell
         self._dispatcher = Dispatcher(self._view)
-        self._desk = Desk(self._fold.gate, self._fold.confirmer.epoch)
+        self._desk = follower.desk
         self._ordered_index = self._view.clock.index
         follower.on_output = self._publish
 
@@ -42,7 +42,6 @@ class Queries:
 
     def _publish(self, output: Output) -> None:
         self._dispatcher.publish(output)
-        self._desk.publish(output)
         if output.ordered:
             self._ordered_index = self._view.clock.index
 
@@ -80,14 +79,14 @@ class Queries:
 
     async def _assignment(self, session: api.Session) -> api.Assignment | None:
         await self._reach(session.index)
-        view, roster = self._view, self._view.roster
+        view, roster, fleet_series = self._view, self._view.roster, await self._desk.fleet_series()
         if (worker := roster.in_session(session.worker, session.session)) is None:
             return None
         return api.Assignment(
             len(worker.groups),
             [(one.machine, one.number) for one in roster.workers.values() if one.groups],
             len(roster.crew(worker.machine.name)),
-            self._desk.series_count,
+            fleet_series,
             roster.share_of(worker.machine),
             view.clock.position,
             view.memory.controls.setting("reasoner"),
@@ -192,8 +191,9 @@ class Queries:
         """As `api.News`."""
         await self._reach(max(wanted.index, wanted.cursor.aliases))
         cursor, confirmer = wanted.cursor, self._fold.confirmer
-        names = await self._desk.names(
-            cursor, max(confirmer.confirmed, wanted.numbers), self._view.clock.index
+        names = await self._desk.ask(
+            desks.NAMES,
+            desks.NamesWanted(cursor, max(confirmer.confirmed, wanted.numbers), self._view.clock.index),
         )
         if names.must_be_confirmed:  # They may be numbered under a policy that the view has yet to reach.
             await self._reach(names.must_be_confirmed)
@@ -215,10 +215,10 @@ class Queries:
 
     async def _world(self, index: int) -> msgspec.Raw:
         await self._reach(index)
-        return await self._release(await self._desk.world())
+        return await self._release(await self._desk.ask(desks.WORLD, None))
 
     async def _series(self, about: api.About) -> msgspec.Raw:
-        if drafted := await self._desk.series(about):
+        if drafted := await self._desk.ask(desks.SERIES, about):
             return await self._release(drafted)
         raise Unavailable(f"{self._name}'s gate does not know the signal {about.signal!r} yet")
 

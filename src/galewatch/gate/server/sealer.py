@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from itertools import chain
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -11,11 +12,10 @@ from msgspec.structs import replace
 from galewatch.bell import Bell
 from galewatch.errors import Unavailable
 from galewatch.gate.history import snapshot
-from galewatch.gate.history.cadence import NewPeriod
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.server.confirmer import Diverged
-from galewatch.gate.server.fold import Candidate, Fold
+from galewatch.gate.server.fold import Candidate, Course
 from galewatch.log.ledger.attestations import Attestation, Seal, Vote
 
 log = logging.getLogger(__name__)
@@ -26,7 +26,7 @@ RETRY_S = 1.0
 class Sealer:
     def __init__(
         self,
-        fold: Fold,
+        fold: Course,
         files: Files,
         repair: Repair,
         bell: Bell,
@@ -37,10 +37,10 @@ class Sealer:
         self._candidate: Candidate | None = None
         self._written: Seal | None = None
 
-    def offer(self, period: NewPeriod) -> None:
-        """Captures the gate if a seal is due and the log has no later one. It replaces any that waits."""
-        if self._fold.is_seal_due(period) and self._fold.gate.clock.index >= self._fold.attested.sealed:
-            self._candidate = self._fold.capture(period.number)
+    def offer(self, candidate: Candidate) -> None:
+        """It replaces any that waits."""
+        self._candidate = candidate
+        self._bell.ring()
 
     def check(self) -> None:
         """Equal decisions do not prove equal state. Equal snapshots do."""
@@ -61,7 +61,7 @@ class Sealer:
                         rows.add_chunk(await asyncio.to_thread(rows.write_chunk, self._files))
                 if candidate:
                     await self._seal(candidate)
-            except OSError as error:
+            except (OSError, Unavailable) as error:
                 log.warning("decisions stay in memory and nothing is sealed for now: %s", error)
                 del candidate  # The fold copies rows for as long as it is kept.
                 await asyncio.sleep(RETRY_S)
@@ -69,8 +69,9 @@ class Sealer:
     async def _seal(self, candidate: Candidate) -> None:
         fold, seal = self._fold, candidate.seal
         try:
-            name = await asyncio.to_thread(self._write, candidate)
-        except OSError:
+            others = await candidate.others() if candidate.others else []
+            name = await asyncio.to_thread(self._write, candidate, others)
+        except (OSError, Unavailable):
             await self._drop_before(seal.index + 1)  # The log needs the room that its first parts took.
             raise
         seal = self._written = replace(seal, snapshot=name)
@@ -85,9 +86,10 @@ class Sealer:
                 await asyncio.sleep(RETRY_S)
         await self._drop_before(seal.index)
 
-    def _write(self, candidate: Candidate) -> str:
-        seal, fleet_series, history, sections = candidate
-        name = snapshot.write(self._files, seal.index, fleet_series, history, sections)
+    def _write(self, candidate: Candidate, others: list[snapshot.Written]) -> str:
+        place = self._files, candidate.seal.index, candidate.fleet_series
+        sections = chain(candidate.sections, snapshot.history_sections(self._files, candidate.history))
+        name = snapshot.write_manifest(*place, [*others, snapshot.write_parts(*place, sections)])
         self._repair.read_manifests([name])
         return name
 

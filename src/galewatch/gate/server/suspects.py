@@ -4,31 +4,16 @@ A gate that raises, crashes or spins in a pass folds those entries one at a time
 That finds the entry to blame, and is also the second try that it gets before the gate logs a failure.
 """
 
-import asyncio
 import contextlib
 import os
-import signal
 import struct
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NoReturn
 
 DEATHS_TO_FAIL = 2
 """On one entry folded alone. A single death there may have been a power loss."""
-CPU_S_MAX = 120.0
-"""Without a turn of the event loop. The kernel then ends the process, which counts as a death."""
 _NOTE = struct.Struct("<QQQ")
 """The first and last index, and how often the process has begun to fold that one entry without returning."""
-
-
-async def keep_watchdog_fed() -> NoReturn:
-    """It counts CPU time, so a process that was only paused or starved is left alone."""
-    try:
-        while True:
-            signal.setitimer(signal.ITIMER_VIRTUAL, CPU_S_MAX)
-            await asyncio.sleep(CPU_S_MAX / 100)
-    finally:
-        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
 
 
 class Suspects:

@@ -10,7 +10,7 @@ from galewatch.gate import messages as cues
 from galewatch.gate.messages import NOTHING_FOUND, Findings, ShardCue
 from galewatch.gate.news import News
 from galewatch.gate.shard import hindsight
-from galewatch.gate.shard.shard import Shard, readable
+from galewatch.gate.shard.shard import Shard
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import Roster
@@ -21,8 +21,8 @@ class ShardEnd:
     def __init__(
         self, part: Slice, saved: Iterable[ShardState], own: Collection[int], send: Callable[[News], None]
     ) -> None:
-        self._clock, self._roster, self._send = Clock(), Roster(), send
-        self._slice, self.shard = part, Shard(part, self._clock, self._roster, saved, own)
+        self.clock, self._roster, self._send = Clock(), Roster(), send
+        self._slice, self.shard = part, Shard(part, self.clock, self._roster, saved, own)
         self._fold_before: Callable[[int], None] = lambda _: None
 
     def take(self, samples: Samples) -> None:
@@ -30,11 +30,8 @@ class ShardEnd:
         resolver = resolver_for(samples, self._slice) if samples.spans else None
         self._fold_before = self.shard.seen.folding(samples, resolver)
 
-    def tell(self, cue: ShardCue) -> None:
-        self.ask(cue)
-
     def ask(self, cue: ShardCue) -> Findings:
-        shard, clock, part = self.shard, self._clock, self._slice
+        shard, clock, part = self.shard, self.clock, self._slice
         match cue:
             case cues.Reach():
                 self._fold_before(cue.position + 1)
@@ -45,16 +42,16 @@ class ShardEnd:
                 cue.copy_to(self._roster)
             case cues.SendNews(with_levels):
                 self._send(shard.step() if with_levels else shard.news({}))
-            case cues.Patched(change):
-                shard.follow(change if part.is_whole else part.follow(change, clock.time))
+            case cues.Patched(cut):
+                shard.follow(part.follow(cut, clock.time))
             case cues.Survey():
                 return Findings(surveys=[shard.seen.survey()])
             case cues.Share(view):
                 shard.share(view)
             case cues.Examine(needs):
                 shard.examine(needs)
-            case cues.NewPolicy(change):
-                shard.follow_policy(change if part.is_whole else part.follow_policy(change, clock.time))
+            case cues.NewPolicy(cut):
+                shard.follow_policy(part.follow_policy(cut, clock.time))
             case cues.Retell(needs):
                 shard.retell(needs)
             case cues.AwaitRecoveries(since):
@@ -71,10 +68,10 @@ class ShardEnd:
         return NOTHING_FOUND
 
     def _after_a_failure(self, cue: ShardCue) -> Findings:
-        shard, clock = self.shard, self._clock
+        shard, clock = self.shard, self.clock
         match cue:
-            case cues.Salvage(entry):
-                return Findings(has_salvaged=shard.salvage(readable(entry), entry.first))
+            case cues.Salvage(position, rows):
+                return Findings(has_salvaged=shard.salvage(Samples.unpack(rows) if rows else None, position))
             case cues.Halt(vetoed):
                 shard.vetoed = vetoed
             case cues.LookForRecoveries():

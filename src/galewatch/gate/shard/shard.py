@@ -7,7 +7,7 @@ Invariant: what it says and stores of a partition does not depend on which other
 the rest of the fleet is the view that the dealer last shared (`evidence/fleet.py`).
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 
@@ -50,20 +50,16 @@ AWAY_EVERY_S = 3600.0
 EVERY_PARTITION = range(PARTITIONS)
 
 
-def Layout(*_: object) -> None:
-    """Until the replay of one shard takes a slice."""
-
-
 def _awaited_states(world: World) -> dict[str, str | None]:
     """For each kind of action: the state that all its premises ask for. None if they differ."""
     states = {kind: {one.state for one in action.when} for kind, action in world.policy.actions.items()}
     return {kind: its.pop() if len(its) == 1 else None for kind, its in states.items()}
 
 
-def readable(entry: Entry) -> Samples | None:
-    """The events of an entry that is set aside. Reading them may be what the gates failed on."""
+def readable(entries: Sequence[Entry]) -> Samples | None:
+    """Their events, or None if reading them fails."""
     try:
-        return Samples.read([entry])
+        return Samples.read(entries)
     except Exception:
         return None
 
@@ -76,11 +72,10 @@ class Shard:
         roster: Roster,
         saved: Iterable[ShardState] = (),
         own: Collection[int] = EVERY_PARTITION,
-        has_dealer: bool = True,
     ) -> None:
         """`saved` has what is common and its `own` partitions, and no others."""
         self._clock, self._roster, self._slice, self.own = clock, roster, part, frozenset(own)
-        self.seen = Observations(part.world, self, numbers=part, stands_alone=part.is_whole)
+        self.seen = Observations(part.world, self, numbers=part, stands_alone=False)
         state = ShardState.joined(map(self._restore, saved))
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
@@ -103,16 +98,11 @@ class Shard:
     def _take_policy(self, world: World) -> None:
         self.awaited, self._reads_across = _awaited_states(world), reads_across(world.policy)
 
-    def _state(self) -> ShardState:
+    def state(self) -> ShardState:
         """All but the evidence."""
         due, lines = dict.fromkeys(self._needs.due), self._lines.places
         own = ShardState(Observed(), self.dismissals, self.watches, due, lines, self._away, self._common)
         return ShardState.joined([own])
-
-    def save(self) -> ShardState:
-        state = self._state()
-        state.observed = self.seen.save()
-        return state
 
     # Questions
 
@@ -297,16 +287,9 @@ class Shard:
                 self._needs.vote(said.need, vote, said.dated_from)
 
     def _cause_of(self, said: Proposal) -> Culprit | None:
-        """Only a no to a rollback can name one."""
+        """Only a no to a rollback can name one. The dealer has checked that the inventory has it."""
         is_rollback = self.seen.world.policy.actions[said.need.kind].reverts_deploy_within_s
-        return (
-            said.cause
-            if is_rollback
-            and not said.act
-            and said.cause
-            and said.cause.could_explain(said.need.target, self.seen.world)
-            else None
-        )
+        return said.cause if is_rollback and not said.act else None
 
     def _replica(self, said: Proposal | Withdrawal, worker: Worker) -> str | None:
         """None unless this worker runs a replica that has a seat on the need."""

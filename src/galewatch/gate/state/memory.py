@@ -72,6 +72,7 @@ class Memory(msgspec.Struct):
     retractions: dict[int, Retraction] = {}
     """The latest, by position."""
     chores_steady: float = 0
+    chores_time: float = 0.0
     stop_seen_at: int = 0
     """Where a mark has covered `controls.unseen_stop` since the last step. Only steps change controls."""
     follows_unlabelled: bool = False
@@ -87,6 +88,7 @@ class DealerState(msgspec.Struct):
     last_numbers: dict[str, int] = {}
     dormant_producers: Dormant = {}
     chores_steady: float = 0
+    chores_time: float = 0.0
     stop_seen_at: int = 0
     follows_unlabelled: bool = False
 

@@ -20,15 +20,16 @@ import zstandard
 from galewatch.errors import Malformed
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
-from galewatch.evidence.retraction import retract
-from galewatch.evidence.unlabelled import await_labels, await_scopes
+from galewatch.evidence.unlabelled import await_labels
 from galewatch.gate import checkpoint, lasting, records
 from galewatch.gate.arbiter.targets import TargetState
 from galewatch.gate.checkpoint import Checkpoint, Effect, Noted
+from galewatch.gate.dealer.editor import Editor
+from galewatch.gate.dealer.hands import WholeHand
 from galewatch.gate.gate import Gate
 from galewatch.gate.history.rows import History, Row
 from galewatch.gate.lasting import Rows
-from galewatch.gate.shard.shard import Shard, readable
+from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.state import ShardState
 from galewatch.gate.state.roster import Roster
 from galewatch.gate.upgrade import steps as upgrades
@@ -95,9 +96,14 @@ class Reopening:
         self._noted = msgspec.msgpack.decode(msgspec.msgpack.encode(state.pop("noted", {})), type=Noted)
         self._saved = saved = checkpoint.decode(upgraded := msgspec.msgpack.encode(state))
         saved.memory.digest = digest
-        self.clock, self._world = saved.memory.clock, World.unpack(saved.world)
+        self.clock, world = saved.memory.clock, World.unpack(saved.world)
         parts = chain([saved.partition], checkpoint.partitions_in(upgraded))
-        self._shard = Shard(Slice.whole(self._world), self.clock, Roster(), parts, has_dealer=False)
+        end = ShardEnd(Slice.whole(world), parts, checkpoint.EVERY_PARTITION, lambda _: None)
+        self._shard, self._editor = end.shard, Editor(world, self.clock, WholeHand(end))
+
+    @property
+    def _world(self) -> World:
+        return self._editor.world
 
     @property
     def seen(self) -> Observations:
@@ -124,45 +130,31 @@ class Reopening:
         for is_skipped, run in groupby(entries, lambda entry: entry.index in attested.set_aside):
             if is_skipped:
                 for entry in run:
-                    self.clock.advance(entry)
-                    if not self.ignored_labels:  # Those releases took nothing from it.
-                        self._shard.salvage(readable(entry), entry.first)
+                    # Releases that ignored labels took nothing from it.
+                    (self.clock.advance if self.ignored_labels else self._editor.salvage)(entry)
             else:
                 self._refold(list(run), stepwise)
 
     def _refold(self, entries: list[Entry], stepwise: list[rounds.Span]) -> None:
         samples = replace(Samples.read(entries), ignores_labels=self.ignored_labels)
-        if self.clock.index < self._unlabelled_through:
-            samples = samples.labelled_through(self._unlabelled_through)
-        fold_before = self._shard.seen.folding(samples)
-        for entry in entries:
-            if entry.count and entry.kind is not Kind.EVENTS:
-                fold_before(entry.first)
-            self.clock.advance(entry)
+        for entry, _ in self._editor.walk(entries, samples, self._unlabelled_through):
+            if ends_round := rounds.ends_round(entry, stepwise):
+                self._editor.survey_if_due(self.seen.time)
             if effect := entry.holds_record and self._noted.effects.get(entry.first):
                 self._repeat(records.unpack_record(entry.payload), effect)
-            if rounds.ends_round(entry, stepwise):
-                self._shard.seen.expire(self.clock.time, self.clock.position)
-            if entry.index == self._unlabelled_through:
-                fold_before(self.clock.position + 1)
-                await_scopes(self._shard.seen, self.clock.time)
-        fold_before(self.clock.position + 1)
+            if ends_round:
+                self.seen.expire(self.clock.time, self.clock.position)
+        self.history.record_catalogs(self._editor.take_dealt().closed_catalogs)
 
     def _repeat(self, record: records.Record, effect: Effect) -> None:
         if effect.retraction:
-            retract(self._shard.seen, effect.retraction, self.clock.position)
-        if isinstance(record, records.Configure):
-            self._world.version += 1
-            if record.policy:
-                if effect.freed_signals:
-                    closed = self._world.free_dropped_signals(record.policy, self.clock.time)
-                    self.history.record_catalogs(filter(None, [closed]))
-                self._world = self._world.with_policy(record.policy)
-                self._shard.follow_policy(self._world)
+            self._editor.retract(effect.retraction)
+        if isinstance(record, records.Configure) and record.policy:
+            self._editor.follow_policy(record.policy, effect.freed_signals)
         if isinstance(record, records.Configure | records.Change) and record.patch:
-            touched = self._world.apply(records.unpack_patch(record.patch), self.clock.time, effect.numbering)
-            self._shard.follow(touched)
-            self.history.record_catalogs(filter(None, [touched.closed]))
+            self._editor.follow_patch(records.unpack_patch(record.patch), effect.numbering)
+        if isinstance(record, records.Configure):
+            self._editor.end_configuring()
 
     def _undos(self) -> Iterator[Need]:
         """Of the real actions that are in force or under way."""
@@ -176,6 +168,7 @@ class Reopening:
         saved, memory = self._saved, self._saved.memory
         machines = self._noted.machines or memory.roster.machines
         memory.roster, memory.chores_steady, memory.stop_seen_at = Roster(), self.clock.steady, 0
+        memory.chores_time = self.seen.time
         memory.roster.replace_all(machines, self.clock)
         memory.roster.place(self._world.groups, self.clock)
         # Marks hold only the cases that last, and the result should not show which seal it began from.

@@ -177,6 +177,10 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
             "gate_lag_seconds", "This machine's clock, less its gate's log time.", time.time() - gate.time
         )
         yield _gauge("configuration_version", "Of the policy and inventory.", gate.version)
+        meaning = "Whether each of the gate's other processes is being run."
+        yield _labelled("gate_part_running", meaning, "part", {p.name: p.is_running for p in gate.parts})
+        meaning = "For how long the gate has been behind because of this process."
+        yield _labelled("gate_part_behind_seconds", meaning, "part", {p.name: p.behind_s for p in gate.parts})
     if replicas := status.replicas:
         behind = max(0, status.head - replicas.prefix)
         yield _gauge("replicas", "Replicas on this machine.", replicas.groups)

@@ -9,9 +9,9 @@ from galewatch.log.entries import Entry
 RUN_ENTRIES_MAX = 200
 
 
-def fold_split(entries: Sequence[Entry], partitions: int, shards: int, random: Random) -> Gate:
+def fold_split(entries: Sequence[Entry], shards: int, random: Random) -> Gate:
     """`entries` begin with the log's first."""
-    gate = Gate(shards=min(shards, partitions))
+    gate = Gate(shards=shards)
     while (done := gate.clock.index) < len(entries):
         gate.apply(entries[done : done + random.randint(1, RUN_ENTRIES_MAX)])
     return gate

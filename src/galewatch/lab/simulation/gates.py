@@ -1,13 +1,15 @@
 """The gate's invariants.
 
 - Its state depends on the log alone, and not on chunking, seals, restarts or the machine.
-- It decides the same with any number of partitions, however late their batches come.
+- It decides the same with any number of shards.
 - A capture of it shows nothing that was applied afterwards.
 - It counts a vote only from the worker that has the group now, and never from one that was replaced.
 """
 
 import contextlib
 from collections.abc import Iterator
+from copy import copy
+from functools import partial
 from typing import Any, NamedTuple
 from unittest import mock
 
@@ -29,6 +31,8 @@ from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested
 
 _SAMPLED_SHARE = 0.05
+_LAYOUTS = 0, 0, 0, 0, 1, 2, 3
+"""A gate draws its number of shards at each start."""
 
 
 class Era(NamedTuple):
@@ -79,7 +83,8 @@ class _Sample(NamedTuple):
 
 class GateAudit:
     def __init__(self, timeline: Timeline) -> None:
-        self._timeline = timeline
+        self._timeline, self._layouts = timeline, copy(timeline.rng)
+        """Layouts are drawn apart, so that a seed's faults do not depend on how many gates were built."""
         self._samples: dict[tuple[bool, int], list[_Sample]] = {}
         """By whether the gate was of the later release, and its index."""
 
@@ -100,7 +105,8 @@ class GateAudit:
                 self._samples.setdefault((current().is_later, index), []).append(sample)
             return output
 
-        with mock.patch.object(Fold, "apply", sampled):
+        draw = partial(self._layouts.choice, _LAYOUTS)
+        with mock.patch.object(Fold, "apply", sampled), mock.patch("galewatch.gate.gate.usual_shards", draw):
             yield
 
     def check(self, era: Era) -> None:
@@ -174,14 +180,13 @@ def check_voters(era: Era) -> None:
 
 
 def check_partitions(era: Era, timeline: Timeline) -> None:
-    """Against the one partition that the gates ran."""
-    (whole := era.gate()).apply(era.entries)
-    for partitions, shards in (1, 1), (2, 2), (64, timeline.rng.randint(2, 4)):
-        split = fold_split(era.entries, partitions, shards, timeline.rng)
-        if (split.memory.totals, split.memory.pages) != (whole.memory.totals, whole.memory.pages):
-            raise Broken(
-                f"partitions differ: {partitions} in {shards} shards decide or page otherwise than one"
-            )
+    (whole := Gate(shards=0)).apply(era.entries)
+    for shards in 1, timeline.rng.randint(2, 8):
+        split = fold_split(era.entries, shards, timeline.rng)
+        if split.digest != whole.digest or not (
+            whole.has_waiting or split.checkpoint() == whole.checkpoint()
+        ):
+            raise Broken(f"partitions differ: {shards} shards decide or keep otherwise than a whole gate")
         timeline.marks["gate: partitions were compared"] += 1
 
 

@@ -1,0 +1,84 @@
+"""What the history's process and its children tell each other."""
+
+from typing import Literal
+
+import msgspec
+
+from galewatch.gate.history.snapshot import Written
+from galewatch.log.entries import Entry
+from galewatch.log.ledger.rounds import Span
+from galewatch.wire.methods import Method
+
+Role = Literal["dealer", "shard", "arbiter"]
+
+PLUMBING = "GALEWATCH_PLUMBING"
+"""The variable that holds a child's `Plumbing`, as JSON."""
+BEAT_EVERY_S = 0.25
+
+
+class Plumbing(msgspec.Struct, frozen=True):
+    """A child's line on the board, and the descriptors that it inherits."""
+
+    line: int
+    board: int
+    parent: int
+    """It brings the `Start`, and to the dealer all else. Replies go back on it."""
+    dealer: int | None = None
+    shards: list[int] = []
+    arbiter: int | None = None
+    outcomes: int | None = None
+
+    @property
+    def descriptors(self) -> list[int]:
+        some = self.board, self.parent, self.dealer, *self.shards, self.arbiter, self.outcomes
+        return [one for one in some if one is not None]
+
+
+class Start(msgspec.Struct, frozen=True):
+    manifest: str | None
+    """None before the log's first entry."""
+    unkept: dict[str, bytes]
+    """The seal's files for which the disk had no room."""
+    epoch: int
+    decides_after: int
+    stepwise: list[Span]
+    """These two are as in `Dealer`."""
+
+
+class Run(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """One pass."""
+
+    entries: list[Entry]
+    is_alone: bool
+    """Nothing of it may be touched before its turn, since it is a suspect."""
+    is_set_aside: bool
+
+
+class Errand(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A request. It goes by way of the dealer, so that all who get it stand after the same pass."""
+
+    number: int
+    lines: list[int]
+    method: str
+    request: bytes
+
+
+class Reply(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    number: int
+    answer: bytes
+    error: str | None = None
+
+
+class Raised(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A child's last words."""
+
+    cause: str
+
+
+class SealWanted(msgspec.Struct, frozen=True):
+    log_index: int
+    fleet_series: int
+
+
+READY: Method[None, None] = Method("ready", None, None)
+WRITE_PARTS: Method[SealWanted, Written] = Method("write_parts", SealWanted, Written)

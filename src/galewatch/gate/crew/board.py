@@ -1,0 +1,35 @@
+"""A little shared memory, in which each of a gate's processes shows how far it is and that it is running."""
+
+import mmap
+import os
+import time
+
+_FIELDS, _FIELD_BYTES = 3, 8
+_POSITION, _LOG_TIME, _BEAT = range(_FIELDS)
+
+
+class Board:
+    """It has a line for each process, which only that one writes."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._numbers = memoryview(mmap.mmap(descriptor, 0)).cast("d")
+
+    @staticmethod
+    def create(lines: int) -> int:
+        """Returns a descriptor, which the caller must close."""
+        descriptor = os.memfd_create("board")
+        os.ftruncate(descriptor, lines * _FIELDS * _FIELD_BYTES)
+        return descriptor
+
+    def reach(self, line: int, position: int, log_time: float) -> None:
+        self._numbers[line * _FIELDS + _POSITION] = position
+        self._numbers[line * _FIELDS + _LOG_TIME] = log_time
+
+    def place(self, line: int) -> tuple[int, float]:
+        return int(self._numbers[line * _FIELDS + _POSITION]), self._numbers[line * _FIELDS + _LOG_TIME]
+
+    def beat(self, line: int) -> None:
+        self._numbers[line * _FIELDS + _BEAT] = time.monotonic()
+
+    def still_for_s(self, line: int) -> float:
+        return time.monotonic() - self._numbers[line * _FIELDS + _BEAT]

@@ -1,0 +1,176 @@
+"""The process of a dealer, a shard or an arbiter. It follows one stream of messages, strictly in order.
+
+It keeps nothing on disk but its share of seals, and mends nothing. After any error it tells the history,
+which ends all its children and starts over.
+"""
+
+import asyncio
+import logging
+import os
+import sys
+import threading
+import time
+from collections.abc import AsyncIterator, Callable, Collection, Iterable
+from functools import partial
+from typing import NoReturn, TypeVar
+
+import msgspec
+
+from galewatch.capture import Section
+from galewatch.cluster.config import Site
+from galewatch.errors import Unavailable
+from galewatch.evidence.frames.samples import Samples
+from galewatch.gate import checkpoint, messages
+from galewatch.gate.crew import api
+from galewatch.gate.crew.api import Errand, Plumbing, Reply, Run
+from galewatch.gate.crew.board import Board
+from galewatch.gate.crew.streams import Stream
+from galewatch.gate.dealer.dealer import Dealer
+from galewatch.gate.dealer.post import Post
+from galewatch.gate.desks import DealersDesk, Handlers, ShardsDesk
+from galewatch.gate.gate import blank_checkpoint
+from galewatch.gate.history import snapshot
+from galewatch.gate.history.files import Files
+from galewatch.gate.parts import ArbiterPart, ShardPart
+from galewatch.gate.shard.shard import readable
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.watchdog import keep_watchdog_fed
+from galewatch.log.passes import SWITCH_INTERVAL_S
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_encode = msgspec.msgpack.encode
+
+
+async def serve(site: Site) -> None:
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    await _Child(site, msgspec.json.decode(os.environ[api.PLUMBING], type=Plumbing)).run()
+
+
+class _Child:
+    def __init__(self, site: Site, plumbing: Plumbing) -> None:
+        self._plumbing, self._board, self._parent = plumbing, Board(plumbing.board), Stream(plumbing.parent)
+        threading.Thread(target=self._keep_beating, daemon=True).start()
+        self._start = msgspec.msgpack.decode(self._parent.receive(), type=api.Start)
+        self._files, self._tasks = Files(site.data), asyncio.TaskGroup()
+        self._shards = [Stream(one) for one in plumbing.shards]
+
+    def _keep_beating(self) -> NoReturn:
+        while True:
+            self._board.beat(self._plumbing.line)
+            time.sleep(api.BEAT_EVERY_S)
+
+    async def run(self) -> None:
+        try:
+            async with self._tasks:
+                self._tasks.create_task(keep_watchdog_fed())
+                await self._work()
+        except* EOFError:
+            pass  # Another process has ended, and the history will say so.
+        except* Exception as raised:
+            error = raised.exceptions[0]
+            log.error("this part of the gate has failed", exc_info=error)
+            logging.shutdown()
+            self._parent.send(_encode(api.Raised(f"{type(error).__name__}: {error}")))
+        await asyncio.Event().wait()
+
+    async def _work(self) -> None:
+        match self._plumbing:
+            case Plumbing(dealer=int(dealer), arbiter=int(arbiter)):
+                await self._work_as_shard(Stream(dealer), Stream(arbiter))
+            case Plumbing(dealer=int(dealer), outcomes=int(outcomes)):
+                await self._work_as_arbiter(Stream(dealer), Stream(outcomes))
+            case Plumbing(arbiter=int(arbiter)):
+                await self._work_as_dealer(Stream(arbiter))
+
+    # The three kinds
+
+    async def _work_as_dealer(self, arbiter: Stream) -> None:
+        world, state = checkpoint.dealers_state(self._sealed())
+        post = Post(world, self._shards, arbiter)
+        dealer = Dealer(world, state, post, post.arbiter)
+        dealer.decides_after, dealer.stepwise = self._start.decides_after, self._start.stepwise
+        desk, others = DealersDesk(dealer, self._start.epoch), [*self._shards, arbiter]
+        handlers = desk.handlers | self._writer(lambda: checkpoint.dealers_sections(dealer.world, state))
+        async for message, samples in self._follow(self._parent, _prepare_for_dealer, lambda: dealer.clock):
+            if isinstance(message, Errand):
+                for line in filter(None, message.lines):
+                    others[line - 1].send(_encode(message))
+                self._begin(message, handlers)
+            elif message.is_set_aside:
+                desk.publish(dealer.set_aside(message.entries[0]))
+            else:
+                desk.publish(dealer.apply(message.entries, samples or Samples.read(message.entries)))
+
+    async def _work_as_shard(self, dealer: Stream, arbiter: Stream) -> None:
+        part = ShardPart(self._sealed(), dealer.send, arbiter.send)
+        handlers = ShardsDesk(lambda: part.shard).handlers | self._writer(
+            part.sections, lambda: part.shard.own if part.shard else ()
+        )
+        decode = msgspec.msgpack.Decoder(messages.ToShard | Errand).decode
+        async for content in self._follow(dealer, bytes, lambda: part.clock):
+            if isinstance(message := decode(content), Errand):
+                self._begin(message, handlers)
+            else:
+                part.follow(message)
+
+    async def _work_as_arbiter(self, dealer: Stream, outcomes: Stream) -> None:
+        news = [shard.receive for shard in self._shards]
+        part = ArbiterPart(self._sealed(), dealer.send, news, outcomes.send, blank_checkpoint)
+        decode = msgspec.msgpack.Decoder(messages.ToArbiter | Errand).decode
+        async for content in self._follow(dealer, bytes, lambda: part.end.memory.clock):
+            if isinstance(message := decode(content), Errand):
+                self._begin(message, self._writer(part.sections))
+            else:
+                part.follow(message)
+
+    # What they share
+
+    def _sealed(self) -> snapshot.Sealed | None:
+        content_of = partial(self._files.content, unkept=self._start.unkept)
+        return snapshot.Sealed(self._start.manifest, content_of) if self._start.manifest else None
+
+    async def _follow(
+        self, stream: Stream, prepare: Callable[[bytes], T], clock: Callable[[], Clock]
+    ) -> AsyncIterator[T]:
+        async for message in stream.read_ahead(prepare):
+            yield message
+            self._board.reach(self._plumbing.line, clock().position, clock().time)
+            await asyncio.sleep(0)  # An errand that has just begun takes its first step here.
+
+    def _begin(self, errand: Errand, handlers: Handlers) -> None:
+        """A handler sees this moment's state until it first waits."""
+
+        async def answer() -> None:
+            method = next(one for one in handlers if one.name == errand.method)
+            try:
+                answered = await handlers[method](method.request.decode(errand.request))
+                reply = Reply(errand.number, _encode(answered))
+            except (Unavailable, OSError) as error:
+                reply = Reply(errand.number, b"", str(error) or repr(error))
+            self._parent.send(_encode(reply))
+
+        if self._plumbing.line in errand.lines:
+            self._tasks.create_task(answer())
+
+    def _writer(
+        self, capture: Callable[[], Iterable[Section]], own: Callable[[], Collection[int]] = tuple
+    ) -> Handlers:
+        async def write(wanted: api.SealWanted) -> snapshot.Written:
+            arguments = self._files, wanted.log_index, wanted.fleet_series, capture(), own()
+            return await asyncio.to_thread(snapshot.write_parts, *arguments)
+
+        return {api.WRITE_PARTS: write, api.READY: partial(asyncio.sleep, 0)}
+
+
+_decode_for_dealer = msgspec.msgpack.Decoder(Run | Errand).decode
+
+
+def _prepare_for_dealer(content: bytes) -> tuple[Run | Errand, Samples | None]:
+    """Unpacking frames frees the interpreter, so it runs beside the dealing of earlier passes."""
+    message = _decode_for_dealer(content)
+    if isinstance(message, Run) and not message.is_alone:
+        return message, readable(message.entries)
+    return message, None

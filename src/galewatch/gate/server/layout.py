@@ -1,0 +1,72 @@
+"""How many shards a gate runs, and when it may change that. With none, the gate is one process.
+
+A change is a start from the newest seal, during which the gate answers nothing. So members take turns.
+"""
+
+import asyncio
+from collections.abc import Iterable
+
+from galewatch.cluster import sizing
+from galewatch.cluster.config import Port, Site
+from galewatch.gate import api
+from galewatch.wire.fanout import Fanout
+
+YOUNG_S = 30.0
+"""A cluster that was founded this recently is still starting up, so its gates all change at once."""
+NOTICE_S = 2.0
+"""A gate makes its wish known for this long first, so that those before it in turn have come to theirs."""
+OTHERS_CURRENT_MIN = 2
+"""So many are needed to confirm decisions."""
+
+
+class Layout:
+    def __init__(self, site: Site) -> None:
+        self._site, self._peers = site, Fanout(site, Port.GATE)
+        self.shards: int | None = None
+        """None until the first start."""
+        self._wished_at: float | None = None
+        self._is_changing = False
+
+    def begin(self, fleet_series: int) -> int:
+        """Returns the shards for a start. At the first, only the cluster's file tells who reasons."""
+        if self.shards is None:
+            here = self._site.machine
+            has_help = any(m.zone == here.zone and not m.holds_log for m in self._site.cluster.machines)
+            self.shards = sizing.processes(self._site, fleet_series, not has_help).shards
+        return self.shards
+
+    def stance(self, is_current: bool) -> api.Stance:
+        self._is_changing &= not is_current
+        return api.Stance(self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing)
+
+    async def review(self, fleet_series: int, share: float, steady: float) -> bool:
+        """Returns whether it has chosen another number, with which the gate must now start over."""
+        now, wanted = (
+            asyncio.get_running_loop().time(),
+            sizing.processes(self._site, fleet_series, share).shards,
+        )
+        self._is_changing = False
+        if wanted <= (self.shards or 0):  # Idle shards cost less than a start.
+            self._wished_at = None
+            return False
+        self._wished_at = self._wished_at or now
+        if steady > YOUNG_S:
+            if now - self._wished_at < NOTICE_S:
+                return False
+            others = [one for one in self._site.cluster.log_machines if one.name != self._site.machine.name]
+            if not is_its_turn(
+                self._site.machine.zone, (await self._peers.ask(others, api.STANCE, None)).values()
+            ):
+                return False
+        self.shards, self._wished_at, self._is_changing = wanted, None, True
+        return True
+
+
+def is_its_turn(zone: int, others: Iterable[api.Stance]) -> bool:
+    """`others` are the gates that answered."""
+    current = 0
+    for other in others:
+        if other.is_changing or (other.is_current and other.wishes_to_change and other.zone < zone):
+            return False
+        current += other.is_current
+    return current >= OTHERS_CURRENT_MIN
