@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Callable, Iterable
 from functools import partial
+from operator import attrgetter
 
 from galewatch.evidence.facts import facts
 from galewatch.evidence.facts.doubles import Doubles
@@ -14,9 +15,11 @@ from galewatch.policy.world import World
 LOOKS_PER_WAIT = 5
 """How often in `resolved_for_s` a subject that is out of touch is looked at, while a resolved alert holds."""
 
+_unsure_until = attrgetter("unsure_until")
+
 
 def _count_unsure(its: Facts) -> int:
-    return sum(one.is_unsure for one in its)
+    return sum(one.is_unsure for one in filter(_unsure_until, its))
 
 
 class FactBook:
@@ -57,9 +60,9 @@ class FactBook:
         return changed
 
     def keep(self, series: int, new: Facts) -> None:
-        planned = {0.0, *(one.unsure_until for one in self.facts.get(series, ()))}
-        for until in {one.unsure_until for one in new} - planned:
-            heapq.heappush(self._reviews, (until, series))
+        if untils := set(filter(None, map(_unsure_until, new))):
+            for until in untils.difference(map(_unsure_until, self.facts.get(series, ()))):
+                heapq.heappush(self._reviews, (until, series))
         self.facts[series] = new
         self._note_doubles(series, new)
 

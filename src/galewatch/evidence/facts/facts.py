@@ -237,6 +237,7 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
     labels, family = labels_of(variant), family_of(variant)
     is_alert, known = origin_of(variant) == Origin.ALERT, list(map(_labels_of, facts))
     at = known.index(labels) if labels in known else None
+    family_members = _kin(facts, family, kinship)
 
     def is_gone(old: Fact) -> bool:
         is_silent = rules.of_host and old.heard < new.ts - silence_s
@@ -257,11 +258,11 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
     if is_plain and labels and 0 in known and (parted := _out_of_pool(facts, labels)):
         return heard(parted, new, variant, kinship, rules)[0], True
     if len(facts) > 1 and family and rules.holds_move:
-        kin = [one for one in facts if one.labels != labels and one.is_of(family, kinship) and one.statements]
+        kin = [one for one in family_members if one.labels != labels and one.statements]
         left = [one for one in kin if one.value in holding and is_gone(one)]
         if left and (passed := _passed_on(facts, left, kin, silence_s)):
             return heard(passed, new, variant, kinship, rules)[0], True
-    if at is None and any(one.is_of(family, kinship) and new.ts <= one.replaced for one in facts):
+    if at is None and any(new.ts <= one.replaced for one in family_members):
         return facts, False
     if at is None:
         at = _heir_to(facts, variant, kinship, new.value, holding, is_over)
@@ -289,10 +290,14 @@ def heard(facts: Facts, new: Statement, variant: int, kinship: int, rules: Rules
         fact = replace(fact, kinship=kinship)
     if fact.unscoped_until and old.labels != labels:
         fact = replace(fact, unscoped_until=0.0)
-    if gone := [one for one in others if fact.replaces(one, is_over)]:
+    if family_members and (gone := [one for one in others if fact.replaces(one, is_over)]):
         fact = replace(fact, replaced=max(fact.replaced, *(one.heard for one in gone)))
         return (*(one for one in others if one not in gone), fact), True
     return (*others, fact), fact.value != old.value or unsure_until != old.unsure_until
+
+
+def _kin(facts: Facts, family: int, kinship: int) -> list[Fact]:
+    return [one for one in facts if one.family == family and one.is_of(family, kinship)]
 
 
 def _unsure_until(old: Fact, new: Statement, resolved_for_s: float) -> float:
@@ -421,12 +426,14 @@ def _heir_to(
     """Which fact a variant takes over as it first speaks."""
     family, is_plain = family_of(variant), origin_of(variant) == Origin.PLAIN
     for at, one in enumerate(facts):
+        if not (one.labels < 0 or one.unscoped_until or one.is_relabelled):
+            continue
         is_open = one.labels in (_ANY_LABELS, _OF_FAMILY - family)
         # Scopes once shared a fact. One that does not say what holds may be another test's.
         is_its_scope = one.is_unscoped(variant) and (one.value == value or one.value not in holding)
         if is_open or (one.is_relabelled and not is_plain) or is_its_scope:
             return at
-    kin = [at for at, one in enumerate(facts) if family and one.is_of(family, kinship)]
+    kin = [at for at, one in enumerate(facts) if one.family == family != 0 and one.is_of(family, kinship)]
     over = (at for at in kin if is_over(facts[at]))
     return min(over, key=lambda at: facts[at].value != value, default=None)
 
