@@ -8,6 +8,6 @@ with those that were replaced, and does not ask whether a successor already stan
 The version is then *failing* where the manual says *unknown*. Outside its 15 minutes that is a false look-alike. Within them the rollback passes
 over it: with two pods failing, three well and two just added, the service goes back two versions.
 
-**Fix.** None yet. A replaced instance should take no further place while its successor counts as failing for it.
+**Fix.** `Judge._counted_twice` drops a failing instance from the cohort if a failing one that joined as it left is there too.
 
-**Test.** `tests/known_bugs/test_heirs_in_verdicts.py`, an expected failure with a control.
+**Test.** `tests/check/test_heirs_in_verdicts.py`, with a control. **Cost.** None unless the cohort has an instance that had left.

@@ -6,7 +6,7 @@ So is one that sent no sample, unless all those that did were well.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import takewhile
@@ -426,7 +426,29 @@ class Judge:
             wanted = max(len(there), min(size, max(listed, most)) if there else max(min(size, listed), most))
             if not is_its:  # The service may have shrunk since it ran that version.
                 wanted = max(len(there), min(wanted, last_size))
-            yield from [*there, *replaced, *sorted(new, key=lambda stay: stay.since), *older][:wanted]
+            candidates = [*there, *replaced, *sorted(new, key=lambda stay: stay.since), *older]
+            while twice := self._counted_twice(candidates[:wanted], first, notice):
+                candidates = [stay for stay in candidates if id(stay) not in twice]
+            yield from candidates[:wanted]
+
+    def _counted_twice(self, stays: list[Stay], first: Notice, notice: Notice) -> set[int]:
+        """The ids of those that left while failing, and whose successors are here and failing too. Such a
+        pair held one place, so it cannot also fill that of an instance which was added."""
+        if not (gone := [stay for stay in stays if stay.left < notice.ts]):
+            return set()
+        period, ends = ((first.ts, first.position), (notice.ts, notice.position)), {one.left for one in gone}
+
+        def fails(stay: Stay) -> bool:
+            words = (self._testimonies(stay, name, *self._period(stay, *period)) for name in stay.traces)
+            return any(one.word.standing is Standing.FAILING for its in words for one in its)
+
+        heirs = Counter(stay.since for stay in stays if stay.left > stay.since in ends and fails(stay))
+        twice = set()
+        for stay in gone:
+            if heirs[stay.left] and fails(stay):
+                heirs[stay.left] -= 1
+                twice.add(id(stay))
+        return twice
 
     def _had_spoken(self, stay: Stay, end: float) -> bool:
         """Samples from before it got its version or its name are those of an earlier stay, which has its own
