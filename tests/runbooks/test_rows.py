@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from galewatch.evidence.conditions.tables import Tables
 from galewatch.gate.upgrade.from_0_7 import move_traces
 from tests.evidence.stage import Stage
 from tests.runbooks.gateway import Gateway
@@ -13,11 +12,6 @@ HOT = "signals: {heat: {of: host}}\nconditions: {bad: {signal: heat, fires: {abo
 
 def row_bytes(tables):
     return {name: table.row_type.itemsize for name, table in tables.by_condition.items()}
-
-
-def test_a_replica_keeps_a_trace_only_where_a_rollback_may_read_it():
-    sizes = {"service_errors": 520, "service_slow": 520, "host_faulty": 360, "tenant_surge": 360}
-    assert row_bytes(Tables(Stage().world, gives_hints=True)) == sizes
 
 
 def test_a_condition_keeps_its_state_as_actions_begin_and_cease_to_read_it():

@@ -50,7 +50,7 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
             """The forerunners whose debts its rows bring with them."""
             if name in earlier and before.conditions.get(name) == condition:
                 table = earlier[name]
-                if table.has_trace != needs_trace(policy, signal, name, old.gives_hints):
+                if table.has_trace != needs_trace(policy, signal, name):
                     _copy(earlier[name], table := new_table(world, signal, name, old.gives_hints))
             else:
                 table = new_table(world, signal, name, old.gives_hints)

@@ -91,11 +91,11 @@ def rules_for(policy: Policy, signal: str, name: str) -> tuple[Rule, ...]:
     )
 
 
-def needs_trace(policy: Policy, signal: str, name: str, in_replica: bool) -> bool:
+def needs_trace(policy: Policy, signal: str, name: str) -> bool:
     """Whether anything reads the past of a table's rows, which is nearly a third of each.
 
-    A rollback does, of its conditions and of other signals that can show that a version ran. The gate also
-    looks back for the recovery from any action's symptom.
+    A rollback does, of its conditions and of other signals that can show that a version ran. A retraction
+    does too, to tell whether the recovery from an action's symptom still stands.
     """
     if name == METER:
         return False
@@ -103,7 +103,7 @@ def needs_trace(policy: Policy, signal: str, name: str, in_replica: bool) -> boo
     if is_of_a_version and any(action.reverts_deploy_within_s for action in policy.actions.values()):
         return True
     premises = (premise for action in policy.actions.values() for premise in action.when)
-    return not in_replica and any(name in policy.members(premise.condition) for premise in premises)
+    return any(name in policy.members(premise.condition) for premise in premises)
 
 
 def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
@@ -113,7 +113,7 @@ def new_table(world: World, signal: str, name: str, gives_hints: bool) -> Table:
         len(world.series[signal]),
         gives_hints,
         overrides,
-        needs_trace(world.policy, signal, name, gives_hints),
+        needs_trace(world.policy, signal, name),
     )
     if overrides:
         live = world.topology.live(world.policy.signals[signal].of)
