@@ -230,7 +230,7 @@ async def _as_declared(client: Client, kind: str, given: dict[str, str]) -> Para
     action = parse_accepted_policy(text.encode()).actions.get(kind)
     params: Params = dict(given)
     for name, declared in action.params.items() if action else ():
-        if name in given and not isinstance(declared.value, str):
+        if name in given and isinstance(declared.value, float):
             try:
                 params[name] = msgspec.json.decode(given[name], type=float)
             except msgspec.DecodeError:

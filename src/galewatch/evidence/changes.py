@@ -64,9 +64,9 @@ class Changes:
     def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
         """An instance that left while firing counts as failing in its successor's place, until that has had
         enough samples for a run. Otherwise a service that keeps replacing its instances would never fail."""
-        # What is held against a host or a tenant must have been seen there.
+        # What is held against a host, a tenant or one instance must have been seen there.
         actions = (
-            action for action in self._seen.world.policy.actions.values() if action.target != "service"
+            action for action in self._seen.world.policy.actions.values() if action.aimed_at != "service"
         )
         members, slots = self._seen.world.policy.members, self._seen.tables.slots
         elsewhere = {name for action in actions for one in action.when for name in members(one.condition)}

@@ -6,7 +6,8 @@ computes the first and the arbiter the second.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,6 +24,10 @@ from galewatch.evidence.deploys.releases import (
     without_echoes,
 )
 from galewatch.evidence.observations import Observations
+from galewatch.policy.items import (
+    WHOLE,
+    Item,
+)
 from galewatch.policy.schema import Action, Params, share_of
 from galewatch.policy.world import Need
 
@@ -48,10 +53,18 @@ class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Premises:
     """What the evidence says of one need, at one moment. The inventory must have the need's target."""
 
-    def __init__(self, need: Need, seen: Observations, time: float) -> None:
-        self.need, self.seen, self.time = need, seen, time
+    def __init__(
+        self,
+        need: Need,
+        seen: Observations,
+        time: float,
+        censuses: list[Census] | None = None,
+        variants: Container[int] | None = None,
+    ) -> None:
+        """The last two narrow it to one item: see `items.py`."""
+        self.need, self.seen, self.time, self.variants = need, seen, time, variants
         self.action = seen.world.policy.actions[need.kind]
-        self._censuses: list[Census] | None = None
+        self._censuses = censuses
         self.notices = notices_for(need, seen)
         self.is_selected = not self.action.select or self.action.selects(
             seen.world.topology.labels_of(self.action.target, need.target)
@@ -207,8 +220,14 @@ def notices_for(need: Need, seen: Observations) -> tuple[Notice, ...]:
     return seen.notices(need.target) if seen.world.policy.actions[need.kind].reverts_deploy_within_s else ()
 
 
+class Turn(NamedTuple):
+    item: Item
+    params: Params
+
+
 class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What past decisions have left on one target."""
+    """What past decisions have left on one target. A kind that has items is known in `in_force`,
+    `finished`, `half_undone` and `tried` by its name and the item, joined."""
 
     in_force: dict[str, bool] = {}
     """Each kind that awaits its undo, and whether that is the agent's to take."""
@@ -231,6 +250,8 @@ class Standing(msgspec.Struct, frozen=True, omit_defaults=True):
     """The kinds that wait for their outcomes, and the steps that have been taken in this episode."""
     admitted: tuple[str, ...] = ()
     """The steps that follow one which did not help."""
+    turns: dict[str, Turn] = {}
+    """For each kind that has items: the one that is next, if any needs it."""
 
 
 class Plan(msgspec.Struct, frozen=True, gc=False):
@@ -246,6 +267,7 @@ class Plan(msgspec.Struct, frozen=True, gc=False):
     """Why the policy says that going back would not help."""
     known_bad: tuple[str, ...] = ()
     deployed: float = -math.inf
+    item: Item = WHOLE
 
     def is_shown_by(self, found: Symptoms) -> bool:
         return found.dated >= self.dated_from and found.came_by >= self.deployed
@@ -255,19 +277,24 @@ class Plan(msgspec.Struct, frozen=True, gc=False):
         return msgspec.structs.replace(self, expires=other.expires) == other
 
 
+_NO_TURN = Turn(WHOLE, {})
+
+
 def plan(
     kind: str, action: Action, standing: Standing, notices: Sequence[Notice], time: float
 ) -> Plan | None:
     """None if past decisions or deploys rule the action out, whatever the symptoms."""
-    if (kind in standing.in_force and kind not in standing.half_undone) or kind == standing.unfinished:
+    item, filled = standing.turns.get(kind, _NO_TURN)
+    name = kind + item
+    if (name in standing.in_force and name not in standing.half_undone) or kind == standing.unfinished:
         return None
-    if kind in standing.tried or (action.after and kind not in standing.admitted):
+    if name in standing.tried or (action.after and kind not in standing.admitted):
         return None
-    if action.undoes is not None and not standing.in_force.get(action.undoes):
+    if action.undoes is not None and not standing.in_force.get(action.undoes + item):
         return None
-    params, finished = declared_params(action), standing.finished.get(kind, -math.inf)
+    params, finished = declared_params(action), standing.finished.get(name, -math.inf)
     if (within_s := action.reverts_deploy_within_s) is None:
-        return Plan(params, finished)
+        return Plan(params | filled, finished, item=item)
     if len(notices) < 2:  # It has had no other version.
         return None
     release = current_release(notices, standing.rollbacks, within_s, standing.unheeded)
@@ -295,4 +322,4 @@ def window(release: Release, excuse: Excuse | None, within_s: float) -> tuple[fl
 
 
 def declared_params(action: Action) -> Params:
-    return {name: param.value for name, param in action.params.items()}
+    return {name: param.value for name, param in action.params.items() if param.value is not None}

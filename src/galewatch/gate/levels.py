@@ -13,6 +13,11 @@ from galewatch.evidence.deploys.releases import Notice
 from galewatch.evidence.premises import Symptoms
 from galewatch.gate.support import Tally
 from galewatch.gate.timers import NEVER
+from galewatch.policy.items import (
+    OTHERS,
+    UNNAMED,
+    Item,
+)
 from galewatch.policy.schema import Target
 from galewatch.policy.topology import TARGETS, Touched
 from galewatch.policy.world import Need, World
@@ -63,7 +68,8 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     persists: bool = False
     """For a rollback: its premises would hold if instances were not told apart by version."""
     failing_since: float = NEVER
-    """For a rollback: since when most instances of the current version have fired, however few they are."""
+    """For a rollback: since when most instances of the current version have fired, however few they are.
+    For an item: since when it has fired."""
     may_be_old: bool = False
     """For a rollback: it has no `symptoms` only because the hosts that came with the deploy show none."""
     is_stalled: bool = False
@@ -74,8 +80,28 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its `firing` premises together, by which an action's outcome is judged. Not given for an undo."""
     ailed_ts: float = -math.inf
     """While those fire: the `ts` of a recent sample that did not meet `clears`. It may lag."""
+    items: "dict[Item, Level]" = {}
+    """For a kind that has items, unless all its series are clear: their levels. See `of`."""
+    born: float = -math.inf
+    left_at: float = NEVER
+    """For an item that is an instance: the `ts` of its first sample, and the log time at which it left."""
     tally: Tally | None = None
     """Left out while the votes agree and are merely too few."""
+
+    @property
+    def named(self) -> list[Item]:
+        return [item for item in self.items if item not in (OTHERS, UNNAMED)]
+
+    def of(self, item: Item) -> "Level":
+        """One item's symptom. Look-alikes and votes are only in the need's own level."""
+        return self.items.get(item) or self.items.get(OTHERS, self) if item else self
+
+    def after(self, item: Item, began: float) -> "Level":
+        """What an action that began then is judged on. An instance that has left has its successors'."""
+        if (own := self.of(item)).left_at == NEVER:
+            return own
+        successors = [one for one in self.items.values() if one.born > began]
+        return max(successors, key=lambda one: (one.shows is not CLEAR, one.ailed_ts), default=own)
 
     @property
     def is_quiet(self) -> bool:

@@ -10,6 +10,9 @@ from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
 from galewatch.matchers import Matcher, compile_regex
+from galewatch.policy.items import (
+    sources_of,
+)
 from galewatch.policy.schema import (
     COUNT_MAX,
     QUERY_EVERY_S,
@@ -18,6 +21,7 @@ from galewatch.policy.schema import (
     Condition,
     Keep,
     Policy,
+    Premise,
     Rule,
     Signal,
     Window,
@@ -294,6 +298,7 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
         elif caution.failing_before_deploy not in [premise.condition for premise in action.when]:
             yield place, f"{caution.failing_before_deploy!r} is not one of this action's conditions"
     yield from _matcher_problems("select", action.select)
+    yield from _item_problems(policy, action)
     yield from _ladder_problems(policy, name, action)
     if action.select and action.undoes is not None:
         yield "select", f"an undo follows {action.undoes} wherever that was taken, so select there"
@@ -318,6 +323,32 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             "reverts_deploy_within_s",
             "this needs a service as the target, and a signal with the role deploy",
         )
+
+
+def _item_problems(policy: Policy, action: Action) -> Problems:
+    undone, first = policy.actions.get(action.undoes or ""), action.when[0]
+    filled = sources_of(undone or msgspec.structs.replace(action, params={}))
+    for name, param in action.params.items():
+        if (param.value is None) == (param.label is None) or (param.label and param.tolerance):
+            yield f"params.{name}", "give either a value, which may have a tolerance, or a label"
+        if undone and param.label != filled.get(name):
+            yield f"params.{name}", f"an undo gets the label parameters of {action.undoes}, and no others"
+        if not undone and name in filled:
+            yield f"params.{name}", "an action on an instance gets this from the inventory"
+    if undone and undone.aimed_at != action.aimed_at:
+        yield "undoes", f"{action.undoes!r} is not an action on a {action.aimed_at} that can be undone"
+    if not sources_of(action):
+        return
+    if action.reverts_deploy_within_s is not None:
+        yield "reverts_deploy_within_s", "a rollback is of a whole service, so it takes no label or instance"
+    if first.state != "firing" and not undone:
+        yield "when[0]", "its firing series name the labels or the instance, so it must be `is: firing`"
+    if action.aimed_at == "instance":
+        if (of := policy.signals[policy.conditions[first.condition].signal].of) != "instance":
+            yield "when[0]", f"{first.condition} is about a {of}, not an instance"
+        for number, premise in enumerate(action.when):
+            if premise != Premise(premise.condition, premise.state):
+                yield f"when[{number}].on_more_than", "each instance is judged by itself"
 
 
 def _ladder_problems(policy: Policy, name: str, action: Action) -> Problems:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Mapping
 from fractions import Fraction
-from functools import cache
+from functools import cache, cached_property
 from typing import Annotated, Literal, get_args
 
 import msgspec
@@ -137,12 +137,14 @@ class Caution(Declared, frozen=True):
 
 
 class Param(Declared, frozen=True):
-    value: Text | Number
+    value: Text | Number | None = None
     tolerance: Annotated[float, Meta(ge=0, le=1e300)] = 0.0
+    label: Name | None = None
+    """In place of `value`: it is this label's, on a firing series of the first premise."""
 
 
-class Action(Declared, frozen=True):
-    target: Target
+class Action(Declared, frozen=True, dict=True):
+    aimed_at: Subject = field(name="target")
     when: Annotated[list[Premise], Meta(min_length=1, max_length=32)]
     unless: Annotated[list[Caution], Meta(max_length=32)] = []
     undoes: str | None = None
@@ -162,6 +164,11 @@ class Action(Declared, frozen=True):
     """If it is given, the kind is not taken again until the last one has been judged."""
     after: str | None = None
     """The step before it in a ladder."""
+
+    @cached_property
+    def target(self) -> Target:
+        """What rules and holds count. An action on an instance is one on its service."""
+        return "service" if self.aimed_at == "instance" else self.aimed_at
 
     @property
     def settling_s(self) -> float:

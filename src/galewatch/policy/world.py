@@ -17,6 +17,9 @@ from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
 from galewatch.policy.inventory import Inventory, Patch
+from galewatch.policy.items import (
+    sources_of,
+)
 from galewatch.policy.patching import Patcher, begin_epoch, check_references, free_slots, slots_wanted
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
@@ -92,6 +95,13 @@ class Needs:
         """For each step of a ladder: the one that begins it."""
         self.patient = steps | {kind for kind, one in policy.actions.items() if one.settles_s is not None}
         """The kinds that are not taken again while the last one awaits its outcome."""
+        sources = {
+            kind: sources_of(policy.actions[one.undoes or kind]) for kind, one in policy.actions.items()
+        }
+        self.sources = {kind: its for kind, its in sources.items() if its}
+        """For each kind that has items: the label behind each parameter that an item fills in."""
+        self.closely_judged = self.patient | self.sources.keys()
+        """The kinds whose outcomes lead to pages or further actions, and so must be prompt."""
         self._kinds_on = {of: [k for k, a in policy.actions.items() if a.target == of] for of in targets}
 
     def key_of(self, need: Need) -> str:

@@ -60,7 +60,10 @@ class Instance(msgspec.Struct, frozen=True, order=True, gc=False):
 
 
 class Census:
-    def __init__(self, need: Need, premise: Premise, seen: Readings) -> None:
+    def __init__(
+        self, need: Need, premise: Premise, seen: Readings, readings: dict[int, list[Reading]] | None = None
+    ) -> None:
+        """With `readings`, by series, it counts those in place of the target's own, and cannot be kept."""
         world = seen.world
         action = world.policy.actions[need.kind]
         self.premise, self._seen, self._of, self._target = premise, seen, action.target, need.target
@@ -82,8 +85,12 @@ class Census:
         self._is_fresh = True
         """Whether it was counted just now, so that its instances' `dated` is up to date."""
         self._turning: list[tuple[int, Reading]] = []
-        for series in world.series_about(self._signal, action.target, need.target):
-            self._read(series)
+        if readings is None:
+            for series in world.series_about(self._signal, action.target, need.target):
+                self._read(series)
+        else:
+            for series, pods in readings.items():
+                self._read(series, pods)
 
     @property
     def on_version(self) -> int:
@@ -160,9 +167,9 @@ class Census:
                 if self._unheard is not None and not self.was_heard(series):
                     self._unheard.append(series)
 
-    def _read(self, series: int) -> None:
+    def _read(self, series: int, pods: Sequence[Reading] = ()) -> None:
         instances = self.instances[series] = []
-        for it in self._seen.pods(series, self.premise.condition):
+        for it in pods or self._seen.pods(series, self.premise.condition):
             if it.counts:
                 version, keeps = self._version_of(series, it) if self.notices else (None, False)
                 instance = Instance(

@@ -287,6 +287,8 @@ class Arbiter:
     def _review(self, key: str, has_changed: bool) -> None:
         """Unless the target `has_changed`, only its levels, its action's progress or the time have."""
         targets = self.targets
+        if has_changed and targets[key].vetoed:
+            self.vetoes.review(key)
         causes, act_wakes_at = (
             self._lifecycle.review(act) if (act := targets[key].unfinished) else ([], NEVER)
         )

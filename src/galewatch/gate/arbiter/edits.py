@@ -14,6 +14,9 @@ from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.targets import Spent, TargetState
 from galewatch.gate.records import SetMode
 from galewatch.gate.state.controls import Controls
+from galewatch.policy.items import (
+    sources_of,
+)
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import split_key
 
@@ -32,7 +35,7 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
         of, target = split_key(key)
         if (act := state.unfinished) and act.kind in dropped | stranded:
             yield f"{act.kind} on the {of} {target} ({act.id}) is unfinished. Let it end, or cancel it, first"
-        for kind, force in state.in_force.items():
+        for kind, force in state.forces():
             if kind in stranded and not force.shadow:
                 yield f"{kind} is in force on the {of} {target}, and nothing could undo it. Undo it first"
             elif kind in dropped and not force.shadow:
@@ -49,8 +52,12 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
 def _lacking(one: Policy, other: Policy) -> set[str]:
     """The kinds of `one` that `other` does not have. A name for another sort of action is another kind."""
 
-    def sorts(policy: Policy) -> set[tuple[str, str, bool, bool]]:
-        return {(k, a.target, not a.undoes, not a.reverts_deploy_within_s) for k, a in policy.actions.items()}
+    def sorts(policy: Policy) -> set[tuple[str, str, bool, bool, frozenset[str]]]:
+        labels = {kind: frozenset(sources_of(action).values()) for kind, action in policy.actions.items()}
+        return {
+            (k, a.target, not a.undoes, not a.reverts_deploy_within_s, labels[a.undoes or k])
+            for k, a in policy.actions.items()
+        }
 
     return {kind for kind, *_ in sorts(one) - sorts(other)}
 
@@ -74,7 +81,8 @@ def follow_policy(
     for key, state in states.items() if dropped else ():
         states[key] = replace(
             state,
-            in_force={k: force for k, force in state.in_force.items() if k not in dropped},
+            in_force={k: force for k, force in state.in_force.items() if force.kind(k) not in dropped},
+            turns={kind: item for kind, item in state.turns.items() if kind not in dropped},
             rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
             spent=_bequeathed(expiry.spent(key, None, dropped), dropped, added),
             departures=expiry.departures(key, dropped),

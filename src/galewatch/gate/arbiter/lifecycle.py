@@ -35,6 +35,9 @@ from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.pages import Cause, Pages
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.timers import NEVER
+from galewatch.policy.items import (
+    Item,
+)
 from galewatch.policy.schema import COUNT_MAX
 from galewatch.policy.world import Need
 
@@ -74,7 +77,7 @@ class Lifecycle:
 
     def commit(self, need: Need, planned: Plan, by: str) -> Ordered:
         """Starts the action of the decision that is about to be put out."""
-        clock, is_shadow = self._clock, self._targets.is_shadow(need)
+        clock, is_shadow = self._clock, self._targets.is_shadow(need, planned.item)
         declared = self._outline.policy.actions[need.kind]
         act = Act(
             id=self._sequence.next_action_id(self._memory.cluster),
@@ -86,6 +89,7 @@ class Lifecycle:
             by=by,
             fence=self._fences.next_for(need.target),
             position=clock.position,
+            item=planned.item,
             reverts=planned.deploy if declared.reverts_deploy_within_s else None,
             known_bad=planned.known_bad,
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
@@ -94,7 +98,7 @@ class Lifecycle:
         state = self._targets[act.key]
         if state.unfinished:
             raise AssertionError(f"{act.id} would start while {state.unfinished.id} is unfinished")
-        past = [*state.past, Past(act.kind, act.params, is_shadow, clock.now)]
+        past = [*state.past, Past(act.kind, act.params, is_shadow, clock.now, item=act.item)]
         if len(alike := [one for one in past if one.kind == act.kind]) > COUNT_MAX:
             past.remove(alike[0])  # No rule counts further.
         self._targets.put(act.key, replace(state, past=tuple(past)))
@@ -127,23 +131,20 @@ class Lifecycle:
             past.append(replace(own, finished=clock.now, refused=refused))
         in_force, rollback = dict(state.in_force), self._rollback_of(act)
         declared = self._outline.policy.actions.get(act.kind)
+        name = (declared.undoes or act.kind if declared else act.kind) + act.item
         if declared and declared.undoes:
-            if (
-                effect == "all"
-                and (undone := in_force.pop(declared.undoes, None))
-                and is_shadow > undone.shadow
-            ):
-                in_force[declared.undoes] = replace(undone, undo_pretended=True)
-            elif effect == "some" and (undone := in_force.get(declared.undoes)):
-                in_force[declared.undoes] = replace(undone, half_undone=act.id)
-        elif effect != "none" and not (is_shadow and act.kind in in_force and not in_force[act.kind].shadow):
+            if effect == "all" and (undone := in_force.pop(name, None)) and is_shadow > undone.shadow:
+                in_force[name] = replace(undone, undo_pretended=True)
+            elif effect == "some" and (undone := in_force.get(name)):
+                in_force[name] = replace(undone, half_undone=act.id)
+        elif effect != "none" and not (is_shadow and name in in_force and not in_force[name].shadow):
             force = Force(act.by, act.id, clock.time, is_shadow, effect == "some", params=act.params)
-            force = replace(force, actuator=address_of(act.actuator))
-            if act.reverts is None and (last := in_force.get(act.kind)):
+            force = replace(force, actuator=address_of(act.actuator), item=act.item)
+            if act.reverts is None and (last := in_force.get(name)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
                 if force.half_done and not last.shadow and act.kind in self._outline.undos:
                     force = replace(force, over=last.over or last)
-            in_force[act.kind] = replace(force, rollback=rollback) if force.half_done else force
+            in_force[name] = replace(force, rollback=rollback) if force.half_done else force
         if declared and effect == "all" and not is_shadow:
             in_force |= self._other_drains(in_force, declared.undoes or act.kind, bool(declared.undoes))
         if rollback and effect == "all":
@@ -184,6 +185,8 @@ class Lifecycle:
         is_moot = is_moot or act.abort not in ("", OVERDUE, SYMPTOM_GONE)
         is_cut_short = is_moot or ending == "failed"
         trial = Trial(act.kind, act.number, self._clock.now, None, is_cut_short, is_shadow, by_person)
+        if act.item:
+            trial = replace(trial, item=act.item, began=self._targets[act.key].past[-1].committed.time)
         if is_cut_short:
             trial = self._targets.judge(
                 trial, "unknown" if is_moot or act.abort == SYMPTOM_GONE else "did_not_help"
@@ -193,8 +196,11 @@ class Lifecycle:
     def _other_drains(self, in_force: dict[str, Force], kind: str, is_undone: bool) -> dict[str, Force]:
         """A host's other drains, once one kind has taken the host out or its undo has returned it."""
         drains = self._outline.drains
-        others = [other for other in in_force if other != kind and other in drains and kind in drains]
-        return {other: replace(in_force[other], is_bypassed=is_undone) for other in others}
+        return {
+            name: replace(force, is_bypassed=is_undone)
+            for name, force in in_force.items()
+            if kind in drains and kind != force.kind(name) in drains
+        }
 
     def _rollback_of(self, act: Act) -> Rollback | None:
         """As of now. If its claimant's own result did not come, it may have ended at any time since."""
@@ -302,7 +308,7 @@ class Lifecycle:
                 return "a late notice has changed the last good version"
         if act.by != AGENT:
             return None
-        if level.symptoms is None:
+        if level.of(act.item).symptoms is None:
             return "its premises no longer hold"
         if (planned := self._plan(act)) is None:
             return "the time for a rollback has passed" if within_s else "its premises no longer hold"
@@ -314,6 +320,7 @@ class Lifecycle:
         """What the agent would do now, had it not committed this action."""
         unheeded = self._targets.unheeded(act.kind)
         standing = replace(self._targets.standing(act.key), unfinished=None, unheeded=unheeded)
+        standing = self._targets.with_turn(standing, act.need, act.item) if act.item else standing
         return self._plans.plan(need := act.need, standing, self._cases[need].level.notices)
 
     def _why_abort(self, act: Act) -> str | None:
@@ -324,18 +331,18 @@ class Lifecycle:
             return OVERDUE
         if act.by == AGENT and act.kind in self._outline.undos:
             level = self._cases[act.need].level
-            return SYMPTOM_GONE if level.has_gone else level.look_alike
+            return SYMPTOM_GONE if level.of(act.item).has_gone else level.look_alike
         return None
 
     def _objection(self, act: Act) -> str | None:
         if self._targets[act.key].has_left or not self._outline.knows(need := act.need):
             return "its target has left the inventory"
-        block = self._rules.objection(need, by_person=act.by != AGENT)
+        block = self._rules.objection(need, act.by != AGENT, act.item)
         return block.reason if block else None
 
     def decline(self, act: Act, by: str, note: str) -> None:
         """A person does not want it. If it may be running, it is aborted."""
-        self._vetoes.cast(act.need, by, note, act.reverts)
+        self._vetoes.cast(act.need, by, note, act.reverts, act.item)
         if act.state == "pending":
             self.end(act, "cancelled", "none", note)
         elif not act.abort:
@@ -434,23 +441,19 @@ class Lifecycle:
             return
         key = self._outline.key_of(need)
         state = self._targets[key]
-        if (
-            state.unfinished
-            or news.kind not in state.in_force
-            or state.in_force[news.kind].action != news.action
-        ):
-            return
-        self._end_force(key, news.kind, note := news.note[:NOTE_CHARACTERS_MAX])
-        self._vetoes.cast(need, AGENT, note)
+        for kind, force in () if state.unfinished else state.forces():
+            if (kind, force.action) == (news.kind, news.action):
+                self._end_force(key, kind, force.item, note := news.note[:NOTE_CHARACTERS_MAX])
+                self._vetoes.cast(need, AGENT, note, item=force.item)
 
-    def _end_force(self, key: str, kind: str, note: str) -> None:
+    def _end_force(self, key: str, kind: str, item: Item, note: str) -> None:
         """Someone else has undone what was in force."""
         state = self._targets[key]
         in_force = dict(state.in_force)
-        undone = Undone(kind, self._clock.time, note) if in_force.pop(kind).by == AGENT else None
+        undone = Undone(kind, self._clock.time, note, item) if in_force.pop(kind + item).by == AGENT else None
         trials = tuple(
             self._targets.judge(replace(one, is_cut_short=True), "unknown")
-            if one.kind == kind and not one.outcome
+            if (one.kind, one.item) == (kind, item) and not one.outcome
             else one
             for one in state.trials
         )
@@ -468,11 +471,11 @@ class Lifecycle:
             case "failed":
                 self._fail(act, "some", act.note)
             case "overruled":
-                self._vetoes.cast(act.need, AGENT, "someone else changed the target", act.reverts)
+                self._vetoes.cast(act.need, AGENT, "someone else changed the target", act.reverts, act.item)
                 self._fail(act, "none", note := act.note or "someone else changed the target", overruled=True)
-                earlier = self._targets[act.key].in_force.get(act.kind)
+                earlier = self._targets[act.key].in_force.get(act.kind + act.item)
                 if earlier and not earlier.shadow and act.kind in self._outline.undos:
-                    self._end_force(act.key, act.kind, note)
+                    self._end_force(act.key, act.kind, act.item, note)
             case "started":
                 self._targets.put_act(replace(act, started=True))
             case "void" | "refused" | "unsent" if act.started:

@@ -20,6 +20,9 @@ from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
 from galewatch.gate.state.pages import Cause, Pages
+from galewatch.policy.items import (
+    HOST,
+)
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
 
@@ -144,7 +147,15 @@ class Orders:
         self._controls.check_prefix(order, self._clock)
         self._controls.hold(order, self._clock.position)
         self._targets.changed.add(target_key(order.of, order.target))
+        if order.of == "host":
+            self._stir_actions_on_instances()
         return Answer(of=order.of)
+
+    def _stir_actions_on_instances(self) -> None:
+        """A hold on a host also covers the instances on it."""
+        if kinds := {kind for kind, its in self._outline.sources.items() if HOST in its.values()}:
+            self._cases.due.update(need for need in self._cases.by_need if need.kind in kinds)
+            self._targets.changed.update(act.key for act in self._targets.live.values() if act.kind in kinds)
 
     def _type_of(self, target: str) -> Target:
         """A hold outlasts its target's place in the inventory, so it counts here too."""
@@ -181,8 +192,10 @@ class Orders:
         targets.changed.update(key for key, state in targets.states.items() if state.may_have_shadows)
         for key, state in targets.states.items() if real else ():
             in_force = {
-                kind: replace(force, undo_pretended=False) if self._outline.undos.get(kind) in real else force
-                for kind, force in state.in_force.items()
+                kind + force.item: replace(force, undo_pretended=False)
+                if self._outline.undos.get(kind) in real
+                else force
+                for kind, force in state.forces()
                 if not (force.shadow and kind in real)
             }
             past = tuple(past for past in state.past if not (past.shadow and past.kind in real))
@@ -215,19 +228,19 @@ class Orders:
         if not act and self._targets.forget_departure(order.action):
             return None
         for key, state in () if act else self._targets.states.items():
-            for kind, force in state.in_force.items():
-                lasts = kind in self._outline.undos
+            for name, force in state.in_force.items():
+                lasts = force.kind(name) in self._outline.undos
                 is_of_undo = bool(force.half_undone) and force.half_undone == order.action
                 is_open = force.half_done or force.half_undone or not lasts
                 if is_of_undo or (force.action == order.action and is_open):
-                    in_force = {other: kept for other, kept in state.in_force.items() if other != kind}
+                    in_force = {other: kept for other, kept in state.in_force.items() if other != name}
                     if is_of_undo:
                         if order.state == "failed":
-                            in_force[kind] = replace(force, half_undone="")
+                            in_force[name] = replace(force, half_undone="")
                     elif lasts and order.state == "done":
-                        in_force[kind] = replace(force, half_done=False, half_undone="", over=None)
+                        in_force[name] = replace(force, half_done=False, half_undone="", over=None)
                     elif force.over:
-                        in_force[kind] = force.over
+                        in_force[name] = force.over
                     if (rollback := force.rollback) and order.state == "done":
                         earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
                         rollback = rollback._replace(time=self._clock.time, earliest=earliest)

@@ -16,6 +16,14 @@ from galewatch.gate.records import Request
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.sequence import DecisionSequence
+from galewatch.policy.items import (
+    HOST,
+    INSTANCE,
+    WHOLE,
+    Item,
+    item_of,
+    labels_in,
+)
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
@@ -42,27 +50,31 @@ class Requests:
         need, by = Need(request.kind, request.target), request.author
         release = self._release(need)
         params = self._complete(need, request.params, release)
+        sources = self._outline.sources.get(need.kind)
+        item = item_of({label: str(params[name]) for name, label in sources.items()}) if sources else WHOLE
         if request.prefix < self._controls.generation_at:
             raise Refusal("stale", f"the cluster was recovered or restored after position {request.prefix}")
         if not self._clock.is_fresh(request.prefix):
             raise Refusal("stale", f"prefix {request.prefix} is not fresh at position {self._clock.position}")
         slot, close = self._sequence.open_slot("operator"), self._sequence.close
-        if self._merges(need, params, release, request):
+        if self._merges(need, item, params, release, request):
             reason = f"{need.kind} is already in force"
             return close(slot, need, "merged", reason, by=by, prefix=request.prefix).number
-        block = self._makes_no_sense(need, params, release) or self._rules.at_commit(
-            need, params, by_person=True, override_hold_down=request.override_hold_down
+        block = self._makes_no_sense(need, item, params, release) or self._rules.at_commit(
+            need, params, item=item, by_person=True, override_hold_down=request.override_hold_down
         )
         if block:
             return close(
                 slot, need, "blocked", block.reason, by=by, prefix=request.prefix, rule=block.rule
             ).number
-        if not self._targets.is_shadow(need):
-            self._vetoes.lift(need)
-        self._veto_what_it_undoes(need, by)
+        if not self._targets.is_shadow(need, item):
+            self._vetoes.lift(need, item)
+        self._veto_what_it_undoes(need, item, by)
         # A person who names the version has looked at what lies between.
         planned = (
-            Plan(params, deploy=release.position, known_bad=release.skipped) if release else Plan(params)
+            Plan(params, deploy=release.position, known_bad=release.skipped)
+            if release
+            else Plan(params, item=item)
         )
         action, passed = self._lifecycle.commit(need, planned, by), list(self._outline.rules)
         reason = (
@@ -86,7 +98,13 @@ class Requests:
         )
 
     def _complete(self, need: Need, given: Params, release: Release | None) -> Params:
+        sources = self._outline.sources.get(need.kind, {})
         params = declared_params(self._outline.policy.actions[need.kind])
+        params.update(dict.fromkeys(sources, ""))
+        if HOST in sources.values():
+            given = self._host_of(need, given.get("instance")) | given
+        if missing := sorted(sources.keys() - given.keys(), reverse=True):
+            raise InvalidInput(f"params: say which {missing[0]} this {need.kind} is for")
         if release:
             params |= {"from": release.version, "to": release.last_good or ""}
         if unknown := sorted(given.keys() - params.keys()):
@@ -101,7 +119,16 @@ class Requests:
             raise InvalidInput(f"params: no earlier good version of {need.target} is known, so give `to`")
         return params
 
-    def _merges(self, need: Need, params: Params, release: Release | None, request: Request) -> bool:
+    def _host_of(self, need: Need, instance: object) -> Params:
+        """The arbiter knows only the instances that have a symptom, or an action in force."""
+        forces = self._targets[self._outline.key_of(need)].in_force.values()
+        known = map(labels_in, [*self._cases[need].level.named, *(force.item for force in forces)])
+        hosts = {labels[HOST] for labels in known if instance and labels.get(INSTANCE) == instance}
+        return {"host": hosts.pop()} if len(hosts) == 1 else {}
+
+    def _merges(
+        self, need: Need, item: Item, params: Params, release: Release | None, request: Request
+    ) -> bool:
         """What is already under way or in force becomes this person's, which the agent never undoes.
 
         Only if it is the same action, and is known to be running its course or to have its whole effect.
@@ -110,23 +137,27 @@ class Requests:
         state, is_alike = self._targets[key], self._outline.policy.actions[need.kind].is_alike
         act, force = (
             state.unfinished,
-            state.in_force.get(need.kind) if need.kind in self._outline.undos else None,
+            state.in_force.get(need.kind + item) if need.kind in self._outline.undos else None,
         )
         if act and act.kind == need.kind:
             if act.abort or act.state == "unknown" or not is_alike(act.params, params):
                 return False
             self._targets.put_act(replace(act, by=by))
             self._targets.changed.add(key)
-            self._veto_what_it_undoes(need, by)
+            self._veto_what_it_undoes(need, item, by)
             return True
         is_whole = (
             force
             and not (force.half_done or force.half_undone or force.is_bypassed)
             and is_alike(force.params, params)
         )
-        if force and is_whole and not (act and act.kind == self._outline.undos[need.kind]):
+        if (
+            force
+            and is_whole
+            and not (act and (act.kind, act.item) == (self._outline.undos[need.kind], item))
+        ):
             self._targets.put(
-                key, replace(state, in_force=state.in_force | {need.kind: replace(force, by=by)})
+                key, replace(state, in_force=state.in_force | {need.kind + item: replace(force, by=by)})
             )
             return True
         return (
@@ -137,7 +168,9 @@ class Requests:
         rollbacks = self._targets.standing_for(need).rollbacks
         return release is not None and any(rollback.position == release.position for rollback in rollbacks)
 
-    def _makes_no_sense(self, need: Need, params: Params, release: Release | None) -> Block | None:
+    def _makes_no_sense(
+        self, need: Need, item: Item, params: Params, release: Release | None
+    ) -> Block | None:
         undoes = self._outline.policy.actions[need.kind].undoes
         if release and release.version not in (params["from"], UNKNOWN):
             return Block("version", f"{need.target} runs {release.version}, not {params['from']}")
@@ -146,12 +179,12 @@ class Requests:
         state = self._targets[self._outline.key_of(need)]
         if (
             undoes
-            and undoes not in state.in_force
+            and undoes + item not in state.in_force
             and not (state.unfinished and state.unfinished.kind == undoes)
         ):
             return Block("nothing_to_undo", f"{need.target} is not under {undoes}")
         return None
 
-    def _veto_what_it_undoes(self, need: Need, by: str) -> None:
+    def _veto_what_it_undoes(self, need: Need, item: Item, by: str) -> None:
         if undoes := self._outline.policy.actions[need.kind].undoes:
-            self._vetoes.cast(Need(undoes, need.target), by, f"{by} undid it")
+            self._vetoes.cast(Need(undoes, need.target), by, f"{by} undid it", item=item)

@@ -18,6 +18,12 @@ from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.matchers import compiled
 from galewatch.policy import windows
+from galewatch.policy.items import (
+    HOST,
+    WHOLE,
+    Item,
+    labels_in,
+)
 from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
 from galewatch.policy.world import Need
 
@@ -52,16 +58,17 @@ class Rules:
         need: Need,
         params: Params,
         ticket: float | None = None,
+        item: Item = WHOLE,
         *,
         by_person: bool = False,
         override_hold_down: bool = False,
     ) -> Block | None:
         """`ticket` is as in `Ask`."""
-        if block := self.objection(need, by_person):
+        if block := self.objection(need, by_person, item):
             return block
         if not by_person and (block := self._closed_window(need)):  # First, since it pages nobody.
             return block
-        state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need)
+        state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need, item)
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
@@ -71,6 +78,13 @@ class Rules:
             taken = [past for past in state.past if is_shadow or not past.shadow]
             block = self._on_target(need, params, taken, override_hold_down)
         return block or self._commons.ask(Ask(need, is_shadow, by_person, ticket))
+
+    def holds_back_s(self, need: Need, params: Params, item: Item) -> float:
+        """For how long the rules that can tell a target's items apart block the agent's action on one."""
+        is_shadow = self._targets.is_shadow(need, item)
+        taken = [one for one in self._targets[self._outline.key_of(need)].past if is_shadow or not one.shadow]
+        block = self.objection(need, False, item) or self._on_target(need, params, taken, True)
+        return block.wait_s if block else 0.0
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
@@ -98,15 +112,12 @@ class Rules:
         drains, own, host = self._outline.drains, self._outline.policy.actions[need.kind].undoes, need.target
         if own not in drains:
             return None
-        in_force = self._targets[self._outline.key_of(need)].in_force
-        others = {
-            kind: force
-            for kind, force in in_force.items()
-            if kind != own and kind in drains and (is_shadow or not force.shadow)
-        }
-        for kind, force in others.items():
-            if force.by != AGENT:
-                return Block(OTHER_CAUSE, f"{force.by}'s {kind} keeps {host} out of service")
+        others = set()
+        for kind, force in self._targets[self._outline.key_of(need)].forces():
+            if kind != own and kind in drains and (is_shadow or not force.shadow):
+                if force.by != AGENT:
+                    return Block(OTHER_CAUSE, f"{force.by}'s {kind} keeps {host} out of service")
+                others.add(kind)
         for kind, persistence in self._cases[need].level.other_causes:
             if is_shadow or kind in others or self._controls.mode(kind) != "shadow":
                 reason = f"the symptom of {kind} on {host} {_PERSISTS[persistence]}"
@@ -131,22 +142,27 @@ class Rules:
                 return block
         return None
 
-    def objection(self, need: Need, by_person: bool) -> Block | None:
+    def objection(self, need: Need, by_person: bool, item: Item = WHOLE) -> Block | None:
         """A person's own action overrules a hold on its kind alone, and protection."""
         controls, of = self._controls, self._outline.policy.actions[need.kind].target
         if controls.stop:
             return Block("stop", controls.stop.as_reason, STOP_QUEUE)
-        if controls.holds and (block := self._hold(need, of, by_person)):
+        if controls.holds and (block := self._hold(need, of, by_person, item)):
             return block
         if not by_person and need.target in self._outline.fleet.protected[of]:
             reason = f"{need.target} is protected, so only a person may act on it"
             return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
 
-    def _hold(self, need: Need, of: Target, by_person: bool) -> Block | None:
+    def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
         if hold := self._controls.hold_on(of, need.target):
             return Block("hold", f"{hold.author} put a hold on {need.target}")
+        if (host := labels_in(item).get(HOST)) and (hold := self._controls.hold_on("host", host)):
+            return Block("hold", f"{hold.author} put a hold on {host}")
         if not by_person and (hold := self._controls.hold_on(of, need.target, need.kind)):
+            vetoed = self._targets[self._outline.key_of(need)].vetoed_items(need.kind)
+            if vetoed and item not in vetoed and hold.until != "release":
+                return None
             reason = f"{need.kind} is held back on {need.target} by {hold.author}: {hold.reason}"
             if is_unapproved(hold):  # Nobody has decided to leave the target alone.
                 return Block("operator", reason, page_key=f"unapproved {need.kind}", page_after_s=0)

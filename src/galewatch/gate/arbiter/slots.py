@@ -23,6 +23,7 @@ from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.arbiter.turns import Turns
 from galewatch.gate.arbiter.unremedied import Unremedied
 from galewatch.gate.decisions import Ordered, Outcome, Voter
 from galewatch.gate.levels import Level
@@ -32,6 +33,9 @@ from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, soonest
+from galewatch.policy.items import (
+    WHOLE,
+)
 from galewatch.policy.world import Need
 
 CAUSE = "cause"
@@ -80,6 +84,7 @@ class Slots:
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
         self._plans, self._commons, self._outages = plans, commons, outages
+        self._turns = Turns(outline, targets, plans, rules)
 
     def consider(self, need: Need) -> None:
         case = self._cases[need]
@@ -93,7 +98,9 @@ class Slots:
             if not isinstance(case.state, LookAlike):
                 self._close(need, case, "no_action", because, grounds, rule="unless")
             case = Case(case.level, LookAlike())
-        elif block := self._rules.at_commit(need, grounds.plan.params, self._ticket(case, grounds)):
+        elif block := self._rules.at_commit(
+            need, grounds.plan.params, self._ticket(case, grounds), grounds.plan.item
+        ):
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
@@ -102,8 +109,11 @@ class Slots:
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
             elif isinstance(rest, Dismissed) and not case.level.notices:  # A rollback has its deploy's page.
                 case, causes = self._tell_of_dismissal(need, case, rest.since)
-        if case.level.notices:
-            more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
+        if case.level.notices or (case.level.items and self._outline.knows(need)):
+            if case.level.notices:
+                more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
+            else:
+                more, wake_at = self._turns.unnamed(need, case.level, self._clock.time)
             causes += more
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
@@ -137,7 +147,7 @@ class Slots:
             return True
         state = self._targets[self._outline.key_of(need)]
         may_be_done = state.unfinished or self._cases[Need(undoes, need.target)].level.symptoms
-        return undoes in state.in_force or may_be_done is not None
+        return may_be_done is not None or state.is_under(undoes)
 
     def confirm(self, worker: str, prefix: int) -> None:
         """Wakes the cases for which this report may have made a vote current.
@@ -154,6 +164,11 @@ class Slots:
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
 
     def _grounds(self, need: Need, level: Level) -> Grounds | None:
+        item = WHOLE
+        if need.kind in self._outline.sources and self._outline.knows(need):
+            if not (item := self._turns.choose(need, level)):
+                return None
+            level = level.of(item)
         if level.symptoms is None or not self._outline.knows(need):
             return None
         # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
@@ -161,7 +176,7 @@ class Slots:
         reverting = act.reverts if act else None
         if act and act.kind == need.kind and reverting is None:
             return None
-        if (undoes := self._outline.policy.actions[need.kind].undoes) and undoes not in state.in_force:
+        if (undoes := self._outline.policy.actions[need.kind].undoes) and undoes + item not in state.in_force:
             return None  # The plan would say so too, at far more cost.
         standing = self._targets.standing_for(need)
         standing = standing if reverting is None else replace(standing, unfinished=None)
@@ -258,7 +273,7 @@ class Slots:
     def _ayes(self, tally: Tally, grounds: Grounds) -> list[Vote]:
         """Those for this very action, from replicas that knew of the target's last one and of this deploy."""
         action, planned = self._outline.policy.actions[grounds.need.kind], grounds.plan
-        least = max(grounds.settled_at, planned.deploy)
+        least = max(grounds.settled_at, planned.deploy, grounds.symptoms.began if planned.item else 0)
         return [
             vote
             for vote in tally.ayes

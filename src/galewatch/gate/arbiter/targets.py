@@ -10,11 +10,17 @@ import msgspec
 from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.histories import rollback_standards
 from galewatch.evidence.deploys.releases import Rollback, Standard
-from galewatch.evidence.premises import AGENT, Standing
+from galewatch.evidence.premises import AGENT, Standing, Turn
 from galewatch.gate.state.actions import Act, Judgement
 from galewatch.gate.state.clock import Moment
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.timers import NEVER, Timers
+from galewatch.policy.items import (
+    WHOLE,
+    Item,
+    overlap,
+    params_of,
+)
 from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, Needs, split_key
 
@@ -31,6 +37,7 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     finished: Moment | None = None
     refused: bool = False
     """The target declined it, so it never ran."""
+    item: Item = WHOLE
 
     @property
     def dated(self) -> Moment:
@@ -62,6 +69,11 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The address of the one that carried it out. Releases before 0.7.0 did not record it."""
     over: "Force | None" = None
     """If it is half done: the earlier one of its kind, which stands again if this one has left nothing."""
+    item: Item = WHOLE
+
+    def kind(self, name: str) -> str:
+        """Given the name under which it is in force."""
+        return name.removesuffix(self.item)
 
 
 class Window(NamedTuple):
@@ -106,6 +118,7 @@ class Undone(msgspec.Struct, frozen=True, gc=False):
     kind: str
     time: float
     note: str
+    item: Item = WHOLE
 
 
 class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -121,6 +134,9 @@ class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
     shadow: bool = False
     by_person: bool = False
     """These two settle like any other, but their outcomes are never shown, and admit no step."""
+    item: Item = WHOLE
+    began: float = 0.0
+    """For an item: the log time of its commit."""
 
     @property
     def admits_a_step(self) -> bool:
@@ -132,6 +148,7 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     past: tuple[Past, ...] = ()
     """Oldest first. The last is the unfinished action's, if there is one."""
     in_force: dict[str, Force] = {}
+    """By kind and item, joined."""
     rollbacks: tuple[tuple[Rollback, str | None], ...] = ()
     """Each with its kind, if it was only a shadow."""
     settled_at: int = 0
@@ -148,6 +165,23 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """As `settled_at`, for what only shadows are to heed."""
     trials: tuple[Trial, ...] = ()
     """Oldest first."""
+    turns: dict[str, Item] = {}
+    """By kind. See `turns.py`."""
+    vetoed: tuple[tuple[str, Item], ...] = ()
+    """Kinds and items. A veto of a kind that is here holds back only those items."""
+
+    def forces(self) -> list[tuple[str, Force]]:
+        """Each after its kind."""
+        return [(force.kind(name), force) for name, force in self.in_force.items()]
+
+    def is_under(self, kind: str) -> bool:
+        in_force = self.in_force
+        return kind in in_force or (
+            bool(in_force) and any(kind + one.item in in_force for one in in_force.values())
+        )
+
+    def vetoed_items(self, kind: str) -> list[Item]:
+        return [item for its, item in self.vetoed if its == kind]
 
     def rolled_back(self, rollback: Rollback, pretended: str | None = None) -> "TargetState":
         """`pretended` is its kind, if it was only a shadow. Those push out no real one."""
@@ -163,7 +197,15 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_blank(self) -> bool:
         has_actions = self.unfinished or self.past or self.in_force or self.rollbacks or self.trials
-        return not (has_actions or self.departures or self.spent or self.excuse or self.undone)
+        return not (
+            has_actions
+            or self.departures
+            or self.spent
+            or self.excuse
+            or self.undone
+            or self.turns
+            or self.vetoed
+        )
 
     def settled(self, position: int, is_shadow: bool) -> "TargetState":
         """Earlier reasoning about it is void, but a shadow voids only that of shadows."""
@@ -195,20 +237,36 @@ class Standings:
     def __getitem__(self, key: str) -> TargetState:
         return self.states.get(key, UNTOUCHED)
 
-    def is_shadow(self, need: Need) -> bool:
-        """Whether it would only be pretended. So is the undo of an action that was."""
-        undoes = self._kinds.policy.actions[need.kind].undoes
-        undone = self[self._kinds.key_of(need)].in_force.get(undoes) if undoes else None
+    def is_shadow(self, need: Need, item: Item = WHOLE) -> bool:
+        """Whether it would only be pretended. So is the undo of an action that was.
+
+        With no item, this and the next are about the one whose turn it is.
+        """
+        undone = None
+        if undoes := self._kinds.policy.actions[need.kind].undoes:
+            state = self[self._kinds.key_of(need)]
+            undone = state.in_force.get(undoes + (item or state.turns.get(need.kind, WHOLE)))
         return (undone is not None and undone.shadow) or self._controls.mode(need.kind) == "shadow"
 
     def is_pretended(self, excuse: Excuse) -> bool:
         return self._controls.mode(excuse.kind) == "shadow"
 
-    def standing_for(self, need: Need) -> Standing:
+    def standing_for(self, need: Need, item: Item = WHOLE) -> Standing:
         key = self._kinds.key_of(need)
-        standing = self.standing(key, self.is_shadow(need)) if key in self.states else _NO_STANDING
+        standing = self.standing(key, self.is_shadow(need, item)) if key in self.states else _NO_STANDING
+        standing = self.with_turn(standing, need, item) if item else standing
         unheeded = self.unheeded(need.kind)
         return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
+
+    def with_turn(self, standing: Standing, need: Need, item: Item) -> Standing:
+        """As if it were this item's turn. Only a step that was about the same item admits it."""
+        after, trials = self._kinds.policy.actions[need.kind].after, self[self._kinds.key_of(need)].trials
+        admits = any(one.kind == after and one.admits_a_step and overlap(one.item, item) for one in trials)
+        turns = self._turns({need.kind: item})
+        return msgspec.structs.replace(standing, turns=turns, admitted=(need.kind,) * admits)
+
+    def _turns(self, items: dict[str, Item]) -> dict[str, Turn]:
+        return {kind: Turn(item, params_of(self._kinds.sources[kind], item)) for kind, item in items.items()}
 
     def unheeded(self, kind: str) -> tuple[Standard, ...]:
         """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
@@ -232,17 +290,19 @@ class Standings:
             return _NO_STANDING
         unfinished = state.unfinished.kind if state.unfinished else None
         settled_at = max(state.settled_at, state.pretended_at) if with_shadows else state.settled_at
-        if not (state.has_aftermath or state.excuse):
+        if not (state.has_aftermath or state.excuse or state.turns):
             return Standing(unfinished=unfinished, settled_at=settled_at)
         forces = {kind: force for kind, force in state.in_force.items() if with_shadows or not force.shadow}
         finished = {kind: force.finished for kind, force in forces.items()}
         finished |= {
-            p.kind: p.finished.time for p in state.past if p.finished and (with_shadows or not p.shadow)
+            p.kind + p.item: p.finished.time
+            for p in state.past
+            if p.finished and (with_shadows or not p.shadow)
         }
         excuse = state.excuse
         tried, admitted = self._steps(state, with_shadows) if self._kinds.patient else ((), ())
         return Standing(
-            {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if k in undos},
+            {k: f.by == AGENT and not f.undo_pretended for k, f in forces.items() if f.kind(k) in undos},
             unfinished,
             settled_at,
             max(finished.values()) + self._kinds.hold_down_s if finished else 0,
@@ -255,6 +315,7 @@ class Standings:
             ),
             tried=tried,
             admitted=admitted,
+            turns=self._turns(state.turns) if state.turns else _NO_STANDING.turns,
         )
 
     def _steps(self, state: TargetState, with_shadows: bool) -> tuple[tuple[str, ...], tuple[str, ...]]:
@@ -262,7 +323,11 @@ class Standings:
         patient, next_steps = self._kinds.patient, self._kinds.next_steps
         trials = [one for one in state.trials if one.kind in patient and (with_shadows or not one.shadow)]
         admitted = (next_steps[one.kind] for one in trials if one.admits_a_step and one.kind in next_steps)
-        tried = (one.kind for one in trials if one.outcome is None or one.kind in self._kinds.first_steps)
+        tried = (
+            one.kind + one.item
+            for one in trials
+            if one.outcome is None or one.kind in self._kinds.first_steps
+        )
         return tuple(tried), tuple(admitted)
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:
@@ -306,7 +371,7 @@ class Targets(Standings):
     def leave(self, key: str, now: Moment, spent: tuple[Spent, ...]) -> None:
         """Its subject has left the inventory. One that returns under its name will be a new one."""
         state, kinds, is_host = self[key], self._kinds, split_key(key)[0] == "host"
-        held = {kind: (f.action, f.half_done) for kind, f in state.in_force.items() if not f.shadow}
+        held = {kind: (f.action, f.half_done) for kind, f in state.forces() if not f.shadow}
         earlier = {*held, *(one.kind for one in state.departures)}
         if (act := state.unfinished) and act.state != "pending" and act.kind not in kinds.undos.values():
             held[act.kind] = act.id, False
@@ -322,7 +387,14 @@ class Targets(Standings):
             if trial.outcome is None:
                 self.judge(trial, "unknown")
         past = state.past[-1:] if act else ()
-        left = TargetState(act, past, has_left=bool(act), departures=tuple(departures.values()), spent=spent)
+        left = TargetState(
+            act,
+            past,
+            has_left=bool(act),
+            departures=tuple(departures.values()),
+            spent=spent,
+            vetoed=state.vetoed,
+        )
         self.put(key, left)
 
     def forget_departure(self, action: str) -> bool:

@@ -4,6 +4,8 @@ Such a *veto* is an ordinary hold on one kind and target, which can also end by 
 next deploy, and any other when samples from after the veto show that its symptom has gone. No edit ends a
 person's veto, but it is forgotten once its target has been away for a month.
 
+A veto of a kind that has items covers only those that the target lists as `vetoed`, each until it recovers.
+
 Invariant: a veto stays ended only while the log shows the recovery that ended it. So an ended one is
 remembered, and stands again if those samples are retracted.
 """
@@ -23,8 +25,12 @@ from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, EndedVeto
 from galewatch.gate.state.memory import remember
+from galewatch.policy.items import (
+    WHOLE,
+    Item,
+)
 from galewatch.policy.schema import Target
-from galewatch.policy.world import Need, target_key
+from galewatch.policy.world import Need, split_key, target_key
 
 UNAPPROVED = "nobody approved it in time"
 ENDED_MAX = 4096
@@ -43,12 +49,20 @@ class Vetoes:
         self._targets, self._cases = targets, cases
         self.changed = False
 
-    def cast(self, need: Need, by: str, reason: str, deploy: int | None = None) -> None:
-        if not self._outline.knows(need) or self._name(need) in self._controls.holds:
+    def cast(self, need: Need, by: str, reason: str, deploy: int | None = None, item: Item = WHOLE) -> None:
+        if not self._outline.knows(need):
+            return
+        has_gone, is_held = (
+            self._cases[need].level.of(item).has_gone,
+            self._name(need) in self._controls.holds,
+        )
+        if item and not has_gone and (self._items(need) or not is_held):
+            self._cover(need, {*self._items(need), item})
+        if is_held:
             return
         of = self._outline.policy.actions[need.kind].target
         veto = Hold(of, need.target, True, need.kind, "recovery", author=by, reason=reason)
-        if deploy is None and self._cases[need].level.has_gone:
+        if deploy is None and has_gone:
             # The recovery came first, at some time after the action.
             state = self._targets[self._outline.key_of(need)]
             taken = max((past.committed.time for past in state.past if past.kind == need.kind), default=0.0)
@@ -66,6 +80,10 @@ class Vetoes:
         if hold.until == "recovery":
             if level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold):
                 self.end_by_recovery(need)
+            elif self._items(need) and self._clock.position not in self._controls.policies_at[-1:]:
+                for item in level.named:
+                    if level.items[item].went_at == self._clock.position and item in self._items(need):
+                        self.lift(need, item)
         elif hold.until == "deploy" and level.notices and action.reverts_deploy_within_s:
             rollbacks = self._targets.standing_for(need).rollbacks
             if (
@@ -155,13 +173,36 @@ class Vetoes:
             need for hold in self._all() if self._outline.knows(need := Need(hold.kind or "", hold.target))
         ]
 
-    def lift(self, need: Need) -> None:
+    def _items(self, need: Need) -> list[Item]:
+        return self._targets[self._outline.key_of(need)].vetoed_items(need.kind)
+
+    def _cover(self, need: Need, items: Iterable[Item]) -> None:
+        state = self._targets[key := self._outline.key_of(need)]
+        others = (one for one in state.vetoed if one[0] != need.kind)
+        self._targets.put(key, replace(state, vetoed=(*others, *((need.kind, one) for one in sorted(items)))))
+
+    def review(self, key: str) -> None:
+        """Forgets the items of vetoes that have been released or replaced."""
+        state, holds = self._targets[key], self._controls.hold_on
+        kept = tuple(
+            one
+            for one in state.vetoed
+            if (hold := holds(*split_key(key), one[0])) and hold.until != "release"
+        )
+        if kept != state.vetoed:
+            self._targets.put(key, replace(state, vetoed=kept))
+
+    def lift(self, need: Need, item: Item = WHOLE) -> None:
+        if item and (others := set(self._items(need)) - {item}):
+            self._cover(need, others)
+            return
         self._controls.ended_vetoes.pop(name := self._name(need), None)
         if (hold := self._controls.holds.get(name)) and hold.until != "release":
             self._end(hold)
 
     def _end(self, hold: Hold) -> None:
         self._set(Hold(hold.of, hold.target, False, hold.kind))
+        self.review(target_key(hold.of, hold.target))
 
     def _set(self, hold: Hold) -> None:
         self._controls.hold(hold, self._clock.position)

@@ -5,6 +5,7 @@ and then, at every need whose symptom fires.
 """
 
 import math
+from collections.abc import Container
 
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.deploys.census import Census
@@ -13,9 +14,9 @@ from galewatch.native.layouts import DEPTH, FIRES
 from galewatch.native.table import Table
 from galewatch.policy.schema import share_of
 
-PATIENT_EVERY_S = 1.0, 5.0
+CLOSE_EVERY_S = 1.0, 5.0
 OTHER_EVERY_S = 10.0, 60.0
-"""The shortest and the longest time between looks. Only a patient kind's outcome holds anything up."""
+"""The shortest and the longest time between looks, for kinds that are `closely_judged` and others."""
 SERIES_EXAMINED_MAX = 32
 
 
@@ -33,11 +34,11 @@ def shown(found: Premises, has_gone: bool) -> State:
 
 def next_look(found: Premises, fired_at: float) -> float:
     """For a symptom that has fired since then."""
-    is_patient = found.need.kind in found.seen.world.patient
-    if not is_patient and found.time < (settled_at := fired_at + found.action.settling_s):
+    is_close = found.need.kind in found.seen.world.closely_judged
+    if not is_close and found.time < (settled_at := fired_at + found.action.settling_s):
         return settled_at + OTHER_EVERY_S[0]
-    shortest_s, longest_s = PATIENT_EVERY_S if is_patient else OTHER_EVERY_S
-    return found.time + min(max(shortest_s, (found.time - fired_at) / 30), longest_s)
+    shortest_s, longest_s = CLOSE_EVERY_S if is_close else OTHER_EVERY_S
+    return found.time + min(max(shortest_s, (found.time - fired_at) / (30 if is_close else 5)), longest_s)
 
 
 def ailed_ts(found: Premises) -> float:
@@ -50,7 +51,9 @@ def ailed_ts(found: Premises) -> float:
         firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
         cut = sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX][-1]
         for series in {one.series for one in firing if one.since <= cut}:
-            newest = max(newest, *(_ailed_ts(table, tables.slots.item(series)) for table in members))
+            newest = max(
+                newest, *(_ailed_ts(table, tables.slots.item(series), found.variants) for table in members)
+            )
     return newest
 
 
@@ -62,12 +65,13 @@ def _symptom(found: Premises) -> list[Census]:
     return [census for census in censuses if census.premise.state == "firing"] or censuses
 
 
-def _ailed_ts(table: Table, slot: int) -> float:
+def _ailed_ts(table: Table, slot: int, variants: Container[int] | None) -> float:
     rule, number, newest = table.rule_at(slot), table.first.item(slot), -math.inf
     while number:
         row = table.rows[number]
         samples = zip(row["ts"][-DEPTH:].tolist(), row["value"].tolist(), strict=True)
-        for ts, value in samples if row["flags"] & FIRES else ():
+        counts = row["flags"] & FIRES and (variants is None or row["variant"] in variants)
+        for ts, value in samples if counts else ():
             if value * rule.clears_sign <= rule.clears:
                 newest = max(newest, ts)
         number = row["next"]

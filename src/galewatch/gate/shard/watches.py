@@ -21,8 +21,8 @@ from galewatch.evidence.deploys import newcomers, redeploys, scrapes
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census
 from galewatch.evidence.deploys.releases import without_proofs
 from galewatch.evidence.premises import Premises, explaining_fact
-from galewatch.gate.levels import Level
-from galewatch.gate.shard import ailments
+from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.shard import ailments, item_levels
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
@@ -116,7 +116,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
                 is_stalled=found.is_stalled(),
                 down_since=self._down_since(found),
             )
-        symptoms = found.symptoms()
+        items = QUIET.items
+        if found.need.kind in found.seen.world.sources:
+            items = item_levels.item_levels(found, self.told.items, position)
+        symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
         seems_gone = symptoms is None and found.has_gone()
@@ -130,7 +133,9 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             self.absent_since = found.time
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
-        shows = State.CLEAR if found.action.undoes else ailments.shown(found, has_gone)
+        shows = State.CLEAR
+        if not found.action.undoes:
+            shows = item_levels.worst(items) if items else ailments.shown(found, has_gone)
         is_unknown = not (symptoms or has_gone) and found.is_blind()
         is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
         return Level(
@@ -151,6 +156,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             is_stalled=is_rollback and found.is_stalled(),
             down_since=self._down_since(found) if is_rollback else NEVER,
             shows=shows,
+            items=items,
             ailed_ts=self._look(found, shows),
         )
 
@@ -163,7 +169,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             if time < self.looks_at:
                 return self.told.ailed_ts
             self.looks_at, ailed_ts = ailments.next_look(found, self.fired_at), ailments.ailed_ts(found)
-        elif self.told.shows is not State.CLEAR and found.need.kind in found.seen.world.patient:
+        elif self.told.shows is not State.CLEAR and found.need.kind in found.seen.world.closely_judged:
             # It may fall silent before its action is judged, and only a need that has a watch hears of that.
             self.fired_at, self.looks_at = NEVER, time + found.action.timeout_s + found.action.settling_s
         elif self.fired_at < NEVER or time >= self.looks_at:

@@ -4,6 +4,10 @@ from typing import Literal
 
 import msgspec
 
+from galewatch.policy.items import (
+    WHOLE,
+    Item,
+)
 from galewatch.policy.schema import Params, Target
 from galewatch.policy.world import Need, target_key
 
@@ -34,6 +38,7 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Rises from each action on a target to the next. It is final once the action has been sent."""
     position: int
     """Of its commit."""
+    item: Item = WHOLE
     reverts: int | None = None
     """The position of the deploy that it rolls back."""
     known_bad: tuple[str, ...] = ()

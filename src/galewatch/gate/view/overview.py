@@ -34,7 +34,7 @@ def overview(view: View) -> Overview:
                 force.actuator,
             )
             for key, state in view.targets.items()
-            for kind, force in state.in_force.items()
+            for kind, force in state.forces()
             if kind in lasting
         ],
         budgets=sorted(use for uses in view.budgets.values() for use in uses),

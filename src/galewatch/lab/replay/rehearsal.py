@@ -51,6 +51,8 @@ class Rehearsal:
         self.time = self._start = start
         self.decisions: list[Decision] = []
         self.actions: dict[str, Act] = {}
+        self.outcomes: dict[int, str] = {}
+        """By the number of the action's decision."""
         self.pages: list[Page] = []
         self._reasoner = SeededReasoner(reasoner)
         self._gate = Gate(world=World.of(policy, inventory, catalog))
@@ -138,6 +140,7 @@ class Rehearsal:
         output = self._gate.apply(entries)
         self._feeds.publish(output)
         self.decisions += [decision for decision, _, _ in output.decisions]
+        self.outcomes.update(output.judged)
         kept = self._gate.memory.pages.listed.values() if output.paged else ()
         if pages := [page for page in kept if not page.delivered]:
             self.pages += pages

@@ -22,6 +22,7 @@ from galewatch.evidence import premises
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Plan, Standing
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
@@ -321,6 +322,10 @@ class Stances:
         if standing.unfinished is not None:
             return None
         found = premises.Premises(need, seen, time)
+        if has_items := need.kind in self._world.sources:
+            if need.kind not in standing.turns:
+                return None
+            found = Items(found).of(standing.turns[need.kind].item)
         plan = self._plans.of(need, action, standing, found.notices, time)
         if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
             return None
@@ -332,7 +337,9 @@ class Stances:
         elif found.awaits_proof():
             self._alarms.look_again(need, LOOK_AGAIN_S)
             return None
-        elif not self._alarms.is_quiet and (expected := self.beliefs.foresight.forecast(found)):
+        elif not (has_items or self._alarms.is_quiet) and (
+            expected := self.beliefs.foresight.forecast(found)
+        ):
             due_s, began = expected
         else:
             return None

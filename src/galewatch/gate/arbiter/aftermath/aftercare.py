@@ -11,6 +11,9 @@ from galewatch.gate.arbiter.targets import Force, Targets, TargetState, Undone
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
+from galewatch.policy.items import (
+    WHOLE,
+)
 from galewatch.policy.schema import Budget, HoldDown, Rate
 from galewatch.policy.world import Need, split_key
 
@@ -41,7 +44,9 @@ class Aftercare:
             return [], NEVER
         target = split_key(key)[1]
         in_force = {
-            k: force for k, force in state.in_force.items() if not self._is_spent(Need(k, target), force)
+            k: force
+            for k, force in state.in_force.items()
+            if not self._is_spent(Need(force.kind(k), target), force)
         }
         lefts_s = [
             self._clock.left_s(p.finished, self._remembered_s) if p.finished else NEVER for p in state.past
@@ -59,11 +64,13 @@ class Aftercare:
             else:
                 summary = f"{undone.kind} of {target} was undone, and its symptom lasts: {undone.note}"
                 causes.append(Cause(f"reverted {undone.kind} {target}", summary, {"target": target}))
-        for kind, (finished, until) in self._remedies(target, state, in_force).items():
-            level = self._cases[Need(kind, target)].level
+        for name, (finished, until) in self._remedies(target, state, in_force).items():
+            force = in_force.get(name)
+            kind, item = (force.kind(name), force.item) if force else (name, WHOLE)
+            level = self._cases[Need(kind, target)].level.of(item)
             if not (level.persists if level.notices else level.symptoms):
                 continue
-            if kind in self._outline.patient and (kind not in in_force or in_force[kind].by == AGENT):
+            if kind in self._outline.closely_judged and (force is None or force.by == AGENT):
                 continue  # Its trial pages for it.
             due_at = finished + self._outline.policy.actions[kind].settling_s
             wake_at = min(wake_at, until if time >= due_at else due_at)
@@ -80,14 +87,16 @@ class Aftercare:
                 f" host. If it is serving, run `galewatch act {kind} {host}`",
                 {"action": force.action, "target": host},
             )
-            for kind, force in in_force.items()
-            if force.is_bypassed and not force.shadow and self._cases[Need(kind, host)].level.symptoms
+            for name, force in in_force.items()
+            if force.is_bypassed and not force.shadow
+            if self._cases[Need(kind := force.kind(name), host)].level.of(force.item).symptoms
         ]
 
     def _still_undone(self, key: str) -> Undone | None:
         state = self._targets[key]
         if (undone := state.undone) and (
-            undone.kind in state.in_force or self._cases[Need(undone.kind, split_key(key)[1])].level.has_gone
+            undone.kind + undone.item in state.in_force
+            or self._cases[Need(undone.kind, split_key(key)[1])].level.of(undone.item).has_gone
         ):
             self._targets.put(key, replace(state, undone=None))
         return self._targets[key].undone
@@ -97,9 +106,9 @@ class Aftercare:
     ) -> dict[str, tuple[float, float]]:
         """Each action that should have ended its symptom: when it finished, and until when it is watched."""
         found = {
-            kind: (force.first_finished or force.finished, NEVER)
-            for kind, force in in_force.items()
-            if not (force.shadow or force.half_done or kind in self._outline.undos)
+            name: (force.first_finished or force.finished, NEVER)
+            for name, force in in_force.items()
+            if not (force.shadow or force.half_done or force.kind(name) in self._outline.undos)
         }
         rollbacks = tuple(one for one, pretended in state.rollbacks if not pretended)
         taken = (past.kind for past in state.past if not past.shadow)
@@ -117,11 +126,13 @@ class Aftercare:
     def _unknowns(self, target: str, in_force: dict[str, Force]) -> tuple[list[Cause], float]:
         """Pages for the agent's actions whose target's state is unknown, and when the next one is due."""
         causes, wake_at = [], NEVER
-        for kind, force in in_force.items():
+        for name, force in in_force.items():
             if force.by != AGENT or force.shadow:
                 continue
+            kind = force.kind(name)
             levels = [
-                self._cases[Need(one, target)].level for one in (kind, self._outline.undos.get(kind, kind))
+                self._cases[Need(one, target)].level.of(force.item)
+                for one in (kind, self._outline.undos.get(kind, kind))
             ]
             page_at = min(level.unsettled_since for level in levels) + SHOULD_SETTLE_IN_S
             details = {"action": force.action, "target": target}
@@ -143,5 +154,7 @@ class Aftercare:
     def _is_spent(self, need: Need, force: Force) -> bool:
         """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""
         return (
-            need.kind not in self._outline.undos and not force.half_done and self._cases[need].level.has_gone
+            need.kind not in self._outline.undos
+            and not force.half_done
+            and self._cases[need].level.of(force.item).has_gone
         )

@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.targets import Targets, Trial
+from galewatch.policy.items import WHOLE, overlap
 from galewatch.policy.world import Need
 
 
@@ -21,25 +22,34 @@ class Ladders:
         """For a step that has been judged. `earlier` are those before it that are kept, of all `trials`."""
         need, first_steps = Need(trial.kind, target), self._outline.first_steps
         if after := self._outline.policy.actions[trial.kind].after:
-            return any(one.kind == after for one in earlier)
-        if self._cases[need].level.shows is not CLEAR:
+            return any(one.kind == after and overlap(one.item, trial.item) for one in earlier)
+        if self._cases[need].level.after(trial.item, trial.began).shows is not CLEAR:
             return True
-        awaited = [one.kind for one in trials if one.outcome is None and trial.shadow >= one.shadow]
+        awaited = [
+            (one.kind, one.item) for one in trials if one.outcome is None and trial.shadow >= one.shadow
+        ]
         if (act := self._targets[self._outline.key_of(need)].unfinished) and act.state != "pending":
-            awaited.append(act.kind)
-        return any(first_steps.get(kind) == trial.kind for kind in awaited)
+            awaited.append((act.kind, act.item))
+        return any(
+            first_steps.get(kind) == trial.kind and overlap(item, trial.item) for kind, item in awaited
+        )
 
     def goes_on_after(self, trial: Trial, target: str) -> bool:
         """Whether a next step has followed it, or is needed. A shadow remedies nothing, so it is neither."""
         if (kind := self._outline.next_steps.get(trial.kind)) is None:
             return False
         state = self._targets[self._outline.key_of(need := Need(kind, target))]
-        if state.unfinished and state.unfinished.kind == kind:
+        if (act := state.unfinished) and act.kind == kind and overlap(act.item, trial.item):
             return True
-        if taken := [one for one in state.trials if one.kind == kind and not one.shadow]:
-            return taken[-1].number > trial.number
+        taken = {one.item: one for one in state.trials if one.kind == kind and not one.shadow}
+        if any(one.number > trial.number and overlap(item, trial.item) for item, one in taken.items()):
+            return True
         level = self._cases[need].level
-        if not level.symptoms or level.look_alike or self._targets.is_shadow(need):
+        items = level.named if kind in self._outline.sources else [WHOLE]
+        is_needed = any(
+            level.of(one).symptoms and one not in taken and overlap(one, trial.item) for one in items
+        )
+        if not is_needed or level.look_alike or self._targets.is_shadow(need):
             return False
         if not level.notices:
             return True

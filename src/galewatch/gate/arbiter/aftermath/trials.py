@@ -45,12 +45,12 @@ class Trials:
             return [], wake_at
         if (kept := self._that_matter(target, trials)) != state.trials:
             self._targets.states[key] = replace(state, trials=kept)
-            if any(trial.kind in self._outline.patient for trial in trials):
+            if any(trial.kind in self._outline.closely_judged for trial in trials):
                 self._targets.changed.add(key)
         return [cause for trial in kept if (cause := self._page(trial, target))], wake_at
 
     def _level(self, trial: Trial, target: str) -> Level:
-        return self._cases[Need(trial.kind, target)].level
+        return self._cases[Need(trial.kind, target)].level.after(trial.item, trial.began)
 
     def _outcome(self, trial: Trial, target: str, settling_s: float) -> Judgement | None:
         """None while the symptom fires only on samples from before the settling time."""
@@ -67,12 +67,14 @@ class Trials:
         for at, trial in enumerate(trials):
             if trial.outcome is None:
                 matters = True
-            elif trial.by_person or trial.kind not in self._outline.patient:
+            elif trial.by_person or trial.kind not in self._outline.closely_judged:
                 matters = False
             elif trial.kind in self._outline.first_steps:
                 matters = self._ladders.is_in_episode(trial, target, kept, trials)
             else:
-                is_latest = not any(later.outcome and later.kind == trial.kind for later in trials[at + 1 :])
+                is_latest = (trial.kind, trial.item) not in [
+                    (one.kind, one.item) for one in trials[at + 1 :] if one.outcome
+                ]
                 matters = is_latest and self._page(trial, target) is not None
             kept += [trial] * matters
         return tuple(kept)

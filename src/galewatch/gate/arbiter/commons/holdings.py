@@ -245,7 +245,7 @@ class Holdings:
         is_unready = of == "host" and target in self._fleet.unready_hosts
         if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
             pools += Pool("unlisted", "", False), Pool("unlisted", "", False, rack)
-        held = [(kind, force.shadow) for kind, force in state.in_force.items()]
+        held = [(kind, force.shadow) for kind, force in state.forces()]
         if act := state.unfinished:
             # If its subject has left, the call still runs under this name, and counts as a departure.
             held += [(act.kind, False)] * (not state.has_left)

@@ -1,0 +1,60 @@
+"""Which item of a need is next. A target has one action at a time, so its items share a slot and its votes.
+
+The choice is stored with the target, so that the replicas hear of it, and vote on that item's action.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.plans import Plans
+from galewatch.gate.arbiter.rules import Rules
+from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.state.pages import Cause
+from galewatch.gate.timers import NEVER
+from galewatch.policy.items import OTHERS, UNNAMED, WHOLE, Item
+from galewatch.policy.world import Need
+
+LABELS_AWAITED_S = 120.0
+"""After an edit, a firing series' labels may be unknown until its next bad sample."""
+
+
+class Turns:
+    def __init__(self, outline: Outline, targets: Targets, plans: Plans, rules: Rules) -> None:
+        self._outline, self._targets, self._plans, self._rules = outline, targets, plans, rules
+
+    def choose(self, need: Need, level: Level) -> Item:
+        """`WHOLE` if no item needs the action now."""
+        key, undoes = self._outline.key_of(need), self._outline.policy.actions[need.kind].undoes
+        state = self._targets[key]
+        items = [force.item for kind, force in state.forces() if kind == undoes] if undoes else level.named
+        ranked = [(rank, item) for item in items if (rank := self._rank(need, item, level))]
+        chosen = min(ranked)[1] if ranked else WHOLE
+        if chosen != state.turns.get(need.kind, WHOLE):
+            turns = {kind: item for kind, item in sorted((state.turns | {need.kind: chosen}).items()) if item}
+            self._targets.put(key, replace(state, turns=turns))
+        return chosen
+
+    def _rank(self, need: Need, item: Item, level: Level) -> tuple[float, ...] | None:
+        """One that is held back goes after the others. So does one that has had the action since it began
+        to fire, or it could take every turn. Otherwise the longest firing goes first."""
+        symptoms = level.of(item).symptoms
+        planned = symptoms and self._plans.plan(need, self._targets.standing_for(need, item), ())
+        if not (symptoms and planned and planned.is_shown_by(symptoms)):
+            return None
+        served = planned.dated_from if planned.dated_from > level.of(item).failing_since else -math.inf
+        return self._rules.holds_back_s(need, planned.params, item), served, max(symptoms.since)
+
+    def unnamed(self, need: Need, level: Level, time: float) -> tuple[list[Cause], float]:
+        """The page for a symptom that no action can name, and when to look again."""
+        page_at = level.items.get(OTHERS, QUIET).failing_since + LABELS_AWAITED_S
+        action = self._outline.policy.actions[need.kind]
+        if action.undoes or level.look_alike:
+            return [], NEVER
+        if time < page_at and not level.items.get(UNNAMED, QUIET).symptoms:
+            return [], page_at
+        labels = " or ".join(sorted({param.label for param in action.params.values() if param.label}))
+        summary = f"{need.target} needs {need.kind}, but a firing series has no label {labels}"
+        return [Cause(f"no label {need.kind}", summary, {"target": need.target})], NEVER

@@ -1,0 +1,63 @@
+"""The levels of a need's items. The need keeps one watch and one poll, since its items are served in turn."""
+
+from msgspec.structs import replace
+
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.items import Items
+from galewatch.evidence.premises import Premises, Symptoms
+from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.shard import ailments
+from galewatch.gate.timers import NEVER
+from galewatch.policy.items import OTHERS, UNNAMED, Item
+
+
+def item_levels(whole: Premises, told: dict[Item, Level], position: int) -> dict[Item, Level]:
+    items = Items(whole)
+    levels = {item: _level(found, items.born(item)) for item, found in items.each().items()}
+    if whole.action.undoes or not (levels or told):
+        return levels
+    others = levels.get(OTHERS) or _level(whole, items.born(OTHERS))
+    if others.symptoms:  # Something fires whose labels are not known.
+        levels[OTHERS] = replace(others, failing_since=min(whole.time, told.get(OTHERS, QUIET).failing_since))
+    elif levels:
+        levels[OTHERS] = replace(others, failing_since=NEVER)
+    for item in sorted(told.keys() - levels.keys() - {OTHERS, UNNAMED}):
+        was, left_at = told[item], min(told[item].left_at, whole.time)
+        may_be_judged = whole.time < left_at + whole.action.timeout_s + whole.action.settling_s
+        if was.failing_since < NEVER and may_be_judged and items.has_left(item):
+            levels[item] = Level(shows=UNKNOWN, failing_since=was.failing_since, left_at=left_at)
+            levels.setdefault(OTHERS, others)
+        elif others.shows is not CLEAR and not was.went_at and was.failing_since < NEVER:
+            levels[item] = replace(others, symptoms=None, failing_since=was.failing_since)
+        elif not was.went_at:
+            levels[item] = Level(went_at=position)
+    return levels
+
+
+def _level(found: Premises, born: float) -> Level:
+    symptoms = found.symptoms()
+    has_gone = symptoms is None and found.has_gone() and not found.is_unobserved()
+    shows = CLEAR if found.action.undoes else ailments.shown(found, has_gone)
+    fired = [one.fired_ts for its in found.censuses[0].instances.values() for one in its]
+    return Level(
+        symptoms=symptoms,
+        has_gone=has_gone,
+        is_blind=not (symptoms or has_gone) and found.is_blind(),
+        failing_since=min(fired, default=NEVER),
+        shows=shows,
+        ailed_ts=ailments.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,
+        born=born,
+    )
+
+
+def earliest(levels: dict[Item, Level]) -> Symptoms | None:
+    """What stands for them all in the need's own level. No vote on any item is too early for these."""
+    found = [level.symptoms for level in levels.values() if level.symptoms]
+    if not found:
+        return None
+    return replace(min(found, key=lambda one: one.began), dated=min(one.dated for one in found))
+
+
+def worst(levels: dict[Item, Level]) -> State:
+    shown = {level.shows for level in levels.values()}
+    return FIRING if FIRING in shown else UNKNOWN if UNKNOWN in shown else CLEAR
