@@ -36,15 +36,16 @@ from galewatch.lab.fleet.random_policy import (
 )
 from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rollout_step, with_instances
 from galewatch.lab.fleet.random_signals import Dress, random_labels
-from galewatch.lab.replay.rehearsal import NAME, Rehearsal
+from galewatch.lab.replay.rehearsal import NAME, UNERRING, Rehearsal
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.gates import first_difference, plain
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.rounds import ends_round
-from galewatch.policy.inventory import Patch, parse_inventory
+from galewatch.policy.inventory import Inventory, Patch, parse_inventory
 from galewatch.policy.parse import parse_policy
+from galewatch.policy.schema import Policy
 
 LIFE_S = 240
 RESTORES = 250
@@ -52,8 +53,23 @@ REOPENINGS = 5
 _encode = msgspec.json.encode
 
 
-class _Life(Rehearsal):
-    """Keeps its log. People give orders and edit, and some actions go wrong."""
+class Recorded(Rehearsal):
+    """Keeps its log, and the checkpoint from which that begins."""
+
+    def __init__(self, policy: Policy, inventory: Inventory, reasoner: ReasonerSettings = UNERRING) -> None:
+        self.entries: list[Entry] = []
+        super().__init__(policy, inventory, EPOCH, reasoner)
+        self.founded, self.entries = self._gate.checkpoint(), []
+
+    def _append(
+        self, kind: Kind, payload: bytes, count: int, batches: list[Batch], skipped: list[int]
+    ) -> None:
+        super()._append(kind, payload, count, batches, skipped)
+        self.entries.append(self._unapplied[-1])
+
+
+class _Life(Recorded):
+    """People give orders and edit, and some actions go wrong."""
 
     def __init__(self, rng: Random) -> None:
         self._rng, self._policy, self._whole = rng, random_policy(rng), random_inventory(rng)
@@ -64,11 +80,9 @@ class _Life(Rehearsal):
         if rng.random() < 0.6:
             self._whole = with_instances(rng, self._whole)
         self._fleet, self._deployed = Fleet(self._whole), dict[str | None, str]()
-        self.entries: list[Entry] = []
         reasoner = ReasonerSettings(error=rng.choice([0, 0.05, 0.4]), seed=rng.getrandbits(32))
         policy, inventory = parse_policy(self._policy_text()), parse_inventory(_encode(self._whole))
-        super().__init__(policy, inventory, EPOCH, reasoner)
-        self.founded, self.entries = self._gate.checkpoint(), []
+        super().__init__(policy, inventory, reasoner)
 
     def _policy_text(self) -> bytes:
         return _encode(self._policy)
@@ -98,12 +112,6 @@ class _Life(Rehearsal):
             pod = f"{self._deployed.get(now.id)}-{self._rng.randrange(2)}"
             return [msgspec.structs.replace(event, instance=pod)]
         return from_instances(self._rng, event, drawn_for, now)
-
-    def _append(
-        self, kind: Kind, payload: bytes, count: int, batches: list[Batch], skipped: list[int]
-    ) -> None:
-        super()._append(kind, payload, count, batches, skipped)
-        self.entries.append(self._unapplied[-1])
 
     def _record(self, record: records.Record) -> None:
         if isinstance(record, records.Result):
@@ -198,15 +206,19 @@ class _Moment(NamedTuple):
 
 def restore_at_random(timeline: Timeline, is_dressed: bool = False) -> list[Entry]:
     """Raises `Broken`. Returns the log."""
-    rng, life = timeline.rng, (_DressedLife if is_dressed else _Life)(timeline.rng)
+    life = (_DressedLife if is_dressed else _Life)(timeline.rng)
     life.live()
-    entries, timeline.now = life.entries, float(LIFE_S)
+    return check_restores(timeline, life, RESTORES)
+
+
+def check_restores(timeline: Timeline, life: Recorded, count: int) -> list[Entry]:
+    rng, entries, timeline.now = timeline.rng, life.entries, life.time - EPOCH
     # Half come just before the state changes, where a timer may be due and not yet have been looked at.
     ends = [done for done, entry in enumerate(entries, 1) if ends_round(entry)]
     changes = [step.index - entries[0].index for step in Gate(life.founded).apply(entries).steps[1:]]
     eves = [ends[before - 1] for at in changes if (before := bisect_right(ends, at))]
-    starts = rng.sample(eves, min(RESTORES // 2, len(eves)))
-    starts += rng.sample(ends[:-1], RESTORES - len(starts))
+    starts = rng.sample(eves, min(count // 2, len(eves)))
+    starts += rng.sample(ends[:-1], count - len(starts))
     stops = [min(ends[-1], start + int(timeline.between(1, 300))) for start in starts]
     spans = [(start, ends[bisect_left(ends, stop)]) for start, stop in zip(starts, stops, strict=True)]
     moments, rows = _fold_once(life.founded, entries, {at for span in spans for at in span})

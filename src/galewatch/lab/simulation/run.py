@@ -17,6 +17,7 @@ from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.restores import restore_at_random
+from galewatch.lab.simulation.runbooks import run_a_runbook
 from galewatch.lab.simulation.sandbox import narrating
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
 from galewatch.lab.simulation.system_stage import SystemStage, system_stage
@@ -36,6 +37,7 @@ class Scope(enum.StrEnum):
     DISCOVERY = "discovery"
     RESTORES = "restores"
     SIGNALS = "signals"
+    RUNBOOKS = "runbooks"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -50,8 +52,8 @@ class Outcome(msgspec.Struct, frozen=True):
 
 def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None) -> Outcome:
     timeline, failure = Timeline(f"{scope} {seed}", trace), None
-    if scope in (Scope.RESTORES, Scope.SIGNALS):
-        return _restore(timeline, seed, scope is Scope.SIGNALS)
+    if scope in (Scope.RESTORES, Scope.SIGNALS, Scope.RUNBOOKS):
+        return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
         gc.disable()  # When a collection comes depends on earlier runs, and finalizers would notice.
         stack.callback(gc.enable)
@@ -82,10 +84,13 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
     return outcome
 
 
-def _restore(timeline: Timeline, seed: int, is_dressed: bool) -> Outcome:
+def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
     entries, failure = [], None
     try:
-        entries = restore_at_random(timeline, is_dressed)
+        if scope is Scope.RUNBOOKS:
+            entries = run_a_runbook(timeline)
+        else:
+            entries = restore_at_random(timeline, scope is Scope.SIGNALS)
     except Exception as error:
         failure = _describe(timeline, error)
     fingerprint = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(entries))
