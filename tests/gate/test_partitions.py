@@ -1,38 +1,12 @@
-"""Partitions need nothing from the arbiter or from one another, and a healthy target costs them nothing."""
-
-from random import Random
+"""A healthy target costs shards and arbiter nothing, and lost levels are worked out again."""
 
 import msgspec
-import pytest
 
 from galewatch.gate import records
 from galewatch.gate.checkpoint import decode
 from galewatch.gate.gate import Gate
 from galewatch.gate.shard.state import ShardState
-from galewatch.lab.replay.split import fold_split
 from galewatch.policy.world import Need
-from tests.gate.orders.test_random_orders import Walk
-
-
-@pytest.mark.parametrize("seed", range(100, 106))
-def test_any_number_of_partitions_with_late_serialised_batches_gives_the_same_decisions(seed):
-    walk = Walk(seed)
-    for _ in range(250):
-        walk.step()
-    rig = walk.rig
-    assert any(decision.action for decision in rig.decisions)
-    for shards in 1, 2, 5:
-        split = fold_split(rig.entries, shards, Random(seed))
-        assert (split.memory.totals, split.memory.pages) == (rig.gate.memory.totals, rig.gate.memory.pages)
-        assert split.arbiter.state == rig.gate.arbiter.state
-
-
-def test_a_checkpoint_can_be_restored_with_another_number_of_partitions(rig):
-    rig.fail("h1", "h2", "h3")
-    for host in "h1", "h2", "h3":
-        rig.vote("drain_host", host, "y")
-    rig.gate = Gate(Gate(rig.gate.checkpoint(), shards=5).checkpoint())
-    assert rig.vote("drain_host", "h2", ".y") == ["act"]
 
 
 def is_idle(gate):

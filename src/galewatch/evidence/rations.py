@@ -50,6 +50,8 @@ RATIONS = {
     # Of one table, in the whole fleet: the rows that are not the first of their series.
     "variants": Ration(1 << 20),
 }
+OF_LINES = "failing", "deployed"
+"""These are spent on working out levels, and the others on folding evidence."""
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):

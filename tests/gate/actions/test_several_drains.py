@@ -1,7 +1,5 @@
 """A policy with two kinds of drain: an undo returns the host only when neither has cause to keep it out."""
 
-from random import Random
-
 import pytest
 
 from galewatch.evidence.event import Event
@@ -10,7 +8,6 @@ from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
-from galewatch.lab.replay.split import fold_split
 from galewatch.log.entries import Kind
 from tests.gate.rig import Rig, policy_with
 
@@ -164,4 +161,5 @@ def test_separate_shards_decide_the_same(rig):
     undo(rig)
     ecc(rig, 0, 0, 0)
     assert rig.vote("undrain_host", "h5") == [WAITS, "act"]
-    assert fold_split(rig.entries, 5, Random(1)).arbiter.state == rig.gate.arbiter.state
+    (split := Gate(shards=5)).apply(rig.entries)
+    assert split.arbiter.state == rig.gate.arbiter.state

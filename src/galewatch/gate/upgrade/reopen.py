@@ -20,6 +20,8 @@ import zstandard
 from galewatch.errors import Malformed
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
+from galewatch.evidence.rations import OF_LINES
+from galewatch.evidence.stored.observed import Observed
 from galewatch.evidence.unlabelled import await_labels
 from galewatch.gate import checkpoint, lasting, records
 from galewatch.gate.arbiter.targets import TargetState
@@ -181,8 +183,18 @@ class Reopening:
         if self.ignored_labels:
             await_labels(self._shard.seen, self.clock.time, self._undos())
             upgrades.note_merged_holds(memory.controls, self._world)
-        shard = ShardState(self._shard.seen.save(), saved.partition.dismissals)
+        shard = ShardState(_without_lines(self._shard.seen.save()), saved.partition.dismissals)
         state = Checkpoint(checkpoint.FORMAT, self._world.pack(), memory, shard, saved.arbiter)
         gate = Gate(checkpoint.encode(state))
         self.history.record(gate.take_over())
         return gate
+
+
+def _without_lines(observed: Observed) -> Observed:
+    """A refold works out no levels, so what their lines have spent would show which seal it began from."""
+    view = observed.view and msgspec.structs.replace(
+        observed.view,
+        counts={name: {} if name in OF_LINES else its for name, its in observed.view.counts.items()},
+    )
+    accounts = [one for one in observed.accounts if one.ration not in OF_LINES]
+    return msgspec.structs.replace(observed, view=view, accounts=accounts)

@@ -23,7 +23,6 @@ from galewatch.gate.output import Output
 from galewatch.gate.records import RULES, Report, unpack_record
 from galewatch.gate.server.fold import Fold, Pass
 from galewatch.gate.upgrade.reopen import MarkedRows, Reopening
-from galewatch.lab.replay.split import fold_split
 from galewatch.lab.simulation import later_release
 from galewatch.lab.simulation.process import current
 from galewatch.lab.simulation.timeline import Broken, Timeline
@@ -182,7 +181,9 @@ def check_voters(era: Era) -> None:
 def check_partitions(era: Era, timeline: Timeline) -> None:
     (whole := Gate(shards=0)).apply(era.entries)
     for shards in 1, timeline.rng.randint(2, 8):
-        split = fold_split(era.entries, shards, timeline.rng)
+        split = Gate(shards=shards)
+        while (done := split.clock.index) < len(era.entries):
+            split.apply(era.entries[done : done + timeline.rng.randint(1, 200)])
         if split.digest != whole.digest or not (
             whole.has_waiting or split.checkpoint() == whole.checkpoint()
         ):
