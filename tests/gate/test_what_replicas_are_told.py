@@ -16,7 +16,6 @@ class Fed(Rig):
         super().take(output)
         if self.feeds:
             self.feeds.publish(output)
-            self.feeds.deliver(self.feeds.cut()())
 
 
 def test_a_worker_that_lags_is_not_left_with_the_standing_of_a_target_that_left():

@@ -75,13 +75,12 @@ def test_a_remote_feed_holds_every_question_and_each_change_of_seats_and_no_even
     assert (seats["a"], seats["b"]) == (Seat(None, []), Seat(None, list(zone.groups("b"))))
 
 
-def test_an_update_ends_where_it_was_cut(zone):
+def test_an_update_ends_where_it_was_taken(zone):
     feed = zone.feeds.open("n1", "s")
     zone.fail(*HOSTS)
-    complete, head = zone.feeds.cut(), zone.head
+    first, head = feed.take(), zone.head
     zone.fail(*HOSTS)
-    zone.feeds.deliver(complete())
-    first, second = feed.collect(), feed.take()
+    second = feed.take()
     assert max(positions(first)) == first.position == head
     assert min(positions(second)) == head + 1
 

@@ -192,6 +192,7 @@ class Gate:
     def _output(self, dealt: Dealt) -> Output:
         output = self.view.take(self._outcomes.pop())
         output.samples, output.revisions = dealt.samples, dealt.revisions
+        output.edits, output.packed_edits = dealt.edits, []
         return output
 
 

@@ -390,6 +390,8 @@ class Bulletin(Cue, frozen=True):
     edits: list[Edit]
     retractions: list[memory.Retracted]
     closed_catalogs: list[ClosedEpoch]
+    packed_edits: list[tuple[int, bytes]] = []
+    """Between processes, in place of `edits`, with their positions. Only workers need to open them."""
 
 
 class Settle(Cue, frozen=True):

@@ -87,6 +87,8 @@ class Output:
     needs: set[Need] = field(default_factory=set)
     steps: list[Step] = field(default_factory=list)
     edits: list[Edit] = field(default_factory=list)
+    packed_edits: list[tuple[int, bytes]] = field(default_factory=list)
+    """As in `Bulletin`."""
     retractions: list[Retracted] = field(default_factory=list)
     closed_catalogs: list[ClosedEpoch] = field(default_factory=list)
     paged: bool = False

@@ -36,6 +36,7 @@ from galewatch.gate.shard.shard import readable
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.passes import SWITCH_INTERVAL_S
+from galewatch.native.arenas import use_huge_pages
 
 log = logging.getLogger(__name__)
 
@@ -45,6 +46,7 @@ _encode = msgspec.msgpack.encode
 
 
 async def serve(site: Site) -> None:
+    use_huge_pages()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     await _Child(site, msgspec.json.decode(os.environ[api.PLUMBING], type=Plumbing)).run()
 

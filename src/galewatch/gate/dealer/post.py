@@ -196,9 +196,12 @@ class _ArbiterLink:
         self._post, self._line, self._cues = post, line, list[ArbiterCue]()
 
     def tell(self, cue: ArbiterCue) -> None:
-        self._cues.append(cue)
         if isinstance(cue, cues.Bulletin):
+            packed = [(edit.position, _encode(edit)) for edit in cue.edits]
+            self._cues.append(msgspec.structs.replace(cue, edits=[], packed_edits=packed))
             self._post.flush()
+        else:
+            self._cues.append(cue)
 
     def ask(self, cue: ArbiterCue) -> Ruling:
         self._cues.append(cue)

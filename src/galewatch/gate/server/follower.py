@@ -31,10 +31,6 @@ from galewatch.log.settings import Settings
 BREATH_S = 0.001
 """Between passes over a backlog. A request or a read of the log takes several turns of the loop, and must
 not wait out another pass at each."""
-ROUND_GAP_S = 0.002
-"""Between rounds of updates, for each feed. So a gate answers at most 500 pulls a second in all."""
-UNPACKED_EVENTS_MAX = 1_000_000
-"""The gate applies no more until so many have been packed for the feeds."""
 FORETELLING_S, SENDING_S = 0.25, 0.03
 RESERVE_AFTER_S = 2 * Settings.round_s + 0.03
 """How long a gate leaves some output to the two that marked last. Their marks may take two rounds."""
@@ -53,8 +49,8 @@ class Follower(ABC):
         self, fold: Course, desk: Desk, log: LogClient, files: Files, repair: Repair, suspects: Suspects
     ) -> None:
         self.fold, self.desk, self._log, self._suspects = fold, desk, log, suspects
-        self.bell, self.fed = Bell(), Bell()
-        """The first rings when the gate has folded or released something, and the second after a round."""
+        self.bell = Bell()
+        """It rings when the gate has folded or released something."""
         self.feeds = Feeds(fold.view)
         self.on_output: Callable[[Output], None] = lambda _: None
         self.sound = True
@@ -63,7 +59,7 @@ class Follower(ABC):
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for job in self._read, self._keep_applying, self._keep_feeding, self._mark, self._sealer.run:
+            for job in self._read, self._keep_applying, self._mark, self._sealer.run:
                 tasks.create_task(job())
 
     async def _read(self) -> NoReturn:
@@ -102,15 +98,6 @@ class Follower(ABC):
         self.feeds.publish(output)
         self.on_output(output)
         self.bell.ring()
-
-    async def _keep_feeding(self) -> NoReturn:
-        feeds = self.feeds
-        while True:
-            await self.bell.wait(lambda: feeds.have_news, api.WAIT_S)
-            events, updates = feeds.unpacked, feeds.cut()
-            feeds.deliver(await passes.begin(updates, events))
-            self.fed.ring()
-            await asyncio.sleep(ROUND_GAP_S * len(feeds))
 
     async def _mark(self) -> NoReturn:
         """One mark is on its way at a time, so a gate writes at most one a round."""
@@ -166,13 +153,12 @@ class LoneFollower(Follower):
         while True:
             one, unpacking = await self._backlog.get()
             samples = await unpacking if unpacking else None
-            while self.feeds.unpacked > UNPACKED_EVENTS_MAX:
-                await self.fed.wait(lambda: self.feeds.unpacked <= UNPACKED_EVENTS_MAX, api.WAIT_S)
             if samples and (heavy := heavy_entries(samples, self._gate.world)):
                 await self._apply_apart(one, heavy)
             else:
                 self._apply(one, samples)
-            await asyncio.sleep(BREATH_S if self._backlog.qsize() and len(one.entries) > 1 else 0)
+            if self._backlog.qsize():
+                await asyncio.sleep(BREATH_S if len(one.entries) > 1 else 0)
 
     async def _apply_apart(self, whole: Pass, heavy: set[int]) -> None:
         for one in whole.apart_from(heavy):
@@ -183,12 +169,11 @@ class LoneFollower(Follower):
     async def _foretell(self, entry: Entry) -> None:
         """The gate will answer nothing for a while, so the workers first get a moment to collect it."""
         feeds = self.feeds
-        await self.fed.wait(lambda: feeds.delivered_index >= entry.index - 1, FORETELLING_S)
         try:
             told = feeds.foretell(entry, self._gate.world)
         except Exception:
             return  # The gate then fails on it in its turn.
-        self.fed.ring()
+        self.bell.ring()
         deadline = asyncio.get_running_loop().time() + FORETELLING_S
         while any(feed.has_news for feed in told) and asyncio.get_running_loop().time() < deadline:
             await asyncio.sleep(BREATH_S)

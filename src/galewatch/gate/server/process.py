@@ -39,6 +39,7 @@ from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.client import LogClient
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
 from galewatch.log.passes import SWITCH_INTERVAL_S
+from galewatch.native.arenas import use_huge_pages
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method, Server
 
@@ -61,6 +62,7 @@ FALLS_TO_PAGE, FALLS_WITHIN_S = 3, 120.0
 
 
 async def serve(site: Site) -> NoReturn:
+    use_huge_pages()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     await GateProcess(site).run()
 
@@ -230,7 +232,6 @@ class GateProcess:
             self._follower = self._queries = None
             follower.sound = False
             follower.bell.ring()
-            follower.fed.ring()
 
     async def _answer_once_current(self, follower: Follower, head: int) -> None:
         """By then it is past the start of its epoch, so a caller from an earlier epoch is told everything."""

@@ -107,7 +107,9 @@ class Queries:
     async def _pull_feed(self, session: api.Session) -> api.Update:
         feed = self._follower.feeds.get(session.worker, session.reader)
         if feed is not None:
-            await self._follower.fed.wait(lambda: feed.has_news or not self._follower.sound, api.WAIT_S)
+            await self._bell.wait(
+                lambda: feed.has_news or feed.closed or not self._follower.sound, api.WAIT_S
+            )
         if (
             feed is None
             or not self._follower.sound

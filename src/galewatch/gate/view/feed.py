@@ -1,23 +1,19 @@
 """What a member's worker or feeder hears from the gate: edits, what was decided, seats, and how far that is.
 
 A `remote` feed is read by another process, which takes the events from the log. Any other gets the gate's
-own. Feeds advance together, in rounds:
-
-    cut       the gate's thread   ends an update for every feed, at the gate's present position
-    (pack)    any thread          packs the events since the last cut
-    deliver   the gate's thread   adds the updates to what each worker has yet to collect
+own.
 
 An entry of events decides nothing, so one that takes long to fold is *foretold*: it goes to the feeds before
 the gate folds it. The workers then fold it at the same time as the gate, and not afterwards.
 
-Invariants:
-- A feed's updates hold all that follows its opening, once and in order, or it is closed.
-- Packing touches nothing that changes. One round is delivered before the next is cut.
+Invariant: a feed's updates hold all that follows its opening, once and in order, or it is closed.
 """
 
-from collections.abc import Callable, Iterable
-from operator import attrgetter
+from collections.abc import Iterable
+from operator import itemgetter
+from typing import cast
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -39,8 +35,8 @@ QUEUED_PIECES_MAX = 50_000
 
 
 class Feed:
-    def __init__(self, feeds: "Feeds", view: View, worker: str, session: str, remote: bool) -> None:
-        self._feeds, self._view, self._worker, self.session = feeds, view, worker, session
+    def __init__(self, view: View, worker: str, session: str, remote: bool) -> None:
+        self._view, self._worker, self.session = view, worker, session
         self.remote, self._seats = remote, dict[str, Seat]()
         self.sent_index = self._events = 0
         self._place = 0, 0, 0.0
@@ -89,8 +85,8 @@ class Feed:
         self._unheeded = self._unheeded if update.unheeded is None else update.unheeded
         self._questions.update((question.need, question) for question in update.questions)
 
-    def collect(self) -> Update:
-        """All that has been delivered, as one update."""
+    def take(self) -> Update:
+        """All that has come since the last call, as one update."""
         update = Update(
             *self._place,
             self._samples,
@@ -107,14 +103,7 @@ class Feed:
         self.sent_index = update.index
         return update
 
-    def take(self) -> Update:
-        """Everything up to the gate's position, for a replica that runs on the gate's own thread."""
-        if self._feeds.have_news:
-            self._feeds.deliver(self._feeds.cut()())
-        return self.collect()
-
-
-Round = dict[Feed, Update]
+    collect = take
 
 
 class Feeds:
@@ -124,28 +113,13 @@ class Feeds:
         self._view = view
         self._feeds: dict[tuple[str, str], Feed] = {}
         self._sessions: dict[str, str | None] = {}
-        self._cut_index = view.clock.index
-        self._runs: list[tuple[list[Feed], Samples]] = []
-        self._edits: list[tuple[list[Feed], list[Edit | Retracted]]] = []
         self._placements = view.roster.placements
-        self._targets: set[str] = set()
-        self._needs: set[Need] = set()
-        self.unpacked = 0
-        """Events since the last cut."""
 
     def __len__(self) -> int:
         return len(self._feeds)
 
-    @property
-    def have_news(self) -> bool:
-        return self._view.clock.index > self._cut_index
-
-    @property
-    def delivered_index(self) -> int:
-        return min((feed.index for feed in self._feeds.values()), default=self._view.clock.index)
-
     def open(self, worker: str, session: str, remote: bool = False, reader: str = "") -> Feed:
-        view, feed = self._view, Feed(self, self._view, worker, session, remote)
+        view, feed = self._view, Feed(self._view, worker, session, remote)
         self._feeds[worker, reader] = feed
         feed.add(replace(self._update(view.targets, view.questions, view.roster.workers), groups=feed.groups))
         return feed
@@ -156,17 +130,22 @@ class Feeds:
     def publish(self, output: Output) -> None:
         if any(feed.closed for feed in self._feeds.values()):
             self._feeds = {name: feed for name, feed in self._feeds.items() if not feed.closed}
-        edits: list[Edit | Retracted] = [*output.edits, *output.retractions]
-        if edits and self._feeds:
-            self._edits.append((list(self._feeds.values()), sorted(edits, key=attrgetter("position"))))
-        if self._feeds:
-            self._targets |= output.targets
-            self._needs |= output.needs
-        if readers := [
-            one for one in self._feeds.values() if not one.remote and one.index < self._view.clock.index
-        ]:
-            self._runs += [(readers, run) for run in output.samples if len(run.series)]
-            self.unpacked += sum(len(run.series) for run in output.samples)
+        roster, before = self._view.roster, self._sessions
+        self._sessions = {name: worker.session for name, worker in roster.workers.items()}
+        have_moved, self._placements = roster.placements != self._placements, roster.placements
+        if not self._feeds:
+            return
+        reseated = {name for name, _ in before.items() ^ self._sessions.items()}
+        update = self._update(
+            output.targets, output.needs, reseated.union(roster.workers if have_moved else ())
+        )
+        update.edits.extend(_edits_of(output))
+        readers = [one for one in self._feeds.values() if not one.remote and one.index < update.index]
+        runs = [run for run in output.samples if readers and len(run.series)]
+        packed = [piece for run in runs for piece in run.pack([len(run.series)])]
+        for feed in self._feeds.values():
+            samples, groups = packed if feed in readers else [], feed.groups if have_moved else None
+            feed.add(replace(update, samples=samples, groups=groups))
 
     def foretell(self, entry: Entry, world: World) -> list[Feed]:
         """The gate must fold this entry next, and by itself. Returns the feeds that now have it."""
@@ -177,39 +156,6 @@ class Feeds:
         for feed in (told := [feed for feed in feeds if feed.index == entry.index - 1]):
             feed.add(Update(entry.index, entry.last, entry.time, [] if feed.remote else packed, {}, [], []))
         return told
-
-    def cut(self) -> Callable[[], Round]:
-        """The function that completes the updates may be called on any thread."""
-        runs, roster = self._runs, self._view.roster
-        placements, before = roster.placements, self._sessions
-        self._sessions = {name: worker.session for name, worker in roster.workers.items()}
-        have_moved = placements != self._placements
-        reseated = {name for name, _ in before.items() ^ self._sessions.items()}
-        update = self._update(
-            self._targets, self._needs, reseated.union(roster.workers if have_moved else ())
-        )
-        updates = {
-            feed: replace(update, samples=[], edits=[], groups=feed.groups if have_moved else None)
-            for feed in self._feeds.values()
-        }
-        for feeds, edits in self._edits:
-            for feed in updates.keys() & feeds:
-                updates[feed].edits.extend(edits)
-        self._cut_index, self._placements, self._edits = self._view.clock.index, placements, []
-        self._runs, self._targets, self._needs, self.unpacked = [], set(), set(), 0
-
-        def complete() -> Round:
-            for readers, run in runs:
-                packed = run.pack([len(run.series)])
-                for feed in updates.keys() & readers:
-                    updates[feed].samples.extend(packed)
-            return updates
-
-        return complete
-
-    def deliver(self, done: Round) -> None:
-        for feed, update in done.items():
-            feed.add(update)
 
     def _update(self, targets: Iterable[str], needs: Iterable[Need], workers: Iterable[str]) -> Update:
         """What every feed hears alike."""
@@ -226,3 +172,10 @@ class Feeds:
         }
         place = clock.index, clock.position, clock.time
         return Update(*place, [], standings, questions, [], None, shadows, unheeded, seats)
+
+
+def _edits_of(output: Output) -> list[Edit | Retracted]:
+    """In the log's order. One that came packed is only encoded again, so it stays as it is."""
+    edits: list[Edit | Retracted] = [*output.edits, *output.retractions]
+    placed = [(position, cast(Edit, msgspec.Raw(packed))) for position, packed in output.packed_edits]
+    return [edit for _, edit in sorted([*placed, *((one.position, one) for one in edits)], key=itemgetter(0))]

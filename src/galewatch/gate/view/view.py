@@ -90,6 +90,7 @@ class View:
             needs=outcome.slots.keys() | outcome.polls.keys(),
             steps=outcome.steps,
             edits=bulletin.edits,
+            packed_edits=bulletin.packed_edits,
             retractions=bulletin.retractions,
             closed_catalogs=bulletin.closed_catalogs,
             paged=outcome.paged,
