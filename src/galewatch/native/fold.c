@@ -14,7 +14,7 @@ enum { IGNORED = -1, STATED = -2, DEPARTED = -3 };
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
-enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) };
+enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) + STRETCHES * sizeof(struct stretch) };
 
 // Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See evidence/frames/provenance.py.
 enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1, METERED_SHIFT = 61, LABELLED_SHIFT = 62 };
@@ -701,7 +701,6 @@ static inline void prefetch(const struct cursor *c, int64_t at) {
     const struct table *t = c->tables[soon->table];
     const char *row = t->rows + t->first[soon->slot] * t->stride;
     for (unsigned line = 0; line < USUAL_ROW_BYTES + 56; line += 64) __builtin_prefetch(row + line, 1);
-    __builtin_prefetch(row + t->trace_at + sizeof(struct stretch) - 1, 1);  // Most samples touch only the newest.
 }
 
 // Returns why it stopped, with `next` at the sample in question.

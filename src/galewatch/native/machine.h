@@ -50,6 +50,7 @@ struct rule {
     int64_t debts_move;  // When it may do so with one that owes a healthy run.
     int64_t meter, marks;  // What a meter's table measures, and how many marks each of its rows keeps.
     int64_t earlier;  // How many timestamps a row keeps of samples that have left its buffer.
+    int64_t is_usual;  // Whether `samples` in a row change the state both ways, and a row can date so many.
 };
 
 struct machine {
@@ -268,7 +269,7 @@ static inline bool step_out_of(struct machine *m, const struct rule *rule, int64
     return true;
 }
 
-// Takes any other sample, which is in its run already. True if the run is whole and agrees with the state.
+// Takes any other sample. True if the run is whole and agrees with the state.
 static inline bool step_in_run(struct machine *m, const struct rule *rule, int64_t variant, const double *ts) {
     const int leads = m->leads;
     const bool is_timed = span_toward(rule, leads) > 0, leads_away = leads != NEITHER && leads != m->state;
@@ -290,7 +291,21 @@ static inline bool step_in_run(struct machine *m, const struct rule *rule, int64
     return true;
 }
 
-static inline void step(
+// Takes a sample that is in its run already.
+__attribute__((noinline, unused)) static void step_by_rule(
+    struct machine *m, const struct rule *rule, int64_t variant, const double *ts, double value
+) {
+    const int leads = m->leads;
+    if (m->window < rule->out_of) m->window++;
+    const bool agrees = rule->out_of && leads == FIRING ? step_out_of(m, rule, variant, ts) : step_in_run(m, rule, variant, ts);
+    if (!m->stands_in || isnan(value)) return;
+    // It fires in another's place for as long as its own samples could not yet have made it fire.
+    const bool lacks_only_time = m->stands_in == 1 && leads == FIRING && m->count >= rule->samples;
+    if (agrees) m->stands_in = 0;
+    else if (!lacks_only_time && !--m->stands_in) clear_without_proof(m, *ts);
+}
+
+__attribute__((always_inline)) static inline void step(
     struct machine *m, const struct rule *rule, int64_t variant, const double *ts, double value, int64_t position
 ) {
     const int leads = leads_by(rule, value);
@@ -300,13 +315,13 @@ static inline void step(
     if (position < m->first_position) m->first_position = position;
     if (position > m->last_position) m->last_position = position;
     m->count += m->count < UINT16_MAX;
-    if (m->window < rule->out_of) m->window++;
-    const bool agrees = rule->out_of && leads == FIRING ? step_out_of(m, rule, variant, ts) : step_in_run(m, rule, variant, ts);
-    if (!m->stands_in || isnan(value)) return;
-    // It fires in another's place for as long as its own samples could not yet have made it fire.
-    const bool lacks_only_time = m->stands_in == 1 && leads == FIRING && m->count >= rule->samples;
-    if (agrees) m->stands_in = 0;
-    else if (!lacks_only_time && !--m->stands_in) clear_without_proof(m, *ts);
+    // A short cut for nearly every sample. `step_in_run` would do the same.
+    if (rule->is_usual && leads == m->state && !m->stands_in) {
+        m->longest_gap_s = m->pair_interval_s = 0, m->has_copies = m->window = 0;
+        if (m->count >= rule->samples) m->dated = ts[1 - rule->samples];
+    } else {
+        step_by_rule(m, rule, variant, ts, value);
+    }
 }
 
 // Takes a deploy. Its notice may be so late that the machine has taken samples dated after it, the last of

@@ -74,6 +74,7 @@ class _Rule(ctypes.Structure):
     _fields_ = (
         *((name, c_double if isinstance(one, float) else c_int64) for name, one in Rule()._asdict().items()),
         ("earlier", c_int64),
+        ("is_usual", c_int64),
     )
 
 
@@ -204,7 +205,9 @@ class Table:
     def set_rules(self, rule: Rule, *overrides: Rule) -> None:
         """They must need the same rows as those that the table was made for."""
         self.rule, self.rules = rule, (rule, *overrides)
-        self._native_rules = (_Rule * len(self.rules))(*(_Rule(*one, self._earlier) for one in self.rules))
+        earlier = self._earlier
+        native = [_Rule(*one, earlier, one.goes_by_count and one.samples <= earlier + 1) for one in self.rules]
+        self._native_rules = (_Rule * len(native))(*native)
         self.native.rule = self._native_rules[0]
         self.native.overrides = ctypes.addressof(self._native_rules) if overrides else None
         self._look_at_all()
