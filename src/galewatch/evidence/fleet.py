@@ -13,6 +13,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from galewatch.evidence.conditions.arrivals import Arrivals
 from galewatch.policy.schema import Policy, Target
 
 SURVEY_EVERY_S_MAX, SURVEY_EVERY_S_MIN = 5.0, 0.25
@@ -29,11 +30,14 @@ class FleetView(msgspec.Struct, frozen=True, omit_defaults=True):
     """By signal: the families of series that have two exporters on some host."""
     signs_of_life: dict[Target, bytes] = {}
     """Of hosts and tenants, which have the same slots in every slice. See `silence.signs_of_life`."""
+    arrivals: dict[str, Arrivals] = {}
+    """By each condition that has `silent_for_s`."""
 
 
 def is_due(policy: Policy, before: float, time: float) -> bool:
     """Whether a survey falls between two log times."""
     wait_s = min(policy.unknown_after_s, policy.resolved_for_s or policy.unknown_after_s)
+    wait_s = min([wait_s, *(one.silent_for_s for one in policy.conditions.values() if one.silent_for_s)])
     every_s = min(max(wait_s / SURVEYS_PER_WAIT, SURVEY_EVERY_S_MIN), SURVEY_EVERY_S_MAX)
     return before // every_s != time // every_s
 
@@ -54,4 +58,5 @@ def merged(views: Sequence[FleetView]) -> FleetView:
             of: np.maximum.reduce([np.frombuffer(one.signs_of_life[of], "<f8") for one in views]).tobytes()
             for of in first.signs_of_life
         },
+        {name: max(one.arrivals[name] for one in views) for name in first.arrivals},
     )

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence import fleet
 from galewatch.evidence.changes import Changes, Watcher
-from galewatch.evidence.conditions import edits, forerunners, labels
+from galewatch.evidence.conditions import arrivals, edits, forerunners, labels
 from galewatch.evidence.conditions.conditions import Reading, State
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys import backlog
@@ -110,7 +110,8 @@ class Observations(Readings):
 
     def expire(self, time: float, position: int) -> None:
         """Moves `time` on, and tells the watcher of the series which that changes."""
-        if self.stands_alone and fleet.is_due(self.world.policy, self.time, max(time, self.time)):
+        is_surveyed = fleet.is_due(self.world.policy, self.time, max(time, self.time))
+        if self.stands_alone and is_surveyed:
             self.share(self.survey(), time)
         self.time = max(float(time), self.time)
         changed = self._book.review(self.time, self._is_in_touch)
@@ -118,6 +119,10 @@ class Observations(Readings):
             for table in tables.values():
                 if len(slots := table.expire(self.time)):
                     changed.update(self.world.series[signal][slots].tolist())
+        for name, table in self.tables.of_silence.items() if is_surveyed else ():
+            since = arrivals.silent_since(self._surveyor.arrivals(name), table, self.time)
+            series = self.world.series[self.world.policy.conditions[name].signal]
+            changed.update(series[table.take_silence(since, self.time, position)].tolist())
         if changed:
             self._changes.note_all(changed, position)
         self.deploys.review(self.time, position)

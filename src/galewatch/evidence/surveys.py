@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from galewatch.evidence.conditions import silence
+from galewatch.evidence.conditions.arrivals import Arrivals
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.rations import Rations
@@ -48,12 +49,22 @@ class Surveyor:
                 for signal, its in by_signal
             },
             {} if self._stands_alone else silence.signs_of_life(tables),
+            {
+                name: self.arrivals(name).until(table.last_arrival(), table.rule.silent_for_s)
+                for name, table in tables.of_silence.items()
+            },
         )
+
+    def arrivals(self, condition: str) -> Arrivals:
+        return self._view.arrivals.get(condition) or Arrivals()
 
     def go_by(self, view: FleetView, tables: Tables) -> None:
         surveyed = {} if self._stands_alone else view.signs_of_life or {"host": b"", "tenant": b""}
         self._view, self.signs = view, silence.SignsOfLife(surveyed)
         self._rations.resize(view.counts)
+        for name, table in tables.of_silence.items():
+            table.announce()
+            table.quiet_since = self.arrivals(name).ago(table.rule.silent_for_s / 2)
         for signal, its in tables.by_signal.items():
             is_full = view.further_rows.get(signal, 0) >= len(its) * self._rations.most(COMMON, "variants")
             for table in its.values():

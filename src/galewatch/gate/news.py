@@ -48,6 +48,8 @@ class News(msgspec.Struct, array_like=True):
     hosts: HostsHeard | None = None
     silence: Silence | None = None
     """These two come from all shards in the same rounds."""
+    health: dict[str, tuple[int, int]] = {}
+    """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
 
 
 def merged(news: Sequence[News]) -> News:
@@ -63,7 +65,12 @@ def merged(news: Sequence[News]) -> News:
         _in_order(one.polls for one in news),
         news[0].hosts and _merged_hosts([one.hosts for one in news if one.hosts]),
         news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
+        {name: _sums([one.health[name] for one in news]) for name in news[0].health},
     )
+
+
+def _sums(pairs: list[tuple[int, int]]) -> tuple[int, int]:
+    return sum(first for first, _ in pairs), sum(second for _, second in pairs)
 
 
 def _in_order(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:
@@ -82,12 +89,8 @@ def _merged_hosts(parts: list[HostsHeard]) -> HostsHeard:
 
 
 def _merged_silence(parts: list[Silence]) -> Silence:
-    counts = {signal: [one.by_signal[signal] for one in parts] for signal in parts[0].by_signal}
     return Silence(
-        {
-            signal: (sum(silent for silent, _ in its), sum(heard for _, heard in its))
-            for signal, its in counts.items()
-        },
+        {signal: _sums([one.by_signal[signal] for one in parts]) for signal in parts[0].by_signal},
         sorted(set(chain.from_iterable(one.while_firing for one in parts))),
         sorted(set(chain.from_iterable(one.crowded for one in parts))),
         sorted(set(chain.from_iterable(one.outlived for one in parts))),

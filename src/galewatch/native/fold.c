@@ -608,6 +608,30 @@ int64_t file_late(
     return true;
 }
 
+// Silence
+
+// Files a value in a table that reads silence: as a healthy sample of its whole subject, dated at its arrival.
+__attribute__((noinline)) static int take_sign_of_life(struct table *t, int64_t slot, const struct sample *s, int mark) {
+    if (mark || isnan(s->value)) return END;
+    const struct sample sign = {.position = s->position, .stamp = s->stamp, .sent_ts = s->time, .ts = s->time, .time = s->time};
+    struct row *row = find(t, slot, &sign);
+    return row && take_routine(t, row, &sign) ? END : take(t, slot, row, sign, 0);
+}
+
+// Gives a bad sample to each row that has had none since a time. That sample's position is where the silence
+// began, on which the gate and the replicas agree. Writes the slots that changed, and returns how many.
+int64_t take_silence(struct table *t, double since, double time, int64_t position, int64_t *out) {
+    int64_t changed = 0;
+    for (int64_t slot = 0; slot < t->slots; slot++) {
+        struct row *row = row_at(t, t->first[slot]);
+        if (!row || row->heard > since) continue;
+        const struct sample s = {.position = row->position[DEPTH - 1] + 1, .sent_ts = time, .ts = time, .time = time};
+        file(t, row, &s, 1);
+        if (settle(t, row, position)) out[changed++] = slot;
+    }
+    return changed;
+}
+
 // Meters
 
 // A meter's row for a sample. If there is no room, the series of the tables that follow overflow too.
@@ -733,6 +757,10 @@ int64_t fold(struct cursor *c) {
         if (is_metered != (known >> METERED_SHIFT & 1)) continue;
         const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
         for (struct table *const *t = tables + is_metered; counts && *t; t++) {
+            if ((*t)->rule.silent_for_s) {
+                news |= take_sign_of_life(*t, route->slot, &sample, mark);
+                continue;
+            }
             struct row *row = find(*t, route->slot, &sample);
             if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
         }

@@ -43,6 +43,7 @@ struct rule {
     double unknown_after_s;
     double for_s, clears_for_s;  // How long a run must last, to fire and to clear.
     double window_s;  // Of a meter.
+    double silent_for_s;  // If not 0, it reads silence. See evidence/conditions/arrivals.py.
     int64_t samples, clears_samples;  // How many samples a run must have.
     int64_t out_of;  // If not 0, it fires when `samples` of the last so many are bad.
     int64_t is_reset_by_deploy;

@@ -183,6 +183,21 @@ int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, do
     return count;
 }
 
+// For each series: 0 if it has never reported, 1 if it is healthy, and otherwise 2. It is healthy if it is clear,
+// no variant's newest sample is bad, and all were heard after `quiet_since`.
+int64_t read_health(const struct table *t, const int64_t *slots, int64_t count, double time, double quiet_since, int64_t *out) {
+    for (int64_t at = 0; at < count; at++) {
+        const struct question q = ask(t, slots[at], time);
+        const struct reading now = combine(t, &q, ALL_THAT_COUNT);
+        out[at] = now.state != CLEAR ? 2 : now.heard > -INFINITY;
+        FOR_ROWS(row, t, slots[at]) {
+            if (silent_after(t, row) < time || row->flags & ENDED) continue;
+            if (row->heard <= quiet_since || leads_to(t, row, row->value[DEPTH - 1]) == FIRING) out[at] = 2;
+        }
+    }
+    return count;
+}
+
 // For each series: how many of its rows are in a state, or in a run towards it of at least `run_min`.
 int64_t read_near(const struct table *t, const int64_t *slots, int64_t count, int64_t state, int64_t run_min, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {
@@ -307,7 +322,7 @@ int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t po
 // A query's answer is dated `ts`. Ends every row that has no sample of it, as a stale marker would.
 int64_t end_unanswered(struct table *t, double ts, double time, int64_t position, int64_t *out) {
     int64_t changed = 0;
-    for (int64_t slot = 0; slot < t->slots; slot++) {
+    for (int64_t slot = 0; slot < t->slots && !t->rule.silent_for_s; slot++) {
         bool has_changed = false;
         FOR_ROWS(row, t, slot) {
             if (row->flags & ENDED || row->sent_ts[DEPTH - 1] >= ts || row->heard == -INFINITY || silent_after(t, row) < time) continue;
@@ -366,7 +381,7 @@ int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
 // Returns whether that one fires. The caller has checked `has_room`.
 int64_t stand_in(struct table *t, int64_t left, int64_t joined, int64_t variant, double time, int64_t position) {
     FOR_ROWS(old, t, left) {
-        if (!(old->flags & FIRES) || silent_after(t, old) < time || t->first[joined]) continue;
+        if (!(old->flags & FIRES) || silent_after(t, old) < time || t->first[joined] || t->rule.silent_for_s) continue;
         const struct machine was = replay(t, old, THE_END);
         struct row *row = add_row(t, joined);
         restart(t, row, FIRING, -INFINITY);

@@ -37,6 +37,7 @@ from galewatch.native.library import Floats, Integers, address, constants, kerne
 EARLIER_MIN, EARLIER_MAX = 4, 60
 """How many timestamps a row keeps beyond its buffer's. It takes one less than a run has, to date the run."""
 RUNS_COUNTED = 4
+UNHEARD, HEALTHY, UNWELL = range(3)
 _SLOTS_PER_BLOCK = 64
 _FEW = 16
 """For so many items a loop is quicker than a call into NumPy."""
@@ -55,6 +56,7 @@ class Rule(NamedTuple):
     for_s: float = 0.0
     clears_for_s: float = 0.0
     window_s: float = 0.0
+    silent_for_s: float = 0.0
     samples: int = 1
     clears_samples: int = 1
     out_of: int = 0
@@ -144,6 +146,8 @@ _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_doub
 _expire = _of_table("expire", c_double, c_void_p)
 _unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
 _end_unanswered = _of_table("end_unanswered", c_double, c_double, c_int64, c_void_p)
+_take_silence = _of_table("take_silence", c_double, c_double, c_int64, c_void_p)
+_read_health = _of_slots("read_health", c_double, c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
@@ -179,7 +183,8 @@ class Table:
             has_trace=has_trace,
             has_choice=bool(overrides),
         )
-        self._gives_hints = gives_hints
+        self.gives_hints, self.quiet_since = gives_hints, -math.inf
+        """If it reads silence: a row that was last heard no later than this is not healthy."""
         self.native = _Table(stride=self.row_type.itemsize, used=1, hint_run=1)
         self.has_trace = has_trace
         self.native.trace_at = _offset_of("trace", self.row_type) if has_trace else 0
@@ -206,7 +211,9 @@ class Table:
         """They must need the same rows as those that the table was made for."""
         self.rule, self.rules = rule, (rule, *overrides)
         earlier = self._earlier
-        native = [_Rule(*one, earlier, one.goes_by_count and one.samples <= earlier + 1) for one in self.rules]
+        native = [
+            _Rule(*one, earlier, one.goes_by_count and one.samples <= earlier + 1) for one in self.rules
+        ]
         self._native_rules = (_Rule * len(native))(*native)
         self.native.rule = self._native_rules[0]
         self.native.overrides = ctypes.addressof(self._native_rules) if overrides else None
@@ -262,7 +269,7 @@ class Table:
         if len(self.rules) > 1:
             self.choices = np.pad(self.choices, more)
             native.choices = self.choices.ctypes.data
-        if self._gives_hints:
+        if self.gives_hints:
             self._hints, self._hinted = np.pad(self._hints, more), np.pad(self._hinted, more)
             native.hints, native.hinted = self._hints.ctypes.data, self._hinted.ctypes.data
 
@@ -331,6 +338,14 @@ class Table:
 
     def near(self, slots: Integers, state: int, run_min: int) -> Integers:
         return self._column(_read_near, slots, np.int64, state, run_min)
+
+    def health(self, slots: Integers, time: float) -> Integers:
+        return self._column(_read_health, slots, np.int64, time, self.quiet_since)
+
+    def last_arrival(self) -> float:
+        """Of any value, if it reads silence. 0 if none has come."""
+        rows = self.rows[: self.native.used]
+        return float(rows["heard"].max(where=rows["value"][:, -1] == 0, initial=0))
 
     def lost(self, time: float) -> Integers:
         owing = np.flatnonzero(self.owing)
@@ -424,6 +439,11 @@ class Table:
         """Ends every row that has no sample of a query's answer. The result lasts until the next call."""
         self.announce()
         return self._changed[: _end_unanswered(self.address, ts, time, position, self._changed_at)]
+
+    def take_silence(self, since: float, time: float, position: int) -> Integers:
+        """Makes each row fire that has had no value since a time. The result lasts until the next call."""
+        self.announce()
+        return self._changed[: _take_silence(self.address, since, time, position, self._changed_at)]
 
     def set_debt(self, row: np.void, owes: bool) -> None:
         """Of one of `rows_of`. Whatever this says, a row owes while it fires, and not while it is clear."""

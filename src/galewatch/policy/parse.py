@@ -17,6 +17,7 @@ from galewatch.policy.schema import (
     COUNT_MAX,
     QUERY_EVERY_S,
     Action,
+    Brake,
     Budget,
     Condition,
     Keep,
@@ -103,7 +104,10 @@ def parse_accepted_policy(text: bytes) -> Policy:
 
 def _shape_problems(condition: dict[str, object]) -> Problems:
     """Which fields a condition needs depends on its sort."""
-    if "any" not in condition:
+    if "any" not in condition and condition.get("silent_for_s") is not None:
+        others = (field for field in condition if field not in ("signal", "samples", "silent_for_s"))
+        yield from ((field, "only signal and samples go with silent_for_s") for field in others)
+    elif "any" not in condition:
         yield from (
             (field, "this field is required")
             for field in ("signal", "fires", "clears")
@@ -228,6 +232,8 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
         yield "signal", f"{condition.signal!r} is not declared under signals with the role sample"
     elif condition.reset_by_deploy and signal.of not in ("instance", "service"):
         yield "reset_by_deploy", f"a deploy cannot reset a signal of a {signal.of}"
+    if condition.silent_for_s:
+        return
     if condition.out_of is not None and condition.for_s:
         yield "out_of", "it counts samples that need not be in a row, so it cannot go with for_s"
     if condition.out_of is not None and condition.out_of < condition.samples:
@@ -283,6 +289,7 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
                 f"when[{number}]",
                 "versions are judged by one signal, so declare a rollback for each member of `any`",
             )
+        yield from ((f"when[{number}]", cause) for cause in _silence_problems(policy, name, premise))
     for number, caution in enumerate(action.unless):
         place = f"unless[{number}]"
         if (caution.fact is None) == (caution.failing_before_deploy is None):
@@ -381,7 +388,21 @@ def _window_problems(rule: Window) -> Problems:
     yield from _matcher_problems("select", rule.select)
 
 
+def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[str]:
+    if not any(policy.conditions[name].silent_for_s for name in policy.members(premise.condition)):
+        return
+    if policy.actions[kind].reverts_deploy_within_s:
+        yield "a silence says nothing of a version, so no rollback can rest on it"
+    is_braked = any(isinstance(rule, Brake) and kind in rule.actions for rule in policy.rules.values())
+    if premise.state == "firing" and not is_braked:
+        yield f"a fault in monitoring silences many subjects at once, so a brake must name {kind}"
+
+
 def _rule_problems(policy: Policy, rule: Rule) -> Problems:
+    if isinstance(rule, Brake):
+        yield from _matcher_problems("select", rule.select)
+        if rule.condition not in policy.conditions:
+            yield "condition", f"{rule.condition!r} is not declared under conditions"
     if isinstance(rule, Window):
         yield from _window_problems(rule)
     if not isinstance(rule, Budget | Keep):

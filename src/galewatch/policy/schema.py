@@ -104,6 +104,8 @@ class Condition(Declared, frozen=True):
     """It fires when `samples` of the last so many are bad."""
     overrides: Annotated[tuple[Override, ...], Meta(max_length=100)] = ()
     """The first that selects a subject holds for it."""
+    silent_for_s: Seconds | None = None
+    """In place of `fires` and `clears`: it fires when a subject is silent this long while others report."""
     any: Annotated[tuple[str, ...], Meta(max_length=32)] = ()
     """In place of all else: it fires while one of these conditions does. The parser then fills in `signal`
     with the first one's, whose series stand for the subjects, and `reset_by_deploy` if any has that."""
@@ -234,7 +236,17 @@ class Window(Declared, frozen=True, tag="window"):
     """Never in a file. See `windows.py`."""
 
 
-Rule = HoldDown | Exclusive | Budget | Keep | Rate | Window
+class Brake(Declared, frozen=True, tag="brake"):
+    actions: Kinds
+    condition: str
+    min_healthy: Annotated[float, Meta(gt=0, le=1)]
+    """It blocks while the condition is clear on less than this share of the selected subjects."""
+    select: MatcherTexts = ()
+    lifts_after_s: Span = 60.0
+    """Once it has blocked, enough must be healthy for this long."""
+
+
+Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window
 
 
 class Labels(Declared, frozen=True):

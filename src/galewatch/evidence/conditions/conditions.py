@@ -104,6 +104,10 @@ def rules_of(policy: Policy, signal: str, condition: Condition | None) -> tuple[
         # Several pods of a service on one host are usual, so there they say nothing of second exporters.
         debts_move=of_hosts if of == "host" else ALWAYS,
     )
+    if condition and condition.silent_for_s:  # See `arrivals.py`. Its rows never fall silent themselves.
+        return (
+            Rule(1.0, 0.5, -1.0, -0.5, clears_samples=condition.samples, silent_for_s=condition.silent_for_s),
+        )
     return tuple(_rule_for(one, rule) for one in condition.alternatives()) if condition else (rule,)
 
 

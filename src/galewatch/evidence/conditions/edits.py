@@ -45,7 +45,10 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
         for name in (name for name in names if name != METER):
             condition = policy.conditions.get(name)
             forerunners = forerunners_of(name, before, policy) if condition else []
-            own = next((one for one in forerunners if one in earlier), None)
+            if reads_silence := bool(condition and condition.silent_for_s):
+                forerunners = [one for one in forerunners if one in old.of_silence]
+            alike = [one for one in forerunners if (one in old.of_silence) == reads_silence]
+            own = next((one for one in alike if one in earlier), None)
             carried = {one for one in earlier if before.conditions.get(one) == condition}
             """The forerunners whose debts its rows bring with them."""
             if name in earlier and before.conditions.get(name) == condition:
@@ -56,6 +59,12 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
                 table = new_table(world, signal, name, old.gives_hints)
                 if condition in by_definition:
                     _copy(by_definition[condition], table)
+                elif reads_silence and own:  # Only values can show that a silence has ended.
+                    _copy(earlier[own], table)
+                    table.refresh(np.flatnonzero(table.first), position)
+                    carried.add(own)
+                elif reads_silence and earlier:
+                    _listen_to_the_heard(old.any_of(signal), table)
                 elif earlier:
                     source = earlier[own] if own else old.any_of(signal)
                     _work_out(source, table, np.arange(len(source.first)), own is not None, position)
@@ -116,6 +125,16 @@ def _follow_overrides(
 def _copy(old: Table, new: Table) -> None:
     remembered = old.remembered()
     new.load(old.copy_rows(np.flatnonzero(old.first)), remembered, old.series[remembered])
+
+
+def _listen_to_the_heard(old: Table, new: Table) -> None:
+    """Gives a table that reads silence a clear row for each subject that has reported."""
+    heard = old.sampled(np.arange(len(old.first)))
+    slots = np.flatnonzero(heard > -math.inf)
+    rows = layouts.blank_rows(len(slots), new.row_type)
+    rows["slot"] = slots
+    rows["heard"] = rows["born"] = rows["resumed"] = heard[slots]
+    new.load(rows, slots[:0], new.series[:0])
 
 
 def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, position: int) -> None:

@@ -73,14 +73,13 @@ SLOT = np.dtype([("slot", "<i8")])
 
 
 def conditions_by_signal(policy: Policy) -> dict[str, list[str]]:
+    """The names of each one's tables. The first keeps the signal's values as they are."""
     names: dict[str, list[str]] = {name: [] for name, one in policy.signals.items() if one.role == "sample"}
+    others = {name: [METER] * bool(policy.signals[name].window_s) for name in names}
     for name, condition in policy.conditions.items():
         if not condition.any:
-            names[condition.signal].append(name)
-    return {
-        signal: (its or [NO_CONDITION]) + [METER] * bool(policy.signals[signal].window_s)
-        for signal, its in names.items()
-    }
+            (others if condition.silent_for_s else names)[condition.signal].append(name)
+    return {signal: (its or [NO_CONDITION]) + others[signal] for signal, its in names.items()}
 
 
 def rules_for(policy: Policy, signal: str, name: str) -> tuple[Rule, ...]:
@@ -147,6 +146,9 @@ class Tables:
         """The conditions with `any`, which have no table."""
         for name in NO_CONDITION, METER:
             self.by_condition.pop(name, None)
+        self.of_silence = {
+            name: table for name, table in self.by_condition.items() if table.rule.silent_for_s
+        }
         self.route()
 
     def __iter__(self) -> Iterator[tuple[str, str, Table]]:

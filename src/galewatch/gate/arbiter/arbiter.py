@@ -8,6 +8,7 @@ from galewatch.gate.arbiter.aftermath.expiry import Expiry
 from galewatch.gate.arbiter.aftermath.ladders import Ladders
 from galewatch.gate.arbiter.aftermath.trials import Trials
 from galewatch.gate.arbiter.cases import Case, Cases
+from galewatch.gate.arbiter.commons.brakes import Brakes, Braking
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.notices import Notices
@@ -44,6 +45,7 @@ class ArbiterState(msgspec.Struct):
     silent_series: int = 0
     bad_deploys: dict[Need, BadDeploy] = {}
     outages: dict[str, Outage] = {}
+    brakes: dict[str, Braking] = {}
 
 
 class Arbiter:
@@ -58,7 +60,8 @@ class Arbiter:
         self.pages = pages = Pages(memory.pages, clock, self.routing)
         self.notices = notices = Notices(memory.pages.notices, controls, self.routing, pages)
         self.vetoes = vetoes = Vetoes(outline, clock, controls, targets, cases)
-        self._rules = rules = Rules(outline, targets, cases, commons, controls, clock)
+        self._brakes = Brakes(outline, clock, commons.queues, state.brakes)
+        self._rules = rules = Rules(outline, targets, cases, commons, controls, clock, self._brakes)
         plans = Plans(outline, clock)
         lifecycle = Lifecycle(outline, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices)
         self._lifecycle = lifecycle
@@ -103,6 +106,8 @@ class Arbiter:
             raise AssertionError(f"news of position {news.position} came at {self._clock.position}")
         for need, level in news.levels.items():
             self._hear_level(need, level)
+        if news.health:
+            self._brakes.hear(news.health)
         if news.hosts:
             self._hear_silent_hosts(set(news.hosts.silent.values()))
         if news.silence:

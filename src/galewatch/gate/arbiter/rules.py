@@ -8,6 +8,7 @@ import math
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
+from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Past, Targets
@@ -46,9 +47,10 @@ class Rules:
         commons: Commons,
         controls: Controls,
         clock: Clock,
+        brakes: Brakes,
     ) -> None:
         self._outline, self._targets, self._cases, self._commons = outline, targets, cases, commons
-        self._controls, self._clock = controls, clock
+        self._controls, self._clock, self._brakes = controls, clock, brakes
         rules = outline.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._windows = [(name, rule) for name, rule in rules if isinstance(rule, Window)]
@@ -72,7 +74,7 @@ class Rules:
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
-        if not by_person and (block := self._other_cause(need, is_shadow)):
+        if not by_person and (block := self._other_cause(need, is_shadow) or self._brakes.check(need)):
             return block
         if state.past:
             taken = [past for past in state.past if is_shadow or not past.shadow]
@@ -89,6 +91,8 @@ class Rules:
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
         if act.by == AGENT and (block := self._closed_window(act.need) or self._other_cause(act.need, False)):
+            return block
+        if act.by == AGENT and (block := self._brakes.check(act.need)):
             return block
         taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
         block = self._on_target(act.need, act.params, taken, by_person := act.by != AGENT)

@@ -48,6 +48,9 @@ def ailed_ts(found: Premises) -> float:
         if census.premise.state != "firing":
             return found.time
         members = tables.of_members(census.premise.condition)
+        for table in (table for table in members if table.rule.silent_for_s):
+            if table.firing[tables.slots_of(list(census.instances))].any():
+                return found.time  # The silence goes on.
         firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
         cut = sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX][-1]
         for series in {one.series for one in firing if one.since <= cut}:

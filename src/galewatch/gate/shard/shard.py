@@ -27,6 +27,7 @@ from galewatch.gate.lasting import Table
 from galewatch.gate.levels import AWAY_S_MAX, Level, joined_targets, needs_touched
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
+from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.line import Lines, Place
 from galewatch.gate.shard.partition import Partition
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
@@ -88,6 +89,7 @@ class Shard:
         """Set only while it is halted, and so works out no levels. For each need under a veto: from when a
         healthy run ends that, if one does."""
         self._take_policy(part.world)
+        self._health = health_by_rule(self.seen.tables, self.own)
         self._needs = Partition(self, state.watches)
         self.examine(state.due)
 
@@ -309,6 +311,7 @@ class Shard:
         self._drop_kinds_without_heirs(world)
         self._take_policy(world)
         self.seen.follow_policy(world, position)
+        self._health = health_by_rule(self.seen.tables, self.own)
         self._common.edited_at = {
             k: position if k in changed else self._common.edited_at.get(k, 0) for k in world.policy.actions
         }
@@ -332,6 +335,8 @@ class Shard:
         world, position = self.seen.world, self._clock.position
         self._is_patching = True
         self.seen.follow(touched, position, self._clock.time)
+        for health in self._health.values():
+            health.follow(touched)
         self._is_patching = False
         for need in needs_touched(world, touched, self.watches):
             of = world.policy.actions[need.kind].target
@@ -381,6 +386,10 @@ class Shard:
         """In place of `step`, while it is halted."""
         self._common.time = float(self._clock.time)
         self.seen.expire(self.time, self._clock.position)
+        self._count_health()  # Or the changes would pile up for as long as it is halted.
+
+    def _count_health(self) -> dict[str, tuple[int, int]]:
+        return {name: health.count(self.time) for name, health in self._health.items()}
 
     def step(self) -> News:
         if self.vetoed is not None:
@@ -394,6 +403,7 @@ class Shard:
             common.sessions = sessions
             self._needs.count_again()
         news = self.news(self._needs.step(position))
+        news.health = self._count_health()
         if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
             news.hosts = self._hosts_heard()
             if before // SILENCE_EVERY_S != time // SILENCE_EVERY_S:

@@ -21,7 +21,7 @@ from galewatch.gateway.http.http import BACKEND, authorize, json_response, query
 from galewatch.policy import windows
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import Key
-from galewatch.policy.schema import Budget, Exclusive, HoldDown, Keep, Policy, Rule, Window, bears_on
+from galewatch.policy.schema import Brake, Budget, Exclusive, HoldDown, Keep, Policy, Rule, Window, bears_on
 
 SERIES_SHOWN_MAX = 8
 SAMPLES_BEFORE, SAMPLES_AFTER = 12, 12
@@ -123,7 +123,7 @@ def _checks(decision: Decision, policy: Policy) -> list[Check]:
         rule = rules.get(name)
         if isinstance(rule, HoldDown) and is_overridden:
             checks.append(Check(name, False, f"not checked, since {decision.by} overrode it"))
-        elif isinstance(rule, Window) and not by_agent:
+        elif isinstance(rule, Window | Brake) and not by_agent:
             continue
         elif rule is None or bears_on(rule, decision.kind, rules.values()):
             checks.append(Check(name, True, _describe(rule) if rule else "a rule of an earlier policy"))
@@ -141,6 +141,8 @@ def _describe(rule: Rule) -> str:
         return f"{rule.seconds:g} s between actions on one target" + (
             f", counting only {', '.join(rule.actions)}" if rule.actions else ""
         )
+    if isinstance(rule, Brake):
+        return f"{rule.condition} is clear on at least {rule.min_healthy * 100:g}% of its subjects"
     if isinstance(rule, Window):
         return f"on the targets that it selects, {windows.in_words(rule)}"
     if isinstance(rule, Exclusive):
@@ -208,8 +210,8 @@ async def _evidence(
     return {
         "premise": premise,
         "signal": signal,
-        "fires": condition.fires if condition else None,
-        "clears": condition.clears if condition else None,
+        "fires": condition.fires if condition and not condition.silent_for_s else None,
+        "clears": condition.clears if condition and not condition.silent_for_s else None,
         "series_total": len(samples),
         "series": [
             {

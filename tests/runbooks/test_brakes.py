@@ -1,0 +1,122 @@
+"""The `brake` rule, and `silent_for_s`, which needs one."""
+
+import pytest
+
+from galewatch.errors import InvalidInput
+from galewatch.gate import records
+from tests.runbooks.site import DRAINS, Site, policy_of
+
+BRAKE = "rules: {storm: {type: brake, actions: [drain], condition: bad, min_healthy: 0.5, lifts_after_s: 20}}"
+HOT = "signals: {heat: {of: host}}\nconditions: {bad: {signal: heat, fires: {above: 10}, clears: {below: 1}}}"
+MUTE = "signals: {heat: {of: host}}\nconditions: {bad: {signal: heat, silent_for_s: 40}}"
+
+
+def heat(site, seconds, *values, gap_s=1.0):
+    """One value for each host from h0 on. None is no sample."""
+    site.report("heat", seconds, gap_s, **{f"h{at}": one for at, one in enumerate(values) if one is not None})
+
+
+def blocked(site):
+    return {(one.subject, one.rule) for one in site.decisions if one.outcome == "blocked"}
+
+
+def test_exactly_the_least_share_is_enough():
+    site = Site(HOT + DRAINS + BRAKE)
+    heat(site, 10, 50, 50, 50, 0, 0, 0)
+    assert (sorted(site.acted()), site.pages) == (["drain h0", "drain h1", "drain h2"], [])
+
+
+def test_it_pages_at_once_and_lifts_only_after_a_spell_of_health():
+    site = Site(HOT + DRAINS + BRAKE)
+    heat(site, 10, 50, 50, 50, 50, 0, 0)
+    assert (site.acted(), {page.key for page in site.pages}) == ({}, {"storm drain"})
+    heat(site, 15, 50, 0, 0, 0, 0, 0)
+    heat(site, 1, 50, 50, 50, 50, 0, 0)  # One bad sample makes a host pending, and the spell begins again.
+    heat(site, 30, 50, 0, 0, 0, 0, 0)
+    assert site.acted() == pytest.approx({"drain h0": 48}, abs=1.5)
+
+
+def test_hosts_that_were_never_heard_or_have_fallen_silent_are_not_healthy():
+    never, silent = (Site(HOT + DRAINS + BRAKE) for _ in range(2))
+    heat(silent, 5, *[0] * 6)
+    heat(silent, 125, 0, 0, 0)
+    for site in never, silent:
+        heat(site, 10, 50, 0, 0)
+        assert (site.acted(), blocked(site)) == ({}, {("h0", "storm")})
+
+
+def test_it_counts_and_binds_only_what_it_selects_now_and_no_person():
+    site = Site(HOT + DRAINS + BRAKE.replace("min_healthy", "select: [role=db], min_healthy"))
+    heat(site, 10, 50, 50, 50, 0, 0, 0)
+    assert (list(site.acted()), blocked(site)) == (["drain h2"], {("h0", "storm"), ("h1", "storm")})
+    site.order(records.Request("drain", "h1", site.position, key="1", author="ada"))
+    for host in "h3", "h4":
+        site.relabel(host, role="db")
+    heat(site, 30, 50, 50, 50, 0, 0, 0)
+    assert list(site.acted()) == ["drain h2", "drain h1", "drain h0"]
+
+
+def test_it_is_checked_again_before_an_approved_action_starts():
+    site = Site(HOT + DRAINS + BRAKE)
+    site.order(records.SetMode("drain", "approve", 600.0, key="1", author="ada"))
+    heat(site, 10, 50, 0, 0, 0, 0, 0)
+    (action,) = site.actions
+    heat(site, 1, *[50] * 6)
+    site.order(records.Approve(action, True, key="2", author="ada"))
+    site.wait(10)
+    assert site.actions[action].state == "cancelled"
+
+
+@pytest.mark.parametrize("gap_s", [1, 10])
+def test_a_silence_fires_beside_others_that_report_and_a_run_of_values_ends_it(gap_s):
+    site = Site(MUTE + DRAINS + BRAKE)
+    heat(site, 50, 99, 0, 0, 0, 0, gap_s=gap_s)
+    heat(site, 200, None, 0, 0, 0, 0, gap_s=gap_s)
+    heat(site, 50, 99, 0, 0, 0, 0, gap_s=gap_s)
+    assert list(site.acted()) == ["drain h0", "undrain h0"]
+    assert (
+        90 <= site.acted()["drain h0"] <= 92.5
+        and 250 + 3 * gap_s <= site.acted()["undrain h0"] <= 253 + 3 * gap_s
+    )
+
+
+def test_time_in_which_nobody_reported_does_not_count():
+    site = Site(MUTE + DRAINS + BRAKE)
+    heat(site, 20, *[0] * 6)
+    for _ in range(300):
+        site.report("other", 1, h0=0)
+    heat(site, 5, None, None, 0, 0, 0, 0)
+    heat(site, 60, None, 0, 0, 0, 0, 0)
+    assert site.acted() == pytest.approx({"drain h0": 360}, abs=2.5)
+
+
+def test_hosts_that_are_half_way_to_silent_already_work_the_brake():
+    site = Site(MUTE + DRAINS + BRAKE)
+    heat(site, 20, *[0] * 6)
+    heat(site, 15, None, 0, 0, 0, 0, 0)
+    heat(site, 35, None, None, None, None, 0, 0)
+    assert (site.acted(), blocked(site)) == ({}, {("h0", "storm")})
+
+
+def test_an_edit_listens_for_those_that_had_reported_and_ends_no_silence():
+    site = Site(HOT + DRAINS + BRAKE)
+    heat(site, 10, *[0] * 6)
+    for text in MUTE, MUTE.replace("40", "400"):
+        site.order(records.Configure(site._gate.world.version, "replay", policy_of(text + DRAINS + BRAKE)))
+        heat(site, 60, None, 0, 0, 0, 0, 0)
+        assert list(site.acted()) == ["drain h0"]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (MUTE + DRAINS, r"actions.drain.when\[0\]: .*brake must name drain"),
+        (MUTE.replace("{bad:", "{bad: {any: [mute]}, mute:") + DRAINS, "brake must name drain"),
+        (MUTE.replace("40", "40, fires: {above: 1}"), "conditions.bad.fires: only signal and samples"),
+        (HOT + DRAINS + BRAKE.replace("bad", "sad"), "rules.storm.condition: 'sad' is not declared"),
+        (HOT + DRAINS + BRAKE.replace("[drain]", "[fence]"), "rules.storm.actions: 'fence' is not declared"),
+    ],
+)
+def test_what_cannot_work_is_refused(text, message):
+    with pytest.raises(InvalidInput, match=message):
+        policy_of(text)
