@@ -261,6 +261,8 @@ class Stage:
             topology = self.world.topology
             if not (declared.of == "instance" and instance and service in topology and topology.listed):
                 return False
+        if not is_stray and signal in self.cutter.audience.unread(self.world.policy):
+            return False
         if declared.of in ("service", "instance"):
             return self.reads(consumer, "service", service)
         return declared.role != "sample" or self.reads(consumer, declared.of, host or tenant)

@@ -8,8 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.event import Event
+from galewatch.evidence.frames.frame import pack_frame
+from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.stored import split
 from galewatch.lab.replay.zone import fetch_witnesses
+from galewatch.log.entries import Kind
 from galewatch.policy import slots
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import Need, World
@@ -144,6 +148,53 @@ def test_it_takes_no_stance_on_what_has_moved_to_it_until_it_has_the_past(moved)
     zone.give_past("b")
     assert {Seat(Need("drain_host", "h1")), Seat(Need("rollback_deploy", "s1"))} <= stances.calls.keys()
     assert not stances.report("b", "s", 2).is_loading and not zone.workers["a"]._stances
+
+
+def test_it_gets_the_past_of_a_signal_that_a_new_policy_reads_and_votes_on_the_rest_meanwhile(moved):
+    rig, zone, stances = moved
+    zone.give_past("b")
+    rig.send("latency_ms", 900, 900, 900, service="s2", host="h2")
+    rig.wait(9)
+    zone.catch_up()
+    held, slow = set(stances._stances), stances.beliefs.world.series_named("latency_ms", "s2", "h2", None)
+    assert held and not stances.beliefs.seen.tables.any_of("latency_ms").first.any()
+    restart = b"  restart:\n    target: service\n    when: [{condition: service_slow, is: firing}]\n"
+    rig.retune(b"\nactions:\n", b"\nactions:\n" + restart)
+    zone.catch_up()
+    assert stances.beliefs.unseen and set(stances._stances) == held
+    zone.give_past("b")
+    assert stances.beliefs.seen.fires(slow) and set(stances._stances) == held and not stances.beliefs.unseen
+
+
+def test_it_backs_an_undo_though_the_host_s_signs_of_life_are_all_in_other_slices():
+    rig, need = Followed(), Need("undrain_host", "h1")
+    rig.retune(
+        b"fires: {above: 10}, clears: {below: 1}", b"fires: {above: 0.5}, clears: {below: 0.5}, samples: 1"
+    )
+    world = rig.gate.world
+    service = next(
+        one for one in world.topology.values() if "h1" in one.hosts and one.group != world.owner(need)
+    )
+    zone = Mates(rig.gate, rig.feeds, "s", a=[world.owner(need)])
+    stances = zone.start("a")
+
+    def alert(value):
+        rows = rig.index().rows([Event(rig.time, "hw_errors", host="h1", value=value)])
+        rows = replace(rows, variants=np.array([variant(Origin.ALERT, {})]))
+        rig.append(Kind.EVENTS, pack_frame([rows]), 1)
+        rig.wait(1)
+
+    alert(1)
+    rig.do("drain_host", "h1")
+    alert(0)
+    while not (need in rig.gate.view.questions and rig.gate.view.questions[need].open):
+        assert rig.steady < 3000
+        rig.send("error_rate", 0, service=service.id, host="h1")
+        rig.wait(10)
+        zone.catch_up()
+    rig.wait(8)
+    zone.catch_up()
+    assert stances.calls.get(Seat(need))
 
 
 def test_a_belief_that_a_slice_has_lost_is_found_by_a_worker_with_other_numbers(moved):

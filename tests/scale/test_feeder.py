@@ -99,7 +99,7 @@ class Scene:
 
     def chatter(self):
         for number in self.random.choices(range(40), k=self.random.randint(0, 6)):
-            self.rig.send("latency_ms", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
+            self.rig.send("error_rate", 0.1 * number, 1e300, np.pi, service=f"s{number}", host=f"h{number}")
             self.rig.send("deploy", None, service=f"s{number}", text=f"v{self.rig.head}")
             self.rig.wait(0.01)
 

@@ -9,6 +9,7 @@ from galewatch.evidence.stored.observed import COMMON
 from galewatch.policy.catalog import SUBJECTS, Numbers
 from galewatch.policy.partitions import PARTITIONS, partition_of
 from galewatch.policy.schema import Policy, Subject, Target
+from galewatch.policy.slices.audience import unread_by_workers
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import World
 
@@ -50,14 +51,16 @@ def _split(
 
 
 def of_targets(world: World, targets: Mapping[Target, Collection[str]]) -> Numbers:
-    """The series of those that the world has. A service's include its instances', also of those that left."""
+    """What a worker with a slice reads of those that the world has. A service's series include its
+    instances', also of those that have left."""
     chosen = {of: np.zeros(world.catalog.subjects(of), np.bool_) for of in SUBJECTS}
     for of, names in targets.items():
         slots = world.targets[of]
         chosen[of][[slots[name] for name in names if name in slots]] = True
     # A blank instance's service is -1, which takes the last place.
     chosen["instance"] = np.append(chosen["service"], False)[world.catalog.instances["service"]]
-    signals = world.policy.signals.items()
+    unread = unread_by_workers(world.policy)
+    signals = [(name, one) for name, one in world.policy.signals.items() if name not in unread]
     return np.concatenate(
         [np.zeros(0, np.int64), *(world.series[name][chosen[one.of]] for name, one in signals)]
     )

@@ -57,8 +57,10 @@ class Zone:
     def give_past(self, worker: str) -> None:
         """Of the targets that have moved to it. It must have come as far as the gate."""
         if unseen := (stances := self.workers[worker]).beliefs.unseen:
-            targets, clock = {of: sorted(names) for of, names in unseen.names.items()}, self._gate.clock
-            past = Past(clock.position + 1, targets, self._evidence(EvidenceWanted(0, targets)))
+            targets, clock = unseen.wanted(), self._gate.clock
+            past = Past(
+                clock.position + 1, targets, self._evidence(EvidenceWanted(0, targets)), unseen.signals
+            )
             stances.absorb(Update(clock.index, clock.position, clock.time, [], {}, []), [], [past])
 
     def _evidence(self, wanted: EvidenceWanted) -> list[Observed]:

@@ -39,6 +39,15 @@ def reads_across(policy: Policy) -> bool:
     )
 
 
+def unread_by_workers(policy: Policy) -> set[str]:
+    """The instances' signals that no action rests on, such as latency by default."""
+    sampled = {name for name, one in policy.signals.items() if (one.of, one.role) == ("instance", "sample")}
+    premises = (premise for action in policy.actions.values() for premise in action.when)
+    return sampled - {
+        policy.conditions[name].signal for one in premises for name in policy.members(one.condition)
+    }
+
+
 class Audience(ABC):
     def __init__(self, consumers: Collection[int]) -> None:
         if not all(0 <= one < CONSUMERS_MAX for one in consumers):
@@ -52,6 +61,10 @@ class Audience(ABC):
     @abstractmethod
     def table(self, topology: Topology, of: Target) -> Bits:
         """`readers` by slot. A blank slot may have any."""
+
+    def unread(self, policy: Policy) -> set[str]:
+        """The signals whose rows go to none of them."""
+        return set()
 
     def add_groups(self, groups: Iterable[str]) -> None:
         """Takes the groups that a patch has founded."""
@@ -90,6 +103,9 @@ class ByGroup(Audience):
         by_number = np.array([*map(self._by_group.__getitem__, topology.groups), self.everyone], np.uint64)
         owners, seconds = topology.deciders(of)
         return by_number[owners] | by_number[seconds]
+
+    def unread(self, policy: Policy) -> set[str]:
+        return unread_by_workers(policy)
 
     def add_groups(self, groups: Iterable[str]) -> None:
         """Any worker may come to run a new group, so all read it for as long as this audience is seated."""

@@ -44,9 +44,9 @@ class Cutter:
         self._route()
 
     def _route(self) -> None:
-        policy, routes = self.world.policy, []
+        policy, routes, unread = self.world.policy, [], self.audience.unread(self.world.policy)
         for block in self.world.catalog.blocks:
-            if not block.is_declared_in(policy):
+            if not block.is_declared_in(policy) or block.signal in unread:
                 routes.append(Route(block.size, 0, False))
                 continue
             is_stated = policy.signals[block.signal].role != "sample"
@@ -65,6 +65,11 @@ class Cutter:
         if self._reads_across and of == "service":
             return self.audience.everyone
         return self.audience.readers(self.world.topology, of, name)
+
+    def settled_reader_bits(self, of: Target, name: str) -> int:
+        """As `reader_bits`, but quicker, and only once the last patch has been cut."""
+        slot = self.world.targets[of].get(name)
+        return self.reader_bits(of, name) if slot is None else self._readers[of].item(slot)
 
     def opening(self, consumer: int) -> Iterator[bytes]:
         """The consumer's slice as it is now. The pieces may be read later, on any thread."""

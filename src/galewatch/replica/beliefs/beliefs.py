@@ -230,7 +230,9 @@ class Beliefs:
         self.stirred.update(self.foresight.stirred())
         if not self._is_seated:
             slots = self.world.targets["service"]
-            self.surroundings.seat(self.groups, {slots[name] for name in self.unseen.names["service"]})
+            lacks_a_symptom = not self.unseen.signals.isdisjoint(self.surroundings.sources)
+            names = slots if lacks_a_symptom else self.unseen.names["service"]
+            self.surroundings.seat(self.groups, {slots[name] for name in names})
         self._is_seated = True
 
     def _change(self, change: Change) -> Iterator[Effect]:
@@ -267,6 +269,8 @@ class Beliefs:
 
     def _follow_policy(self, position: int) -> World:
         old, self.world = self.world, self.part.world
+        if not self.part.is_whole:
+            self.unseen.follow_policy(old.policy, self.world.policy)
         self.seen.follow_policy(self.world, position)
         self.start_afresh(self.surroundings)
         return old
@@ -284,8 +288,10 @@ class Beliefs:
         series = split.of_targets(self.world, past.targets)
         self.seen.drop(series)
         self.seen.restore(*past.parts)
-        self.unseen.have_been_seen(past.targets)
-        self.surroundings.start_over(series)
+        arrived = {of: self.unseen.names[of].intersection(names) for of, names in past.targets.items()}
+        newly_read = [self.world.series[name] for name in past.signals.intersection(self.world.series)]
+        self.surroundings.start_over(np.concatenate([split.of_targets(self.world, arrived), *newly_read]))
+        self.unseen.have_been_seen(past)
         self.foresight, self._is_seated = Foresight(self.seen, self.foresight), False
         self.revised.update(series.tolist())
         for one in np.intersect1d(series, self.seen.notable()).astype(np.int64).tolist():

@@ -30,6 +30,8 @@ class Past(NamedTuple):
     position: int
     targets: dict[Target, list[str]]
     parts: list[Observed]
+    signals: frozenset[str] = frozenset()
+    """Those for which the targets are all of the worker's services."""
 
 
 Change = Edit | Retracted | Step | Past

@@ -36,9 +36,10 @@ async def load(stances: Stances, stream: Stream, gates: GateClient) -> None:
 
 async def fetch_past(stances: Stances, gates: GateClient) -> Past | None:
     """Of the targets that have moved to a running worker."""
-    targets = {of: sorted(names) for of, names in stances.beliefs.unseen.names.items()}
+    targets = stances.beliefs.unseen.wanted()
     try:
         parcel = await gates.ask(EVIDENCE, EvidenceWanted(stances.index, targets))
-        return Past(parcel.position + 1, targets, list(map(read_evidence, await fetch(gates, parcel))))
+        parts = list(map(read_evidence, await fetch(gates, parcel)))
+        return Past(parcel.position + 1, targets, parts, stances.beliefs.unseen.signals)
     except Unavailable:
         return None

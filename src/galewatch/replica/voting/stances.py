@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence import premises
 from galewatch.evidence.deploys import backlog
+from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.items import Items
@@ -57,6 +58,14 @@ LOOK_AGAIN_S = 0.5
 BLAME_WITHIN_S = 8.0
 
 _UNTOUCHED, _DEFAULTS = Standing(), Options()
+
+
+class _Vouched(premises.Premises):
+    """An alert's end is a recovery only if its host shows signs of life, and those may all be in other
+    workers' slices. The gate has seen them, or it would not have opened the slot."""
+
+    def is_unproven(self, census: Census, series: int) -> bool:
+        return not census.was_heard(series)
 
 
 class Stances:
@@ -269,7 +278,7 @@ class Stances:
 
     def _seats(self, need: Need) -> list[Seat]:
         world, groups = self.beliefs.world, self.beliefs.groups
-        if need.target in self.beliefs.unseen.names[world.policy.actions[need.kind].target]:
+        if self.beliefs.unseen.bears_on(need, world):
             return []
         owner, *seconds = world.deciders(need)
         seats = [Seat(need)] if owner in groups else []
@@ -321,7 +330,8 @@ class Stances:
         seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
         if standing.unfinished is not None:
             return None
-        found = premises.Premises(need, seen, time)
+        is_vouched_for = need in self._open and not self.beliefs.part.is_whole
+        found = (_Vouched if is_vouched_for else premises.Premises)(need, seen, time)
         if has_items := need.kind in self._world.sources:
             if need.kind not in standing.turns:
                 return None

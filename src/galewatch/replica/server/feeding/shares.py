@@ -113,13 +113,15 @@ class _Table:
         cutter, actions = self.cutter, self.cutter.world.policy.actions
         listeners = sum(1 << number for number in updates)
         for key, standing in said.standings.items():
-            for number in consumers_in(cutter.reader_bits(*split_key(key)) & listeners):
+            for number in consumers_in(cutter.settled_reader_bits(*split_key(key)) & listeners):
                 updates[number].standings[key] = standing
                 if key in said.shadow_standings:
                     updates[number].shadow_standings[key] = said.shadow_standings[key]
         for question in said.questions:
             kind, target = question.need
-            readers = cutter.reader_bits(actions[kind].target, target) if kind in actions else listeners
+            readers = (
+                cutter.settled_reader_bits(actions[kind].target, target) if kind in actions else listeners
+            )
             for number in consumers_in(readers & listeners):
                 updates[number].questions.append(question)
 
