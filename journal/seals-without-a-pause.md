@@ -39,6 +39,8 @@ So they hold the fleet's numbers even while live, and a seal renumbers only keys
 
 A file for each partition would cost a small fleet 70 files a seal. Runs of partitions share a file, by the fleet's size alone, and small parts lie in the manifest.
 
+The first version wrote the history's full chunks only as its section was read, which was under the last part's lock. Sealing then stopped for good, as the test of a full disk showed.
+
 ## At ten times
 
 The same storm, tiled, at its height, with 30,500 watches. CPU time in one process, three captures each. No cluster ran.

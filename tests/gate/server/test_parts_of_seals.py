@@ -165,3 +165,10 @@ def test_a_seal_that_fills_the_disk_gives_back_the_room_that_it_took(pair, tmp_p
     with mock.patch.object(Folder, "write", write_until_full), pytest.raises(OSError, match="No space"):
         asyncio.run(Sealer(fold, pair.ours, pair.repair, Bell(), None)._seal(candidate))
     assert on_disk(tmp_path / "ours") == before
+
+
+def test_no_chunk_is_written_while_a_part_holds_the_writers_lock(tmp_path):
+    files, locked = Files(tmp_path), []
+    with mock.patch.object(History, "write_full_chunks", lambda *_: locked.append(files._writing.locked())):
+        seal(files, 0)
+    assert locked == [False]

@@ -61,10 +61,10 @@ def write(files: Files, index: int, fleet_series: int, history: History, section
     return write_manifest(files, index, fleet_series, [written])
 
 
-def history_sections(files: Files, history: History) -> Iterator[Section]:
-    """Reading it writes the history's full chunks, and so changes `history`."""
+def history_sections(files: Files, history: History) -> list[Section]:
+    """Writes and takes away its full chunks at once. Sections are read under the lock that writing needs."""
     history.write_full_chunks(files)
-    yield _HISTORY, [msgspec.msgpack.encode(history)]
+    return [(_HISTORY, [msgspec.msgpack.encode(history)])]
 
 
 def write_parts(
