@@ -81,6 +81,15 @@ def test_no_rate_rests_on_a_retracted_sample():
     assert (gateway.value(), gateway.states()) == (0, {"bad": "clear"})
 
 
+def test_counters_that_find_no_room_leave_their_host_unknown_and_are_reported():
+    gateway = Gateway(RATE)
+    for _ in range(6):
+        for cpu in range(257):
+            count(gateway, 0, gap_s=15 * (cpu == 0), cpu=str(cpu))
+    assert gateway.states() == {"bad": "unknown"}
+    assert gateway.seen.crowded(gateway.time) == [gateway.series("errors")]
+
+
 def test_only_a_rate_reads_a_running_total_and_no_rate_reads_a_delta():
     both = RATE.replace("errors_total, rate_s: 60}", "m, rate_s: 1}, m: {of: host}")
     both = both.replace(

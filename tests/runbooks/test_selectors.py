@@ -35,6 +35,8 @@ def test_the_first_override_that_selects_a_host_holds_for_it():
     assert sorted(site.acted()) == ["drain h1", "drain h3", "undrain h3"]
     site.report("heat", 15, h1=50)
     assert "undrain h1" in site.acted()
+    cited = {one.subject: one.premises[0].get("override of bad") for one in site.decisions}
+    assert cited == {"h1": 1, "h3": None}
 
 
 def test_new_labels_are_an_edit_of_the_condition_and_no_recovery():

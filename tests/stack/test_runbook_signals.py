@@ -19,7 +19,8 @@ signals:
   nic_errors: {of: host, metric: node_network_receive_errs_total, rate_s: 5}
   disk_free: {of: host, query: node_filesystem_avail_bytes / node_filesystem_size_bytes + 0, every_s: 1}
 conditions:
-  unit_down: {signal: unit_failed, fires: {above: 0.5}, clears: {below: 0.5}}
+  unit_down: {signal: unit_failed, fires: {above: 0.5}, clears: {below: 0.5},
+              overrides: [{select: [id=h1], fires: {above: 0.75}}]}
   nic_bad: {signal: nic_errors, fires: {above: 10}, clears: {below: 1}}
   faulty: {any: [unit_down, nic_bad]}
   disk_full: {signal: disk_free, fires: {below: 0.05}, clears: {above: 0.2}}
@@ -92,6 +93,7 @@ def test_a_failed_unit_drains_its_host_and_the_log_and_why_show_its_labels(stack
     }
     units, counters = stack.cluster.json("GET", f"/v1/decisions/{drain['number']}/why")["evidence"]
     assert [one["labels"]["name"] for one in units["series"]] == ["app-a"]
+    assert units["fires"]["above"] == 0.75
     assert [one["labels"]["device"] for one in counters["series"]] == ["eth0"]
     shown = galewatch("why", drain["number"], "-c", stack.cluster.folder)
     assert "app-a" in shown.stdout, shown.stderr

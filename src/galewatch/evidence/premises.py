@@ -6,7 +6,8 @@ computes the first and the arbiter the second.
 """
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -48,6 +49,8 @@ class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
     came_by: float = math.inf
     """They are a deploy's only if it had come by this `ts`. An alert may have begun before it. And a notice
     that repeats the version may follow a rollback, so that pods which were firing ran the restored one."""
+    overrides: tuple[tuple[str, int], ...] = ()
+    """Each of their conditions for which an override selects the target, with that one's number."""
 
 
 class Premises:
@@ -105,7 +108,24 @@ class Premises:
             dated = min(dated, census.dates(witnesses)[-enough])
             if len(self.notices) > 1:
                 came_by = min(came_by, self._latest_deploy(census))
-        return Symptoms(tuple(since), began, dated, came_by)
+        return Symptoms(
+            tuple(since),
+            began,
+            dated,
+            came_by,
+            tuple(self._overrides()) if self.seen.tables.has_overrides else (),
+        )
+
+    def _overrides(self) -> Iterator[tuple[str, int]]:
+        """A host's instances may have different ones. Then none is given."""
+        tables = self.seen.tables
+        for census in self.censuses:
+            for name in self.seen.world.policy.members(census.premise.condition):
+                if len((table := tables.by_condition[name]).rules) > 1:
+                    series = list(islice(census.instances, 1 if self.action.target == "service" else None))
+                    choice, *others = set(table.choices[tables.slots_of(series)].tolist())
+                    if choice and not others:
+                        yield name, choice - 1
 
     def _latest_deploy(self, census: Census) -> float:
         notices = without_echoes(self.notices)

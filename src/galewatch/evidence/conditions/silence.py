@@ -64,6 +64,9 @@ def crowded(tables: Tables, time: float) -> list[int]:
             time <= last + unknown_after_s
         )
         found.update(tables.world.series[signal][slots[is_lasting]].tolist())
+        if table.rule.meter:  # It cannot tell which of the counters that find no room are bad.
+            is_full = time <= table.series["overflowed"] + unknown_after_s
+            found.update(tables.world.series[signal][np.flatnonzero(is_full)].tolist())
         firing = np.flatnonzero(table.firing)
         for slot in firing[time <= table.series["overflowed"][firing] + unknown_after_s].tolist():
             if reading_of(table.read(slot, time)).state is not FIRING:  # It has too many pods to count.

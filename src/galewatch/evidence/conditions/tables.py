@@ -146,6 +146,7 @@ class Tables:
         """The conditions with `any`, which have no table."""
         for name in NO_CONDITION, METER:
             self.by_condition.pop(name, None)
+        self.has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
         self.of_silence = {
             name: table for name, table in self.by_condition.items() if table.rule.silent_for_s
         }

@@ -346,6 +346,10 @@ class Slots:
                 self._outline.policy.actions[kind].when, grounds.symptoms.since, strict=True
             )
         ]
+        for name, number in grounds.symptoms.overrides:
+            for premise in premises:
+                if name in self._outline.policy.members(str(premise["condition"])):
+                    premise[f"override of {name}"] = number
         if planned.deploy:
             premises.append(
                 {"deploy": str(planned.params["from"]), "subject": target, "since": planned.deploy}

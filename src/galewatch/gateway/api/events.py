@@ -92,11 +92,10 @@ async def post_events(request: web.Request) -> web.Response:
         batch = Batch(len(rows.series), producer, seq, digest)
         try:
             stored = await intake.store_rows(sender, rows, batch, len(body), basis)
-            return Stored(stored.first, batch.count - count_copies(rows.kinships))
         except web.HTTPRequestEntityTooLarge:  # The policy says which events count as facts.
-            if stored := await first_answer(basis):
-                return stored
-            raise
+            if not (stored := await first_answer(basis)):
+                raise
+        return Stored(stored.first, batch.count - count_copies(rows.kinships))
 
     async def first_answer(basis: Basis) -> Stored | None:
         """For a batch that earlier names may have let in. None means that no copy is stored, or will be."""

@@ -165,6 +165,9 @@ async def _evidence(
         policy.conditions.get(str(premise.get("member", premise.get("condition")))),
         policy.actions.get(decision.kind),
     )
+    override = premise.get(f"override of {premise.get('member', premise.get('condition'))}")
+    if condition and isinstance(override, int) and override < len(condition.overrides):
+        condition = condition.alternatives()[1 + override]
     signal = condition.signal if condition else None
     if "deploy" in premise:
         signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)

@@ -1,4 +1,4 @@
-"""Dresses a random policy in metrics, rates, patterns, durations, overrides, `any` and `select`.
+"""Dresses a random policy in metrics, rates, patterns, durations, overrides, `any`, silences and brakes.
 
 It also changes the policy's random events to suit, so that they are as often bad as before.
 """
@@ -50,6 +50,13 @@ class Dress:
             of = signals[conditions[first["condition"]]["signal"]]["of"]
             if "reverts_deploy_within_s" not in action and random.random() < 0.5:
                 alike = [one for one in policy.conditions if signals[conditions[one]["signal"]]["of"] == of]
+                if random.random() < 0.5:
+                    signal, silent_for_s = conditions[first["condition"]]["signal"], random.choice([20, 45])
+                    conditions[f"silent_{name}"], alike = (
+                        {"signal": signal, "silent_for_s": silent_for_s},
+                        [f"silent_{name}"],
+                    )
+                    plain.setdefault("rules", {})[f"brake_{name}"] = _brake(random, name, f"for_{name}")
                 conditions[f"for_{name}"] = {"any": [random.choice(alike), first["condition"]]}
                 first["condition"] = f"for_{name}"
             if "undoes" not in action and random.random() < 0.3:
@@ -73,6 +80,11 @@ class Dress:
             self._counters[key] = ts, total
             changes |= {"value": total, "labels": {"port": "1"}}
         return event | changes
+
+
+def _brake(random: Random, kind: str, condition: str) -> Plain:
+    rule: Plain = {"type": "brake", "actions": [kind], "condition": condition, "lifts_after_s": 10}
+    return rule | {"min_healthy": random.choice([0.2, 0.5]), "select": random.choice([[], [], *SELECTS])}
 
 
 def _dress_condition(random: Random, condition: Plain) -> None:
