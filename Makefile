@@ -21,6 +21,7 @@ lint: .venv/installed-dev
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+	$(BIN)/python -m tests.import_cycles
 
 # Locks what pyproject.toml has gained. To move a package on, add UPGRADE='--upgrade-package NAME'.
 lock: .venv/installed-dev

@@ -23,7 +23,7 @@ from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Standing, plan
-from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.retraction import Retraction
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.world import Need, World
 from tests.evidence.stage import edited
@@ -306,7 +306,7 @@ class Fold:
                     names = "error_rate", "s", self.hosts[host]
                     orders = [Retraction([], at, at, time + 1, names=names) for at, time in bad]
                 for order in orders:
-                    retract(self.seen, order, self.position)
+                    self.seen.retract(order, self.position)
 
     def answer(self, now):
         """The rollback that is admissible, as (from, to), and whether the failure would lead to a page."""

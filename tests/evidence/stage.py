@@ -9,7 +9,7 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.retraction import Retraction
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
@@ -131,7 +131,7 @@ class Stage:
     def retract(self, series, first, last):
         last_time = max((entry.time for entry in self.entries if entry.first <= last), default=START)
         self.head += 1
-        retract(self.seen, Retraction(series, first, last, last_time), self.head)
+        self.seen.retract(Retraction(series, first, last, last_time), self.head)
 
     def saved(self):
         return msgspec.msgpack.encode(self.seen.save())

@@ -9,7 +9,7 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Observed
-from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate.records import Retract, pack_record
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Patch, parse_inventory
@@ -78,7 +78,7 @@ class Scribe:
             Retraction([self.series(signal, **subject)], first, last, self.entries[last - 1].time)
         )
         at = self._append(Kind.RECORD, pack_record(Retract(signal, subject, self.retractions[-1])))
-        retract(self.seen, self.retractions[-1], at)
+        self.seen.retract(self.retractions[-1], at)
         return at
 
     def edit(self, policy=None, inventory=None):

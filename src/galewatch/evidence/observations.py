@@ -35,6 +35,7 @@ from galewatch.evidence.fleet import FleetView
 from galewatch.evidence.frames.samples import Resolver, Samples
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.readings import Readings
+from galewatch.evidence.retraction import Retraction, retract_from
 from galewatch.evidence.statements import Statements, by_signal
 from galewatch.evidence.stored.capture import Capture
 from galewatch.evidence.stored.numbers import SAME, FleetNumbers
@@ -244,6 +245,17 @@ class Observations(Readings):
             self.tables.ignore(series)
 
     # Edits
+
+    def retract(self, retraction: Retraction, position: int) -> None:
+        """Applies the retraction that the log holds at `position`."""
+        for series in self.own_series(retraction.series):
+            if its := self.facts.get(series):
+                left = tuple(one.without(retraction.first, retraction.last) for one in its)
+                self.set_facts(series, left, position)
+            tables, slot = self.tables.of_series(series).values(), self.tables.slots.item(series)
+            if sum(retract_from(table, slot, retraction, position) for table in tables):
+                self.note(series, position)
+        self.deploys.retract(retraction, position)
 
     def follow_policy(self, world: World, position: int) -> None:
         """Takes the policy that an edit at this position brings. The watcher is not told of what it changes:

@@ -8,18 +8,13 @@ retracted owes it again.
 A rate's or a pattern's value rests on earlier events. So the values of one window after the range go too.
 """
 
-from __future__ import annotations
-
 import math
-from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
 from galewatch.native.layouts import BLANK_MACHINE, CLEAR, DEPTH, MACHINE, OWES, PATTERN, STRETCH, UNKNOWN
-
-if TYPE_CHECKING:
-    from galewatch.evidence.observations import Observations
+from galewatch.native.table import Table
 
 
 class Retraction(msgspec.Struct, frozen=True):
@@ -48,24 +43,14 @@ class Retraction(msgspec.Struct, frozen=True):
         return self.overlaps(proof) and dated <= self.last_time
 
 
-def retract(seen: Observations, retraction: Retraction, position: int) -> None:
-    """Applies the retraction that the log holds at `position`."""
-    for series in seen.own_series(retraction.series):
-        if facts := seen.facts.get(series):
-            seen.set_facts(
-                series, tuple(one.without(retraction.first, retraction.last) for one in facts), position
-            )
-        slots, has_changed = seen.tables.slots_of([series]), False
-        for table in seen.tables.of_series(series).values():
-            for row in table.rows_of(slots.item()):
-                if table.rule.meter:
-                    _drop_marks(row, retraction, table.rule.meter)
-                else:
-                    table.set_debt(row, _retract_from(row, _widened(retraction, row, table.rule.window_s)))
-            has_changed |= len(table.refresh(slots, position)) > 0
-        if has_changed:
-            seen.note(series, position)
-    seen.deploys.retract(retraction, position)
+def retract_from(table: Table, slot: int, retraction: Retraction, position: int) -> bool:
+    """Of one series, when the log is at `position`. Returns whether it may now read otherwise."""
+    for row in table.rows_of(slot):
+        if table.rule.meter:
+            _drop_marks(row, retraction, table.rule.meter)
+        else:
+            table.set_debt(row, _retract_from(row, _widened(retraction, row, table.rule.window_s)))
+    return len(table.refresh(np.array([slot], np.int64), position)) > 0
 
 
 def _widened(retraction: Retraction, row: np.void, window_s: float) -> Retraction:

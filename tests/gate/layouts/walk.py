@@ -31,6 +31,7 @@ CROWDS = [neighbours(name, 12) for name in ("db", "s1", "s0")]
 SERVICES = [*(name for crowd in CROWDS for name in crowd[:6]), *(f"s{number}" for number in range(5))]
 POLICY = policy_with(
     signals=["freeze: {of: service, role: fact}"],
+    conditions=["spare: {signal: hw_errors, fires: {above: 10}, clears: {below: 2}}"],
     actions=[
         "scale_up: {target: service, when: [{condition: service_slow, is: firing, on_more_than: 0.3}],",
         "  unless: [{fact: freeze, equals: 1, because: it is frozen}]}",
@@ -38,6 +39,7 @@ POLICY = policy_with(
     ],
 ).replace(b"format: 1", b"format: 1\nresolved_for_s: 40")
 MORE_EDITS = [
+    *[(b"spare: {signal: hw_errors", b"spare: {signal: latency_ms")] * 4,
     (b"freeze", b"frozen"),
     (b"burn_in", b"under_test"),
     (b"below: 1}}", b"below: 1}, overrides: [{select: [rack=r1], fires: {above: 99}}]}"),

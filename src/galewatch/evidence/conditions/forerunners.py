@@ -46,6 +46,17 @@ def forerunners_of(name: str, old: Policy, new: Policy) -> list[str]:
     return list(dict.fromkeys(found))
 
 
+def passes_debts_across(old: Policy, new: Policy) -> bool:
+    """Whether an edit hands the debts of hosts to their instances, or those of instances to their hosts."""
+
+    def subject(policy: Policy, condition: str) -> str | None:
+        declared = policy.signals.get(policy.conditions[condition].signal)
+        return declared.of if declared else None
+
+    pairs = ((name, other) for name in new.conditions for other in forerunners_of(name, old, new))
+    return any({subject(new, name), subject(old, other)} == {"host", "instance"} for name, other in pairs)
+
+
 def _counterparts(series: int, signal: str, old: World, new: World) -> list[int]:
     """A signal's series that are about an old series' subject, or about its host or service."""
     was, of = old.signal_of(series) or "", new.policy.signals[signal].of
@@ -74,7 +85,7 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
         slots = np.flatnonzero(is_unheard[: len(sampled)] & (sampled > -math.inf))
         records["heard"][slots] = records["sampled"][slots] = sampled[slots]
     is_relabelled = _is_relabelled(old_signal, signal, old.world.policy, world.policy)
-    added, indebted = [rows], list[int]()
+    added, indebted, is_blank = [rows], list[int](), records["heard"] == 0
     for old_slot in np.flatnonzero(source.owing).tolist():
         theirs = source.copy_rows(np.array([old_slot]))
         owing = theirs[theirs["flags"] & OWES != 0]
@@ -89,7 +100,8 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
                 _charge(ours, _among(ours, owing))
             else:  # The labels do not say which variant stands for the one that fired.
                 _charge(ours, np.ones(len(ours), np.bool_))
-                records["heard"][slot] = records["heard"][slot] or max(owing["heard"].max(), LONG_AGO)
+                if is_blank[slot]:  # The newest of several instances, since their order is a slice's own.
+                    records["heard"][slot] = max(records["heard"][slot], owing["heard"].max(), LONG_AGO)
     rows, new = np.concatenate(added), new_table(world, signal, name, old.gives_hints)
     remembered = np.union1d(table.remembered(), np.flatnonzero(records["heard"]))
     new.load(rows[np.argsort(rows["slot"], kind="stable")], remembered, records[remembered])

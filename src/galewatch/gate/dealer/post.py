@@ -14,6 +14,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.forerunners import passes_debts_across
 from galewatch.evidence.frames.dealing import Dealing
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as cues
@@ -76,8 +77,8 @@ class Post:
 
     def before_edit(self, policy: Policy | None) -> None:
         self._dealing.route_before(self._place.position + 1)
-        if policy and reads_across(policy):
-            self._share_out(policy)
+        if policy and (reads_across(policy) or passes_debts_across(self._cutter.world.policy, policy)):
+            self._share_out(shares_of(1))
 
     def follow_policy(self, world: World) -> None:
         for_all, cuts = self._cutter.follow_policy(world)
@@ -93,7 +94,7 @@ class Post:
     def after_round(self) -> None:
         if self._has_new_policy:
             self._has_new_policy = False
-            self._share_out(self._cutter.world.policy)
+            self._share_out(self._shares_under(self._cutter.world.policy))
 
     def salvage(self, entry: Entry) -> bool:
         try:
@@ -163,8 +164,8 @@ class Post:
     def _shares_under(self, policy: Policy) -> list[range]:
         return shares_of(1 if reads_across(policy) else len(self._lines))
 
-    def _share_out(self, policy: Policy) -> None:
-        if (shares := self._shares_under(policy)) == self._shares:
+    def _share_out(self, shares: list[range]) -> None:
+        if shares == self._shares:
             return
         self.flush()
         sections: dict[str, bytes] = {}

@@ -4,7 +4,6 @@ from collections.abc import Callable, Collection, Iterable
 
 from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples
-from galewatch.evidence.retraction import retract
 from galewatch.evidence.unlabelled import await_scopes
 from galewatch.gate import messages as cues
 from galewatch.gate.messages import NOTHING_FOUND, Findings, ShardCue
@@ -57,7 +56,7 @@ class ShardEnd:
             case cues.AwaitRecoveries(since):
                 shard.await_recoveries(since)
             case cues.Retracted(retraction):
-                retract(shard.seen, retraction, clock.position)
+                shard.seen.retract(retraction, clock.position)
                 shard.recheck_votes(shard.seen.own_series(retraction.series))
             case cues.Undermined():
                 return hindsight.undermined(cue, shard, clock.time)

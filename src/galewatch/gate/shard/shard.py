@@ -22,6 +22,7 @@ from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
+from galewatch.evidence.stored.numbers import SAME
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.lasting import Table
 from galewatch.gate.levels import AWAY_S_MAX, Level, joined_targets, needs_touched
@@ -29,7 +30,7 @@ from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard.health import health_by_rule
 from galewatch.gate.shard.line import Lines, Place
-from galewatch.gate.shard.partition import Partition
+from galewatch.gate.shard.needs import Needs
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
 from galewatch.gate.shard.state import Common, ShardState, partition_of_need
 from galewatch.gate.shard.watches import Watch, is_recovery
@@ -76,7 +77,9 @@ class Shard:
     ) -> None:
         """`saved` has what is common and its `own` partitions, and no others."""
         self._clock, self._roster, self._slice, self.own = clock, roster, part, frozenset(own)
-        self.seen = Observations(part.world, self, numbers=part, stands_alone=False)
+        self.seen = Observations(
+            part.world, self, numbers=SAME if part.is_whole else part, stands_alone=False
+        )
         state = ShardState.joined(map(self._restore, saved))
         self._common = state.common or Common()
         self.dismissals: dict[Need, Dismissal]
@@ -90,7 +93,7 @@ class Shard:
         healthy run ends that, if one does."""
         self._take_policy(part.world)
         self._health = health_by_rule(self.seen.tables, self.own)
-        self._needs = Partition(self, state.watches)
+        self._needs = Needs(self, state.watches)
         self.examine(state.due)
 
     def _restore(self, part: ShardState) -> ShardState:
@@ -151,18 +154,17 @@ class Shard:
         is_news = role == "deploy" and not is_mere_repeat(seen.histories.by_series.get(series, ()))
         if role == "deploy":
             self.examine(redeploys.needs_doubted(series, seen))
-        partition = self._needs
         for need in filter(self.owns, world.needs_reading(series)):
             awaited = self.awaited[need.kind]
-            if awaited == "firing" != state and not is_news and need not in partition.watches:
+            if awaited == "firing" != state and not is_news and need not in self._needs.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
-            if not self._is_patching and partition.may_wait(need) and backlog.follows_a_deploy(need, seen):
+            if not self._is_patching and self._needs.may_wait(need) and backlog.follows_a_deploy(need, seen):
                 self._lines.add(Place(position, need, is_failing=role == "sample"))
             elif not self._is_patching:
                 may_have_gone = role == "sample" and (state != awaited or may_be_mixed)
-                partition.moved(need, series, position, may_have_gone)
+                self._needs.moved(need, series, position, may_have_gone)
             elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
-                partition.due.add(need)  # Only an event is a recovery.
+                self._needs.due.add(need)  # Only an event is a recovery.
 
     def _moved_while_halted(self, series: int, position: int) -> None:
         """Only a recovery that ends a veto or a dismissal is looked for: it may be over by the `resume`."""
@@ -196,8 +198,6 @@ class Shard:
 
     def retell(self, needs: Iterable[Need]) -> None:
         """Tells their levels in this step, even those that seem not to have changed."""
-        if self.seen.stands_alone:
-            self.share(self.seen.survey())
         for need in filter(self.owns, needs):
             self._needs.retell(need)
 
@@ -232,7 +232,7 @@ class Shard:
     def forget_levels(self) -> None:
         """With the votes. `examine_all` and `retell` work them out again."""
         self.asked.update(self.watches)
-        self._needs = Partition(self, {})
+        self._needs = Needs(self, {})
 
     def examine_all(self) -> None:
         """Whatever the evidence shows to be unwell. An undo's level takes `retell`."""
@@ -329,6 +329,7 @@ class Shard:
             self._needs.drop(need)
         self._needs.due = {need for need in self._needs.due if need.kind in old and need.kind not in gone}
         self._away = {need: since for need, since in self._away.items() if need.kind not in gone}
+        self._lines = Lines(one for one in self._lines.places.values() if one.need.kind not in gone)
 
     def follow(self, touched: Touched) -> None:
         """A need with no watch stays as it was, unless the evidence says that its series moved."""
@@ -452,6 +453,4 @@ class Shard:
             if Premises(need, seen, time).symptoms()
         ]
         counts = seen.silence(time)
-        if self._slice.is_whole and 0 not in self.own:
-            counts = dict.fromkeys(counts, (0, 0))
         return Silence(counts, sorted(set(losses(seen, time))), sorted(set(crowded)), sorted(set(outlived)))

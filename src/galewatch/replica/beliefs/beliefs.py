@@ -20,7 +20,7 @@ from galewatch.evidence.facts.facts import Fact
 from galewatch.evidence.frames.dealing import resolver_for
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.observations import Observations, Reading, State
-from galewatch.evidence.retraction import Retraction, retract
+from galewatch.evidence.retraction import Retraction
 from galewatch.evidence.stored import split
 from galewatch.gate.state.memory import Retracted
 from galewatch.native.layouts import FIRING
@@ -248,7 +248,7 @@ class Beliefs:
         elif isinstance(change, Step):
             yield from self._step(change)
         elif isinstance(change, Retracted):
-            retract(self.seen, change.retraction, change.position)
+            self.seen.retract(change.retraction, change.position)
             self.surroundings.retract([change])
             yield change.retraction
         else:

@@ -1,4 +1,4 @@
-"""The needs of some targets: their votes, and which of their levels have changed at each step.
+"""The needs of a shard's targets: their votes, and which of their levels have changed at each step.
 
 Events and votes only mark needs as due. Levels are worked out at steps, so the result does not depend on how
 many entries arrive together.
@@ -53,7 +53,7 @@ class Surroundings(Protocol):
     def electorate(self, need: Need) -> Electorate: ...
 
 
-class Partition:
+class Needs:
     def __init__(self, shard: Surroundings, watches: dict[Need, Watch]) -> None:
         self._shard, self.watches, self.timers = shard, watches, Timers(watches)
         self.due: set[Need] = set()
