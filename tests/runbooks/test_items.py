@@ -7,6 +7,7 @@ from galewatch.evidence.event import Event
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import records
 from galewatch.policy.inventory import Instance, Patch, Service
+from tests.runbooks.gateway import Gateway
 from tests.runbooks.site import Site, policy_of
 
 SIGNALS = """
@@ -167,6 +168,18 @@ def test_a_veto_covers_one_unit_until_that_recovers():
     assert site.did()[3:] == ["mask web"]
 
 
+@pytest.mark.parametrize("route", ["lines", "otlp"])
+def test_only_labels_that_a_parameter_names_tell_texts_apart(route):
+    pattern = "failed: {of: host, metric: log, pattern: killed, within_s: 60}"
+    gateway = Gateway(text_of(MASKS).replace("failed: {of: host}", pattern))
+    for request in range(3):
+        for unit, text in ("web", "killed"), ("db", "well"):
+            gateway.log(route, text, text, name=unit, request=str(request))
+    variants = gateway.seen.variants(gateway.series("failed"), "down")
+    assert {one.labels["name"]: one.reading.state for one in variants} == {"web": "firing", "db": "clear"}
+    assert (len(variants), gateway.value("down")) == (2, 6)
+
+
 def test_a_person_must_say_which_unit():
     site = Fleet(*MASKS)
     assert "say which unit" in site.act("mask", "h1").message
@@ -233,6 +246,9 @@ def test_an_instances_undo_waits_for_that_instance():
         (f"{DOWN}, params: {{unit: {{}}}}", "params.unit"),
         (f"{DOWN}, undoes: mask, params: {{disk: {{label: device}}}}", "params.disk"),
         (f"{CRASHING}, params: {{host: {{value: x}}}}", "params.host"),
+        (f"{DOWN}, verb: reboot", "verb"),
+        (f"{DOWN}, verb: delete_pod", "verb"),
+        (CRASHING.replace("instance", "service") + ", verb: scale, params: {by: {value: 1}}", "verb.* max"),
         (CRASHING.replace("crashing", "down"), r"when\[0\]"),
         (CRASHING.replace("firing", "firing, on_more_than: 0.9"), r"when\[0\].on_more_than"),
     ],

@@ -60,6 +60,8 @@ class Attempt:
     """For a rollback, the service's `templates` in the inventory."""
     by_person: bool = False
     """Protection holds back only the agent's own actions."""
+    verb: str = ""
+    """What Kubernetes is to do, if that is not the kind's name."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +75,7 @@ class Standing:
     """It is known to have been sent to the actuator that is asked about it."""
     rolling_back: frozenset[str] = frozenset()
     """The services that have a rollback under way, which it must not hold up."""
+    verb: str = ""
 
 
 class Outcome(enum.StrEnum):

@@ -1,13 +1,13 @@
 """Choose an actuator by URL: `http(s)://...` is a webhook, and `kubernetes:///PATH` names a kubeconfig."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import unquote
 
 from yarl import URL
 
 from galewatch.actuators.base import Actuator, Recognise, Started
-from galewatch.actuators.kubernetes import KINDS, PREFIX
+from galewatch.actuators.kubernetes import PREFIX
 from galewatch.actuators.webhook import Webhook
 
 
@@ -32,8 +32,3 @@ def check_kubeconfig(path: Path) -> None:
     from galewatch.actuators.kubernetes.kubeconfig import read_kubeconfig
 
     read_kubeconfig(path)
-
-
-def kinds_of(setting: str) -> Mapping[str, str] | None:
-    """Each kind of action that it can do, and its type of target. None for a webhook, which may do any."""
-    return KINDS if kubeconfig_in(setting) else None

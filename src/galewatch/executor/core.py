@@ -349,6 +349,7 @@ class Executor:
             act.known_bad,
             act.templates,
             act.by != AGENT,
+            act.verb,
         )
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 

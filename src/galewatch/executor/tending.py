@@ -53,7 +53,12 @@ class Tending:
         )
         ours = [
             Standing(
-                force.action, force.kind, force.target, force.actuator == address_of(actuator), rolling_back
+                force.action,
+                force.kind,
+                force.target,
+                force.actuator == address_of(actuator),
+                rolling_back,
+                force.verb,
             )
             for force in overview.in_force
             if not force.shadow and force.target not in busy and is_ours(force.action)

@@ -362,6 +362,7 @@ class InForce(msgspec.Struct, frozen=True):
     half_done: bool
     actuator: str = ""
     """The address of the one that carried it out, if that is known."""
+    verb: str = ""
 
 
 class Departed(msgspec.Struct, frozen=True):

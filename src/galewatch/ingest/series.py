@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames import provenance
-from galewatch.evidence.frames.variants import PLAIN, Origin, kinship, scoped, variant
+from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
@@ -48,7 +48,7 @@ UP = 4
 """It is Prometheus's own record of each scrape."""
 WRONG = 8
 COUNTED = 16
-"""A signal with `rate_s` reads it."""
+"""A signal with `rate_s` or `split_by` reads it."""
 COPIED = 32
 """It has `copies`."""
 UNREAD = 64
@@ -343,9 +343,12 @@ class SeriesReader:
             series.dispute, fields.version = dispute, _NEVER if dispute else version
             return series, buckets_of(reading.consulted), fields
         fields = _fields_of(record, sent, declared)
-        if declared.pattern:  # All of a subject's texts are one series.
+        if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
-            fields.variant, fields.kinship = PLAIN, provenance.of_text(text or "", sent, is_match)
+            fields.variant, fields.kinship = (
+                of_text(sent, declared.split_by),
+                provenance.of_text(text or "", sent, is_match),
+            )
         else:
             # One logger may report a fault and another its end, so only facts are told apart by theirs.
             own_scope = scope if origin != Origin.PLAIN or declared.role == "fact" else b""
@@ -366,7 +369,7 @@ class SeriesReader:
         )
         fields.flags |= PLACED | SAMPLED if declared.role == "sample" else PLACED
         fields.size = limits.bytes_in((*named, text))
-        if declared.rate_s:
+        if declared.rate_s or declared.split_by:
             fields.flags, fields.kinship = fields.flags | COUNTED, fields.kinship | provenance.METERED
             series.labelled_for_s = min(LABELLED_FOR_S, self._policy.unknown_after_s)
         sent = _with_name(sent, name, signal)

@@ -8,8 +8,9 @@ from collections.abc import Mapping
 from functools import lru_cache
 
 import msgspec
+from msgspec.structs import replace
 
-from galewatch.policy.schema import Action, Params
+from galewatch.policy.schema import Action, Params, Policy
 
 Item = str
 
@@ -41,6 +42,16 @@ def sources_of(action: Action) -> dict[str, str]:
     """The label behind each parameter that an item fills in. Empty for a kind with no items, and an undo."""
     sources = {name: param.label for name, param in action.params.items() if param.label}
     return sources | {"instance": INSTANCE, "host": HOST} if action.aimed_at == "instance" else sources
+
+
+def with_split_patterns(policy: Policy) -> Policy:
+    signals = dict(policy.signals)
+    for action in policy.actions.values():
+        labels = {param.label for param in action.params.values() if param.label}
+        for condition in policy.members(action.when[0].condition):
+            if (signal := signals[name := policy.conditions[condition].signal]).pattern:
+                signals[name] = replace(signal, split_by=tuple(sorted(labels.union(signal.split_by))))
+    return replace(policy, signals=signals)
 
 
 def params_of(sources: Mapping[str, str], item: Item) -> Params:

@@ -10,9 +10,7 @@ from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
 from galewatch.matchers import Matcher, compile_regex
-from galewatch.policy.items import (
-    sources_of,
-)
+from galewatch.policy.items import sources_of, with_split_patterns
 from galewatch.policy.schema import (
     COUNT_MAX,
     QUERY_EVERY_S,
@@ -27,6 +25,7 @@ from galewatch.policy.schema import (
     Signal,
     Window,
 )
+from galewatch.policy.verbs import verb_problem
 from galewatch.policy.windows import with_zone_data, zone_names
 
 POLICY_BYTES_MAX = 1 << 20
@@ -99,7 +98,7 @@ def parse_accepted_policy(text: bytes) -> Policy:
     _fill_in_unions(policy.conditions)
     for place, cause in _problems(policy):
         raise InvalidInput(f"policy: {place}: {cause}")
-    return with_zone_data(policy)
+    return with_zone_data(with_split_patterns(policy))
 
 
 def _shape_problems(condition: dict[str, object]) -> Problems:
@@ -199,6 +198,8 @@ def _problems(policy: Policy) -> Problems:
     deploys = [name for name, signal in policy.signals.items() if signal.role == "deploy"]
     if len(deploys) > 1:
         yield f"signals.{deploys[1]}", f"only one signal may have the role deploy, and {deploys[0]} has it"
+    for name in (name for name, signal in policy.signals.items() if signal.split_by):
+        yield f"signals.{name}.split_by", "this is filled in from the actions' parameters, so leave it out"
     for name in deploys:
         if policy.signals[name].of != "service":
             yield f"signals.{name}.of", "a deploy is of a service"
@@ -307,6 +308,10 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
     yield from _matcher_problems("select", action.select)
     yield from _item_problems(policy, action)
     yield from _ladder_problems(policy, name, action)
+    if action.verb and (problem := verb_problem(name, action)):
+        yield "verb", f"Kubernetes {problem}"
+    if action.verb == "rollback_deploy" and action.reverts_deploy_within_s is None:
+        yield "verb", "rollback_deploy gets its versions from reverts_deploy_within_s, so give that"
     if action.select and action.undoes is not None:
         yield "select", f"an undo follows {action.undoes} wherever that was taken, so select there"
     if action.second_group and action.target == "service":

@@ -62,6 +62,8 @@ class Signal(Declared, frozen=True):
     query: Annotated[str, Meta(min_length=1, max_length=16_000)] | None = None
     """Its samples are the answers to this PromQL query, which is sent every `every_s`."""
     every_s: Annotated[float, Meta(ge=1, le=SECONDS_MAX)] | None = None
+    split_by: tuple[str, ...] = ()
+    """Never in a file. For a pattern: the labels that parameters name, which alone tell its series apart."""
 
     @property
     def window_s(self) -> float:
@@ -166,6 +168,8 @@ class Action(Declared, frozen=True, dict=True):
     """If it is given, the kind is not taken again until the last one has been judged."""
     after: str | None = None
     """The step before it in a ladder."""
+    verb: Name | None = None
+    """What Kubernetes does for it. By default, its own name."""
 
     @cached_property
     def target(self) -> Target:

@@ -13,10 +13,11 @@ import tempfile
 import pytest
 
 from galewatch.actuators.base import Outcome
-from galewatch.actuators.kubernetes import KINDS, kubeconfig
+from galewatch.actuators.kubernetes import kubeconfig
 from galewatch.actuators.kubernetes.actuator import CHANGES, Kubernetes
 from galewatch.actuators.kubernetes.kubeconfig import read_kubeconfig
 from galewatch.errors import InvalidInput
+from galewatch.policy.verbs import VERBS
 from tests.actuators.kubernetes.scene import (
     action,
     ask,
@@ -246,4 +247,4 @@ def test_a_file_that_is_no_kubeconfig_is_refused_without_quoting_it(tmp_path, te
 def test_the_kinds_are_known_without_loading_the_client_library():
     script = "import sys, galewatch.actuators.open; sys.exit('kubernetes_asyncio' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0
-    assert KINDS.keys() == CHANGES.keys()
+    assert VERBS.keys() == CHANGES.keys()

@@ -34,7 +34,9 @@ from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object,
 from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
 from galewatch.actuators.kubernetes.mark import MARK_LABEL, Mark
+from galewatch.actuators.kubernetes.restart import DeletePod, Restart
 from galewatch.actuators.kubernetes.rollback import Rollback
+from galewatch.actuators.kubernetes.scale import Scale
 from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
 
 T = TypeVar("T")
@@ -50,7 +52,11 @@ CHANGES: dict[str, type[Change]] = {
     "rollback_deploy": Rollback,
     "throttle_tenant": Throttle,
     "unthrottle_tenant": Unthrottle,
+    "restart": Restart,
+    "scale": Scale,
+    "delete_pod": DeletePod,
 }
+"""By verb."""
 
 _NOTHING_TO_UNDO = Reply(Outcome.DONE, "the target was deleted, so there is nothing to undo")
 
@@ -139,7 +145,7 @@ async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply
 
 
 async def _tend(standing: Standing, api: Api) -> str | None:
-    attempt = Attempt(standing.id, 0, 0, standing.kind, standing.target, {})
+    attempt = Attempt(standing.id, 0, 0, standing.kind, standing.target, {}, verb=standing.verb)
     change = _change_for(attempt, api)
     target = await change.read()
     mark = Mark.on(target)
@@ -150,9 +156,9 @@ async def _tend(standing: Standing, api: Api) -> str | None:
 
 
 def _change_for(attempt: Attempt, api: Api) -> Change:
-    if attempt.kind not in CHANGES:
+    if (verb := attempt.verb or attempt.kind) not in CHANGES:
         raise Declined(f"the Kubernetes actuator does only {', '.join(CHANGES)}")
-    return CHANGES[attempt.kind](api, attempt)
+    return CHANGES[verb](api, attempt)
 
 
 async def _despite_conflicts(step: Callable[[], Awaitable[T]]) -> T:
@@ -214,7 +220,7 @@ async def _record(change: Change, target: Object, reply: Reply) -> Reply:
     """Store the object with its new mark."""
     attempt = change.attempt
     labels(target)[MARK_LABEL] = str(Mark.of(attempt, reply.outcome))
-    annotations(target)[ACTION_ANNOTATION] = f"{attempt.kind} {attempt.id}: {reply.outcome}"
+    annotations(target)[ACTION_ANNOTATION] = f"{attempt.verb or attempt.kind} {attempt.id}: {reply.outcome}"
     annotations(target).pop(NOTE_ANNOTATION, None)
     if reply.note:
         annotations(target)[NOTE_ANNOTATION] = reply.note[:NOTE_CHARS_MAX]

@@ -2,22 +2,19 @@
 
 import xxhash
 
-from galewatch.actuators.base import BLOCKED, Outcome, Reply
+from galewatch.actuators.base import Outcome, Reply
 from galewatch.actuators.kubernetes.api import ApiError, Object
 from galewatch.actuators.kubernetes.change import (
-    Change,
     Declined,
     annotations,
-    checked,
     is_overdue,
     is_terminating,
     labels,
-    place_of,
     some_of,
 )
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import PUSH_SEPARATOR, Template, before_any_push
-from galewatch.actuators.kubernetes.workloads import WORKLOADS, Leftover, Workload
+from galewatch.actuators.kubernetes.workloads import Leftover, WorkloadChange
 
 LAST_ROLLBACK_LABEL = "galewatch.io/last-rollback"
 EVICTED_ANNOTATION = "galewatch.io/evicted"  # Such as "db-2=UID db-1=UID", while a rollback runs.
@@ -39,24 +36,10 @@ def _pair(bad: object, good: object) -> str:
     return xxhash.xxh64_hexdigest(f"{bad}\n{good}".encode())
 
 
-class Rollback(Change):
+class Rollback(WorkloadChange):
     def locate(self, target: str) -> tuple[str, str]:
         self._bad, self._good = self.attempt.params.get("from"), self.attempt.params.get("to")
-        self._namespace, name = place_of(target, self.api)
-        self._apps = f"apis/apps/v1/namespaces/{checked(self._namespace)}"
-        return "", checked(name)  # `read` finds the collection.
-
-    async def read(self) -> Object:
-        missing = []
-        for kind in WORKLOADS.values():
-            self.collection = f"{self._apps}/{kind.plural}"
-            try:
-                return await super().read()
-            except ApiError as error:
-                if not error.gone:
-                    raise
-                missing.append(error)
-        raise missing[0]
+        return super().locate(target)
 
     async def edit(self, target: Object) -> Reply:
         workload = self._workload(target)
@@ -93,15 +76,11 @@ class Rollback(Change):
         if ending := await self._ending(target, leftovers):
             return ending
         if workload.has_stalled:
-            how = "; ".join(filter(None, [workload.obstacle, workload.progress]))
-            return Reply(Outcome.FAILED, f"it passed its progress deadline: {how}")
+            return workload.as_stalled()
         if hand_back_template(target):
             await self.api.write(self.collection, target)
             return Reply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
-        obstacle = await self._unblock(target, leftovers) or workload.obstacle
-        return Reply(
-            Outcome.RUNNING, f"{BLOCKED}{obstacle}; {workload.progress}" if obstacle else workload.progress
-        )
+        return workload.as_running(await self._unblock(target, leftovers))
 
     async def cut_short(self, target: Object, reason: str) -> Reply:
         # Pausing or reverting the rollout here would keep the bad version in service.
@@ -113,9 +92,6 @@ class Rollback(Change):
     async def finish(self, target: Object) -> None:
         hand_back_template(target)
         annotations(target).pop(EVICTED_ANNOTATION, None)
-
-    def _workload(self, target: Object) -> Workload:
-        return WORKLOADS[target["kind"]](self.api, target)
 
     async def _ending(self, target: Object, leftovers: list[Leftover]) -> Reply | None:
         workload = self._workload(target)

@@ -5,8 +5,18 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import ClassVar, NamedTuple
 
-from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, Object
-from galewatch.actuators.kubernetes.change import annotations, controller, is_serving, is_terminating, labels
+from galewatch.actuators.base import BLOCKED, Outcome, Reply
+from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Api, ApiError, Object
+from galewatch.actuators.kubernetes.change import (
+    Change,
+    annotations,
+    checked,
+    controller,
+    is_serving,
+    is_terminating,
+    labels,
+    place_of,
+)
 from galewatch.actuators.kubernetes.owners import selector_of
 from galewatch.actuators.kubernetes.templates import HASH_LABEL
 
@@ -70,6 +80,14 @@ class Workload(abc.ABC):
         failures = [each["message"] for each in conditions if each["type"] == "ReplicaFailure"]
         is_down = self._spec["replicas"] and not self._count("availableReplicas")
         return "; ".join(failures) or ("no pod is available" if is_down else "")
+
+    def as_running(self, obstacle: str = "") -> Reply:
+        obstacle = obstacle or self.obstacle
+        return Reply(Outcome.RUNNING, f"{BLOCKED}{obstacle}; {self.progress}" if obstacle else self.progress)
+
+    def as_stalled(self) -> Reply:
+        how = "; ".join(filter(None, [self.obstacle, self.progress]))
+        return Reply(Outcome.FAILED, f"it passed its progress deadline: {how}")
 
     @property
     def _is_observed(self) -> bool:
@@ -199,3 +217,27 @@ class StatefulSet(Workload):
 
 WORKLOADS: dict[str, type[Workload]] = {"Deployment": Deployment, "StatefulSet": StatefulSet}
 """By kind. If one of each has the same name, the first is the service."""
+
+
+class WorkloadChange(Change):
+    """One whose target is a service."""
+
+    def locate(self, target: str) -> tuple[str, str]:
+        self._namespace, name = place_of(target, self.api)
+        self._apps = f"apis/apps/v1/namespaces/{checked(self._namespace)}"
+        return "", checked(name)  # `read` finds the collection.
+
+    async def read(self) -> Object:
+        missing = []
+        for kind in WORKLOADS.values():
+            self.collection = f"{self._apps}/{kind.plural}"
+            try:
+                return await super().read()
+            except ApiError as error:
+                if not error.gone:
+                    raise
+                missing.append(error)
+        raise missing[0]
+
+    def _workload(self, target: Object) -> Workload:
+        return WORKLOADS[target["kind"]](self.api, target)

@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.native.library import Floats, Integers
 
 _SCRAPE_SHIFT, _SCRAPE_MS_MAX = 16, (1 << 24) - 1
@@ -92,7 +93,7 @@ def _as_match(number: int) -> int:
 
 def tell_matches_apart(known: Integers, variants: Integers | None, series: Integers, ts: Floats) -> None:
     """Equal lines of one request are no copies of each other, so each repeat gets another hash."""
-    is_text = (known & METERED != 0) & (True if variants is None else variants == 0)
+    is_text = (known & METERED != 0) & (True if variants is None else origin_of(variants) == Origin.PLAIN)
     seen = Counter[tuple[int, float, int]]()
     for row in np.flatnonzero(is_text & (known & SCRAPE > _NO_MATCH << _SCRAPE_SHIFT)).tolist():
         hashed = (known.item(row) & SCRAPE) >> _SCRAPE_SHIFT

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail
-from galewatch.evidence.frames.variants import PLAIN
+from galewatch.evidence.frames.variants import PLAIN, of_text
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog
 from galewatch.policy.readers import Calm, Readers, calm_values
@@ -92,7 +92,8 @@ class Routing:
                 text = detail.text or ""
                 known[row] = provenance.of_text(text, detail.labels, self._readers.finds_pattern(name, text))
                 if variants is not None:
-                    variants[row] = PLAIN
+                    variants[row] = of_text(detail.labels or {}, signal.split_by)
+                    known[row] |= provenance.LABELLED * (variants.item(row) != PLAIN)
             elif signal.rate_s:
                 known[row] |= provenance.METERED | provenance.LABELLED * bool(detail.labels)
             elif detail.labels:

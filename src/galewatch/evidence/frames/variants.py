@@ -71,6 +71,12 @@ def kinship(labels: Mapping[str, str], scope: bytes = b"") -> int:
     return xxhash.xxh32_intdigest(_encode(labels) + scope) >> 16 or 1
 
 
+def of_text(labels: Mapping[str, str], split_by: tuple[str, ...]) -> int:
+    """Of a row for a pattern. Most of a log record's labels differ from each record to the next."""
+    telling = {name: labels[name] for name in split_by if labels.get(name)}
+    return variant(Origin.PLAIN, telling) if telling else PLAIN
+
+
 def as_labelled(labels: Mapping[str, str] | None) -> int:
     """For a plain event that an earlier release stored as `PLAIN`: one with today's hash of its labels."""
     given = {name: value for name, value in (labels or {}).items() if value}

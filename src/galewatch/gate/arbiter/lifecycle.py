@@ -92,6 +92,7 @@ class Lifecycle:
             item=planned.item,
             reverts=planned.deploy if declared.reverts_deploy_within_s else None,
             known_bad=planned.known_bad,
+            verb=declared.verb or "",
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
             waiting_since=clock.time,
         )

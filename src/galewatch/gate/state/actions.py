@@ -4,10 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from galewatch.policy.items import (
-    WHOLE,
-    Item,
-)
+from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.schema import Params, Target
 from galewatch.policy.world import Need, target_key
 
@@ -45,6 +42,8 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The versions that it goes back past, all of which were seen to fail."""
     templates: dict[str, str] = {}
     """For a rollback, the service's `templates`, by which an actuator tells its versions apart."""
+    verb: str = ""
+    """As the policy had it at the commit, so that an edit changes no attempt."""
     state: State = "pending"
     attempt: int = 1
     releases: int = 0

@@ -32,6 +32,7 @@ def overview(view: View) -> Overview:
                 force.shadow,
                 force.half_done or bool(force.half_undone),
                 force.actuator,
+                view.kinds.policy.actions[kind].verb or "",
             )
             for key, state in view.targets.items()
             for kind, force in state.forces()

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
-from galewatch.actuators.open import check_kubeconfig, kinds_of, kubeconfig_in
+from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
 from galewatch.actuators.receivers import setting as receiver
 from galewatch.cluster.config import Cluster, ReasonerSettings, Site
 from galewatch.discovery.open import check_source
@@ -19,6 +19,7 @@ from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.controls import Controls, check_tenants
 from galewatch.log.archive.archive import check_address
 from galewatch.policy.schema import Policy
+from galewatch.policy.verbs import verb_problem
 from galewatch.replica.models import setting as reasoner
 from galewatch.trouble import Trouble
 
@@ -62,10 +63,9 @@ def check_kinds(setting: Callable[[SettingName], str | None], policy: Policy) ->
     """An action that its actuator cannot do would otherwise come to light only in an incident."""
     named = policy.named_actuators()
     for kind, action in policy.actions.items():
-        kinds = kinds_of(setting(name := named.get(kind, "actuator")) or "")
-        if kinds is not None and kinds.get(kind) != action.target:
-            able = ", ".join(f"{one} of a {target}" for one, target in kinds.items())
-            raise InvalidInput(f"the {name} cannot do the policy's {kind} of a {action.target}, only {able}")
+        name = named.get(kind, "actuator")
+        if kubeconfig_in(setting(name) or "") and (problem := verb_problem(kind, action)):
+            raise InvalidInput(f"the {name} {problem}")
 
 
 def prepare(folder: Path, name: SettingName, value: str | None, policy: Policy) -> str | None:

@@ -1,0 +1,42 @@
+"""What a kind may ask of Kubernetes."""
+
+from collections.abc import Mapping
+
+from galewatch.policy.schema import Action, Subject
+
+VERBS: dict[str, Subject] = {
+    "drain_host": "host",
+    "undrain_host": "host",
+    "rollback_deploy": "service",
+    "throttle_tenant": "tenant",
+    "unthrottle_tenant": "tenant",
+    "restart": "service",
+    "scale": "service",
+    "delete_pod": "instance",
+}
+"""Each with its sort of target."""
+
+
+def verb_problem(kind: str, action: Action) -> str | None:
+    """Why Kubernetes could not do this kind, if it could not."""
+    verb = action.verb or kind
+    if VERBS.get(verb) != action.aimed_at:
+        able = ", ".join(f"{one} of {_a(target)}" for one, target in VERBS.items())
+        return f"cannot do the policy's {verb} of {_a(action.aimed_at)}, only {able}"
+    values = {name: param.value for name, param in action.params.items()}
+    if verb == "scale" and (problem := scaling_problem(values)):
+        return f"cannot do the policy's {kind}: {problem}"
+    return None
+
+
+def scaling_problem(params: Mapping[str, object]) -> str | None:
+    by, most = params.get("by"), params.get("max")
+    if not (isinstance(by, int | float) and by and by % 1 == 0):
+        return "scale needs the parameter by, a whole number other than 0"
+    if not (isinstance(most, int | float) and most >= 1 and most % 1 == 0):
+        return "scale needs the parameter max, a whole number of at least 1"
+    return None
+
+
+def _a(subject: Subject) -> str:
+    return f"an {subject}" if subject == "instance" else f"a {subject}"
