@@ -40,8 +40,10 @@ def main() -> None:
     if options.job == "tile":
         logs.write(options.out, tile.tile(logs.read(options.log), options.times))
         return
-    if not 0 <= options.number < options.of or (options.of > 1 and options.part not in ("shard", "worker")):
-        parser.error("only a shard or a worker takes --of N, and its --number is from 0 to N - 1")
+    if not 0 <= options.number < options.of or (
+        options.of > 1 and options.part not in ("dealer", "shard", "worker")
+    ):
+        parser.error("only a dealer, shard or worker takes --of N, and --number is from 0 to N - 1")
     if options.job == "race":
         words = options.log, options.part, f"--of={options.of}", f"--number={options.number}", "--in-turns"
         race.race(
