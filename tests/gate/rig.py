@@ -3,12 +3,15 @@
 import copy
 
 import msgspec
+import numpy as np
 
+from galewatch.capture import Captured
 from galewatch.cluster.config import Machine
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.gate import records
+from galewatch.evidence.rations import COMMON
+from galewatch.gate import checkpoint, records
 from galewatch.gate.api import Question
 from galewatch.gate.arbiter.cases import Blocked
 from galewatch.gate.arbiter.commons.holdings import Holdings
@@ -16,6 +19,7 @@ from galewatch.gate.gate import Gate
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.policy.inventory import Inventory, Patch, parse_patch
 from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.world import Need
 from tests.cluster import small_inventory
 
@@ -56,6 +60,18 @@ def assert_view_is_true(gate):
         poll = gate.shard.poll(need)
         question = Question(need, cases[need].slot is not None, poll.round, poll.mood, cases[need].parked)
         assert view.questions.get(need, Question(need)) == question
+
+
+def capture_whole(gate):
+    """Gives all that a capture leaves for later. Cutting it into 64 partitions would take most of a test."""
+    dealers = checkpoint.dealers_sections(gate.world, gate.dealer.state)
+    others = Captured(dealers + checkpoint.arbiters_sections(gate.memory, gate.arbiter.state))
+    folds = [(one.seen.capture(), np.flatnonzero(one.seen.world.series_signal)) for one in gate.shards if one]
+    rooms = range(COMMON, PARTITIONS)
+    return lambda: (
+        b"".join(others),
+        msgspec.msgpack.encode([its.part(series, rooms) for its, series in folds]),
+    )
 
 
 class Followed:
@@ -118,11 +134,11 @@ class Rig:
 
     def append(self, kind, payload=b"", count=1):
         """A routine record is followed by the tick that ends its round."""
-        before, captured = self.gate.checkpoint(), self.gate.capture()
+        before, captured = capture_whole(self.gate)(), capture_whole(self.gate)
         self.take(self.gate.apply([self.entry(kind, payload, count)]))
         if self.gate.has_waiting:
             self.take(self.gate.apply([self.entry(Kind.TICK)]))
-        assert b"".join(captured) == before, "the fold changed what a capture holds"
+        assert captured() == before, "the fold changed what a capture holds"
         if self.gate.round_index == self.gate.clock.index:
             assert_view_is_true(self.gate)
 
