@@ -71,7 +71,7 @@ class Divided(Cluster):
         self._entries = []
         for number, name in enumerate(names):
             feed = self._feeds.open(name, NAME, remote=True)
-            self._zones.append((feed, zone := Zone(self._gate, feed.collect(), number)))
+            self._zones.append((feed, zone := Zone(self._gate, feed.take(), number)))
             for worker in (worker_name(name, 1 + one) for one in range(workers)):
                 self._replicas[worker] = feed, zone.start(worker)
 

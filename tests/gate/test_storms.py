@@ -142,7 +142,7 @@ def test_an_entry_with_many_notices_reaches_the_workers_before_the_gate_folds_it
     entry = fleet.entry(*frame)
     assert heavy_entries(Samples.read(fleet.entries), fleet.gate.world) == {entry.index}
     assert fleet.feeds.foretell(entry, fleet.gate.world) == [feed]
-    early.absorb(over_the_wire(feed.collect()))
+    early.absorb(over_the_wire(feed.take()))
     assert (early.index, early.beliefs.seen.notices(fleet.services[0])[-1].version) == (entry.index, "v2")
     late_feed, late = fleet.worker("n2")
     fleet.take(fleet.gate.apply([entry]))

@@ -30,7 +30,7 @@ def test_a_worker_that_lags_is_not_left_with_the_standing_of_a_target_that_left(
     rig.patch(remove={"hosts": ["spare"]})
     rig.patch(hosts=[SPARE])
     assert len(feeds) == 1
-    assert feed.collect().standings["host:spare"] == Standing()
+    assert feed.take().standings["host:spare"] == Standing()
 
 
 def test_a_vote_after_an_action_that_the_gate_has_forgotten_does_not_silence_the_others(rig):
@@ -47,5 +47,5 @@ def test_a_new_session_hears_of_an_undo_that_has_no_votes_yet(rig):
     rig.wait(70)
     rig.heal("h5")
     rig.wait(1)
-    questions = Feeds(rig.gate.view).open("n1", "s").collect().questions
+    questions = Feeds(rig.gate.view).open("n1", "s").take().questions
     assert [one.need for one in questions if one.open] == [("undrain_host", "h5")]

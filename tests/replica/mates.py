@@ -16,7 +16,7 @@ class Mates(Zone):
             gate.apply,
         )
         seats = {name: Seat(session, list(groups)) for name, groups in shares.items()}
-        super().__init__(gate, replace(self._feed.collect(), seats=seats), number)
+        super().__init__(gate, replace(self._feed.take(), seats=seats), number)
         gate.apply = lambda entries, *more: (self._entries.extend(entries), apply(entries, *more))[1]
 
     def seat(self, **shares):

@@ -46,7 +46,7 @@ class Member:
             raise Unavailable("the gate is down")
         if method is gate_api.OPEN_FEED:
             self._feed = rig.feeds.open(request.worker, "s", True, request.reader)
-            first = self._feed.collect()
+            first = self._feed.take()
             self._scene.before_the_world_is_taken()
             ticket = self._parcels.offer(opening.start(opening.world_pieces(rig.gate.world), first))
             return gate_api.Parcel(ticket, len(rig.entries), rig.head)

@@ -62,7 +62,7 @@ def positions(update):
 
 def test_a_remote_feed_holds_every_question_and_each_change_of_seats_and_no_events(zone):
     feed = zone.feeds.open("n1", "s", remote=True, reader="feeder")
-    assert feed.collect().seats["a"] == Seat("s", list(zone.groups("a")))
+    assert feed.take().seats["a"] == Seat("s", list(zone.groups("a")))
     zone.fail(*HOSTS)
     zone.wait(0.1)
     update = feed.take()

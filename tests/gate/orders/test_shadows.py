@@ -68,7 +68,7 @@ def test_shadows_change_no_real_decision_and_nothing_that_real_replicas_are_told
 def test_only_the_replicas_of_a_shadow_wait_for_a_shadows_hold_down():
     rig = with_trials()
     rig.request("reboot", "h5")
-    update = Feeds(rig.gate.view).open("n1", "s").collect()
+    update = Feeds(rig.gate.view).open("n1", "s").take()
     assert update.standings["host:h5"].free_at == 0
     assert {kind: one.free_at for kind, one in update.shadow_standings["host:h5"].items()} == {
         "reboot": rig.time + 30
@@ -88,7 +88,7 @@ def test_only_a_real_kinds_condition_makes_a_real_rollback_pass_over_a_version(m
     rig.send("deploy", None, service="s4", text="v3")
     rig.errors("s4", instances=3)
     rig.wait(11)
-    told = Feeds(rig.gate.view).open("n1", "s").collect().unheeded
+    told = Feeds(rig.gate.view).open("n1", "s").take().unheeded
     slow = ("service_slow", 0.5), ("service_slow", None)
     assert told == ({"rollback_deploy": slow} if mode == "shadow" else {})
     assert rig.vote("rollback_deploy", "s4", params={"from": "v3", "to": last_good}) == ["act"]

@@ -23,7 +23,7 @@ _decoder = msgspec.msgpack.Decoder(Observed)
 
 def opening(gate: Gate, feed: Feed) -> Opening:
     """For a feed that has just been opened."""
-    return Opening(gate.world.pack(), list(feed.groups), gate.seen.save(), feed.collect())
+    return Opening(gate.world.pack(), list(feed.groups), gate.seen.save(), feed.take())
 
 
 def world_pieces(world: World) -> Iterator[bytes]:

@@ -95,7 +95,7 @@ class Queries:
     async def _open_feed(self, session: api.Session) -> api.Parcel:
         await self._check(session)
         feed = self._follower.feeds.open(session.worker, session.session, True, session.reader)
-        return await self._desk.opening(feed.collect())
+        return await self._desk.opening(feed.take())
 
     async def _evidence(self, wanted: api.EvidenceWanted) -> api.Parcel:
         await self._reach(wanted.index)
@@ -117,7 +117,7 @@ class Queries:
             or (feed.session, feed.sent_index) != (session.session, session.index)
         ):
             raise Unavailable(f"{session.worker}'s feed was closed")
-        return feed.collect()
+        return feed.take()
 
     # Executors
 

@@ -103,8 +103,6 @@ class Feed:
         self.sent_index = update.index
         return update
 
-    collect = take
-
 
 class Feeds:
     """All of one gate's feeds."""
