@@ -1,6 +1,7 @@
 """Parameters from labels, and instances as targets, with real replicas."""
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
@@ -29,8 +30,8 @@ def text_of(kinds, rules=""):
 
 
 class Fleet(Site):
-    def __init__(self, *kinds, rules=""):
-        super().__init__(text_of(kinds, rules))
+    def __init__(self, *kinds, rules="", text=None):
+        super().__init__(text or text_of(kinds, rules))
 
     def units(self, seconds, slow=None, **failed):
         """Those of h1."""
@@ -178,6 +179,41 @@ def test_only_labels_that_a_parameter_names_tell_texts_apart(route):
     variants = gateway.seen.variants(gateway.series("failed"), "down")
     assert {one.labels["name"]: one.reading.state for one in variants} == {"web": "firing", "db": "clear"}
     assert (len(variants), gateway.value("down")) == (2, 6)
+
+
+def test_an_undo_that_failed_is_tried_again():
+    class Flaky(Fleet):
+        def _record(self, record):
+            fails = isinstance(record, records.Result) and len(self.actions) == 2
+            super()._record(replace(record, outcome="failed") if fails else record)
+
+    site = Flaky(*MASKS)
+    site.units(10, web=1)
+    site.units(30, web=0)
+    assert site.did() == ["mask web", "unmask web", "unmask web"]
+
+
+def test_one_instance_may_fire_while_a_deploy_notice_is_repeated():
+    text = text_of([f"replace: {{{CRASHING}, settles_s: 99}}"])
+    text = text.replace("signals: {", "signals: {deploy: {of: service, role: deploy}, ")
+    site = Fleet(text=text.replace("signal: crashes,", "signal: crashes, reset_by_deploy: true,"))
+    site.place(a="h0", b="h2", c="h2")
+    for _ in range(3):
+        site.send([Event(site.time, "deploy", service="cart", text="v2")])
+        site.pods(10, a=1, b=0, c=0)
+    assert site.did() == ["replace a h0"]
+
+
+def test_a_silent_instance_is_a_need():
+    text = text_of([f"replace: {{{CRASHING.replace('crashing', 'mute')}, settles_s: 999}}"])
+    site = Fleet(
+        text=text.replace("conditions:", "conditions:\n  mute: {signal: crashes, silent_for_s: 150}")
+        + "rules: {storm: {type: brake, actions: [replace], condition: mute, min_healthy: 0.1}}"
+    )
+    site.place(a="h0", b="h2", c="h2")
+    site.pods(5, a=0, b=0, c=0)
+    site.pods(190, b=0, c=0)
+    assert site.did() == ["replace a h0"]
 
 
 def test_a_person_must_say_which_unit():

@@ -13,6 +13,7 @@ from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.rows import CHUNK_ROWS, History, Row
 from galewatch.gate.output import Output
 from tests.gate.rig import Rig
+from tests.runbooks.site import Site
 
 FAULTY = """format: 1
 signals: {hw_errors: {of: host}, busy: {of: host}}
@@ -91,6 +92,14 @@ def test_a_host_that_recovers_and_then_falls_silent_was_not_seen_to_be_helped():
     rig.wait(150)
     rig.wait(51)
     assert rig.judged == [(act.number, "unknown")]
+
+
+def test_that_holds_with_no_settles_s_too():
+    site = Site(FAULTY.removeprefix("format: 1") + f"  restart: {{{WHEN}}}\nunknown_after_s: 25")
+    site.report("hw_errors", 6, h1=50)
+    site.report("hw_errors", 10, h1=0)
+    site.wait(60)
+    assert site.outcomes == {1: "unknown"}
 
 
 def test_only_firing_premises_are_the_symptom():

@@ -141,6 +141,9 @@ class Arbiter:
 
     def _after_redeploys(self, level: Level) -> Level:
         """A rollback in shadow mode never ran, so no notice redeploys what it would have undone."""
+        if level.items:
+            items = {item: self._after_redeploys(own) for item, own in level.items.items()}
+            return msgspec.structs.replace(level, items=items)
         for repeat in level.repeats:
             rollbacks = self.targets[target_key("service", repeat.service)].rollbacks
             if repeat.is_a_deploy([rollback for rollback, pretended in rollbacks if not pretended]):

@@ -42,10 +42,19 @@ class Turns:
         to fire, or it could take every turn. Otherwise the longest firing goes first."""
         symptoms = level.of(item).symptoms
         planned = symptoms and self._plans.plan(need, self._targets.standing_for(need, item), ())
-        if not (symptoms and planned and planned.is_shown_by(symptoms)):
+        if not (symptoms and planned):
+            return None
+        # Only a vote makes a shard read an undo's newer samples, so one that awaits those still needs a turn.
+        awaits_samples = not planned.is_shown_by(symptoms)
+        if awaits_samples and not self._outline.policy.actions[need.kind].undoes:
             return None
         served = planned.dated_from if planned.dated_from > level.of(item).failing_since else -math.inf
-        return self._rules.holds_back_s(need, planned.params, item), served, max(symptoms.since)
+        return (
+            self._rules.holds_back_s(need, planned.params, item),
+            awaits_samples,
+            served,
+            max(symptoms.since),
+        )
 
     def unnamed(self, need: Need, level: Level, time: float) -> tuple[list[Cause], float]:
         """The page for a symptom that no action can name, and when to look again."""

@@ -32,13 +32,15 @@ def shown(found: Premises, has_gone: bool) -> State:
     return state
 
 
-def next_look(found: Premises, fired_at: float) -> float:
-    """For a symptom that has fired since then."""
-    is_close = found.need.kind in found.seen.world.closely_judged
-    if not is_close and found.time < (settled_at := fired_at + found.action.settling_s):
-        return settled_at + OTHER_EVERY_S[0]
-    shortest_s, longest_s = CLOSE_EVERY_S if is_close else OTHER_EVERY_S
-    return found.time + min(max(shortest_s, (found.time - fired_at) / (30 if is_close else 5)), longest_s)
+def next_look(found: Premises, fired_at: float, ailed_ts: float) -> float:
+    """For a symptom that has fired since then. Where nothing waits for it, rare samples mean rare looks."""
+    time, fired_s = found.time, found.time - fired_at
+    if found.need.kind in found.seen.world.closely_judged:
+        return time + min(max(CLOSE_EVERY_S[0], fired_s / 30), CLOSE_EVERY_S[1])
+    if fired_s < found.action.settling_s:
+        return fired_at + found.action.settling_s + OTHER_EVERY_S[0]
+    unsampled_s = time - max(ailed_ts, fired_at)
+    return time + max(OTHER_EVERY_S[0], min(fired_s / 5, OTHER_EVERY_S[1]), unsampled_s / 2)
 
 
 def ailed_ts(found: Premises) -> float:
@@ -52,7 +54,7 @@ def ailed_ts(found: Premises) -> float:
             if table.firing[tables.slots_of(list(census.instances))].any():
                 return found.time  # The silence goes on.
         firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
-        cut = sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX][-1]
+        cut = max(sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX], default=0)
         for series in {one.series for one in firing if one.since <= cut}:
             newest = max(
                 newest, *(_ailed_ts(table, tables.slots.item(series), found.variants) for table in members)

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.deploys import redeploys
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises, Symptoms
 from galewatch.gate.levels import QUIET, Level
@@ -47,6 +48,7 @@ def _level(found: Premises, born: float) -> Level:
         shows=shows,
         ailed_ts=ailments.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,
         born=born,
+        repeats=tuple(redeploys.repeats(found)) if symptoms else (),
     )
 
 
@@ -56,6 +58,10 @@ def earliest(levels: dict[Item, Level]) -> Symptoms | None:
     if not found:
         return None
     return replace(min(found, key=lambda one: one.began), dated=min(one.dated for one in found))
+
+
+def repeats(levels: dict[Item, Level]) -> list[redeploys.Repeat]:
+    return [repeat for level in levels.values() for repeat in level.repeats]
 
 
 def worst(levels: dict[Item, Level]) -> State:

@@ -134,8 +134,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
         shows = State.CLEAR
-        if not found.action.undoes:
-            shows = item_levels.worst(items) if items else ailments.shown(found, has_gone)
+        if items:
+            shows = item_levels.worst(items)
+        elif not (found.action.undoes or (has_gone and len(found.censuses) == 1)):
+            shows = State.FIRING if symptoms and not is_rollback else ailments.shown(found, has_gone)
         is_unknown = not (symptoms or has_gone) and found.is_blind()
         is_unsettled = is_unknown and not is_rollback and _is_only_unsettled(found)
         return Level(
@@ -149,7 +151,9 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             look_alike=because,
             changed_at=max(stated_at, self.patched_at) if symptoms else 0,
             notices=without_proofs(found.notices),
-            repeats=tuple(redeploys.repeats(found)) if symptoms else (),
+            repeats=tuple(item_levels.repeats(items) if items else redeploys.repeats(found))
+            if symptoms
+            else (),
             persists=is_rollback and found.hold_on_all_versions(),
             failing_since=self._failing_since(found) if is_rollback else NEVER,
             may_be_old=may_be_old,
@@ -164,12 +168,13 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         """Plans the next look, and returns the level's `ailed_ts`."""
         time, ailed_ts = found.time, -math.inf
         if shows is State.FIRING and self.fired_at == NEVER:
-            self.fired_at, self.looks_at = time, ailments.next_look(found, time)
+            self.fired_at, self.looks_at = time, ailments.next_look(found, time, time)
         elif shows is State.FIRING:
             if time < self.looks_at:
                 return self.told.ailed_ts
-            self.looks_at, ailed_ts = ailments.next_look(found, self.fired_at), ailments.ailed_ts(found)
-        elif self.told.shows is not State.CLEAR and found.need.kind in found.seen.world.closely_judged:
+            ailed_ts = ailments.ailed_ts(found)
+            self.looks_at = ailments.next_look(found, self.fired_at, ailed_ts)
+        elif self.told.shows is not State.CLEAR:
             # It may fall silent before its action is judged, and only a need that has a watch hears of that.
             self.fired_at, self.looks_at = NEVER, time + found.action.timeout_s + found.action.settling_s
         elif self.fired_at < NEVER or time >= self.looks_at:

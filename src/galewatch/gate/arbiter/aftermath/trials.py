@@ -32,7 +32,7 @@ class Trials:
         state = self._targets[key]
         if not state.trials:
             return [], NEVER
-        target, wake_at, trials = split_key(key)[1], NEVER, []
+        target, wake_at, trials, has_outcomes = split_key(key)[1], NEVER, [], False
         for trial in state.trials:
             if trial.outcome is None:
                 action = self._outline.policy.actions.get(trial.kind)
@@ -41,7 +41,8 @@ class Trials:
                 elif outcome := self._outcome(trial, target, action.settling_s) if action else "unknown":
                     trial = self._targets.judge(trial, outcome)
             trials.append(trial)
-        if not any(trial.outcome for trial in trials):
+            has_outcomes |= trial.outcome is not None
+        if not has_outcomes:
             return [], wake_at
         if (kept := self._that_matter(target, trials)) != state.trials:
             self._targets.states[key] = replace(state, trials=kept)
