@@ -73,3 +73,27 @@ def test_it_reports_once_in_each_round_however_much_is_urgent(monkeypatch):
 
     asyncio.run(run(worker := Eager()))
     assert worker.reported == [10, 20, 30]
+
+
+@pytest.mark.parametrize(("gate_is_ahead", "another_is_ahead"), [(True, True), (True, False), (False, True)])
+def test_it_leaves_a_feeder_that_stands_still_only_for_a_gate_and_a_feeder_that_do_not(
+    gate_is_ahead, another_is_ahead, monkeypatch
+):
+    looks = iter(range(5))
+
+    async def reach(*_):
+        if next(looks, None) is None:
+            raise EOFError
+        if not gate_is_ahead:
+            raise Unavailable("behind")
+
+    async def has_another_reached(_):
+        return another_is_ahead
+
+    monkeypatch.setattr(serving, "ASK_EVERY_S", 0)
+    worker = Worker.__new__(Worker)
+    worker._stances, worker._gates = SimpleNamespace(index=1), SimpleNamespace(ask=reach)
+    worker._unseen = deque([(2, float("-inf"))])
+    stream = SimpleNamespace(is_drained=True, has_another_reached=has_another_reached, feeder=None)
+    with pytest.raises(serving.Starved if gate_is_ahead and another_is_ahead else EOFError):
+        asyncio.run(worker._watch_feeder(stream))

@@ -43,7 +43,7 @@ class Era(NamedTuple):
     attested: Attested
 
     def gate(self, saved: bytes | None = None) -> Gate:
-        gate = Gate(saved or self.start)
+        gate = Gate(saved or self.start, shards=0)
         gate.decides_after = self.attested.taken_over_at * self.is_later
         gate.stepwise = self.attested.stepwise
         return gate

@@ -13,7 +13,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from galewatch.errors import Unavailable
-from galewatch.gate.api import WAIT_S
+from galewatch.gate.api import REACH, WAIT_S
 from galewatch.policy.slices.slice import Slice
 from galewatch.replica import api
 from galewatch.replica.causes.graph import Graph
@@ -104,6 +104,10 @@ class Subscriber:
             if token := await feeder.call(api.SUBSCRIBE, wanted, PULL_S):
                 return token
         raise Unavailable("the feeder does not catch up")
+
+    async def has_another_reached(self, index: int) -> bool:
+        calls = (one.call(REACH, index, 2 * WAIT_S) for one in self._feeders if one is not self.feeder)
+        return None in await asyncio.gather(*calls, return_exceptions=True)
 
     async def go_home(self) -> None:
         while self.feeder is not self._home:

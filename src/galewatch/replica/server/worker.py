@@ -57,8 +57,8 @@ log = logging.getLogger(__name__)
 COMPARE_EVERY_S, CATCH_UP_EVERY_S = 5.0, 0.25
 BEHIND_AFTER_S = LAG_S_MAX + REPORT_IDLE_S
 """A worker whose feed has not brought its own report back in so long is not voting."""
-STARVED_AFTER_S = BEHIND_AFTER_S + 1
-"""If it has taken all that its feeder has, and is still so far behind, it takes another feeder."""
+LAGGING_S_MAX = 10.0
+"""A worker bears for so long with a feeder that is behind, but moves. Taking another costs it its beliefs."""
 ASK_EVERY_S, IDLE_ASK_EVERY_S = 1.0, 0.25
 RESIZE_TURN_S = 15.0
 PAST_EVERY_S = 0.25
@@ -219,6 +219,7 @@ class Worker:
         await load(stances, stream, self._gates)
         if isinstance(stream, Subscriber):
             tasks.create_task(stream.go_home())
+            tasks.create_task(self._watch_feeder(stream))
         self._waiting_for = "its replicas' beliefs to be checked against their peers'"
         await self._peers.obey_retractions(stances)
         await self._peers.repair(stances)
@@ -234,13 +235,30 @@ class Worker:
             self._end_pass()
             if stances.beliefs.unseen and past is None and time.monotonic() >= asks_at:
                 past, asks_at = await fetch_past(stances, self._gates), time.monotonic() + PAST_EVERY_S
-            if self._behind_for_s > STARVED_AFTER_S and isinstance(stream, Subscriber) and stream.is_drained:
-                raise Starved("its feeder has fallen behind the log")
             if delivery := await stream.next():
                 if past and past.position <= delivery.update.position + 1:
                     insort_left(delivery.changes, past, key=attrgetter("position"))
                     past = None
                 stances.absorb(*delivery)
+
+    async def _watch_feeder(self, stream: Subscriber) -> NoReturn:
+        """Leaves a feeder that is behind, but only for a gate and a feeder that are not. In an overload all
+        are behind, and opening again would add to it."""
+        while True:
+            index = self._stances.index
+            await asyncio.sleep(ASK_EVERY_S)
+            stands_still = index == self._stances.index
+            patience_s = BEHIND_AFTER_S if stands_still else LAGGING_S_MAX
+            if not stream.is_drained or self._behind_for_s <= patience_s:
+                continue
+            head, _ = self._unseen[-1]
+            try:
+                await self._gates.ask(gate_api.REACH, head)
+            except Unavailable:
+                continue
+            if await stream.has_another_reached(head):
+                self._failed_feeder = stream.feeder
+                raise Starved("its feeder has fallen behind the log")
 
     # Reasoning and reporting
 
