@@ -561,6 +561,8 @@ Redesigns and checks that came of them:
 | [540](bug-540-slow-bodies-and-exponents.md) | a slow body got 408, and OTLP's times with an exponent got 400 |
 | [541](bug-541-simulator-on-newer-pythons.md) | the simulator crashed on Python 3.13 and 3.14 |
 | [543](bug-543-gates-silent-while-listing.md) | from about eight times Northgale the cluster never starts |
+| [545](bug-545-impure-partitions.md) | several shards decide otherwise than one |
+| [546](bug-546-memory-after-turnover.md) | a freshly started machine takes 18% more memory once its instances have been replaced |
 | [620](bug-620-gate-and-checker-disagree.md) | the gate and the checker read some random histories differently |
 | [621](bug-621-deploy-ends-a-veto.md) | a deploy's reset ends the veto of an action that is no rollback |
 | [623](bug-623-a-new-hosts-healthy-sample-is-not-noticed.md) | a new host's first healthy sample did not hold a rollback back |
@@ -594,3 +596,7 @@ Redesigns and checks that came of them:
 | [697](bug-697-returned-target-keeps-its-dismissal.md) | a target that leaves and returns within a round keeps its dismissal |
 | [698](bug-698-new-policy-drops-a-rounds-results.md) | a new policy drops the claims and results of the round that it ends |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |
+| [786](bug-786-up-at-one-gateway.md) | a machine's gateways read one series differently |
+| [820](bug-820-a-failure-counted-twice.md) | a version's verdict counts a failing instance twice, if the service has just grown |
+| [821](bug-821-an-heir-on-an-undated-version.md) | a host's errors on one version count against the next, if that is undated and the host is replaced |
+| [822](bug-822-checker-forgets-a-predecessor.md) | the checker clears an undated version of the errors of a host that has left |
