@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
@@ -24,7 +25,6 @@ from galewatch.lab.check.policy import REFERENCE, Threshold
 from galewatch.lab.fleet.random_events import Arrival, random_events, with_holes
 from galewatch.lab.fleet.random_policy import (
     LEVELS,
-    edited,
     part_of,
     random_inventory,
     random_patch,
@@ -36,6 +36,7 @@ from galewatch.lab.fleet.random_rollouts import from_instances, random_flag, rol
 from galewatch.lab.replay.rehearsal import ACTION_S, NAME, Rehearsal
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_policy
+from tests.check import runbooks
 
 START = 1_799_100_000.0
 encode = msgspec.json.encode
@@ -47,9 +48,16 @@ class Recorded(Rehearsal):
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
         self.policy, self.fleet, self.changes = policy, Fleet(inventory), 0
-        self.lines, self.seen, self.random = {}, [], random
+        self.lines, self.seen, self.random, self.outcomes = {}, [], random, {}
         reasoner = ReasonerSettings(error=random.choice([0, 0.05, 0.2]), seed=random.randrange(1000))
         super().__init__(parse_policy(encode(policy)), parse_inventory(encode(inventory)), START, reasoner)
+        self._gate.apply = partial(self._noting_outcomes, self._gate.apply)
+
+    def _noting_outcomes(self, apply, entries):
+        output = apply(entries)
+        for number, outcome in output.judged:
+            assert self.outcomes.setdefault(number, outcome) == outcome
+        return output
 
     def _show(self, position, **fields):
         self.lines[position] = encode({"position": position, "time": self.time, **fields}) + b"\n"
@@ -59,6 +67,12 @@ class Recorded(Rehearsal):
         super().send([Event(**msgspec.structs.asdict(event)) for event in events])
         for position, event in enumerate(events, first):
             self._show(position, type="event", event=event)
+        if self.position >= first + len(events):
+            copies = Frame(self._unapplied[-1]).events(
+                self.series.catalog, len(events), self.position + 1 - first
+            )
+            for position, copy in enumerate(copies, first + len(events)):
+                self._show(position, type="event", event=copy)
         digest = api.digest(api.event_hashes(events))
         answer = record.Answer("n1", self.time, self.time, 200, first, len(events))
         self.seen.append(record.Batch("p", first, self.time, len(events), digest, [answer]))
@@ -146,7 +160,13 @@ class Recorded(Rehearsal):
         self.seen.append(record.DecisionsRead(*call, len(self.decisions), 1))
         for act in self.actions.values():
             view = api.ActionState(
-                act.id, act.state, act.attempt, act.finished, act.finished_position, act.claimed_position
+                act.id,
+                act.state,
+                act.attempt,
+                act.finished,
+                act.finished_position,
+                act.claimed_position,
+                self.outcomes.get(act.number),
             )
             self.seen.append(record.ActionRead(*call, act.id, view))
         self.seen += [record.PagerCall(page.time, page.key, True) for page in self.pages]
@@ -292,6 +312,13 @@ def rehearse(
     blinks=False,
     bare=False,
     redundant=False,
+    runs=False,
+    selects=False,
+    unions=False,
+    windows=False,
+    ladders=False,
+    readers=False,
+    meters=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -301,6 +328,7 @@ def rehearse(
     With `holes`, some deploy notices name no version. With `blinks`, hosts leave the inventory and return.
     With `bare`, people lift their orders without a prefix at first.
     With `redundant`, some services need keep no host.
+    The other options each add what `runbooks.py` has under that name.
     """
     random = Random(seed)
     policy, inventory = random_policy(random), random_inventory(random)
@@ -310,12 +338,25 @@ def rehearse(
         policy = with_rival_causes(random, policy)
     if blinks:
         inventory = replace(inventory, hosts=inventory.hosts + [api.Host(f"idle{n}", "r0") for n in range(4)])
+    for is_wanted, add in (
+        (meters, runbooks.with_meters),
+        (readers, runbooks.with_readers),
+        (runs, runbooks.with_runs),
+        (ladders, runbooks.with_ladders),
+        (selects, runbooks.with_selects),
+        (unions, runbooks.with_unions),
+        (windows, partial(runbooks.with_windows, start=START)),
+    ):
+        policy = add(random, policy) if is_wanted else policy
+    inventory = runbooks.with_roles(random, inventory) if selects or windows else inventory
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
     if holes:
         arrivals = with_holes(random, arrivals)
     if labels:
         more = labelled(random, policy, inventory, (START, START + seconds))
         arrivals = sorted(arrivals + more, key=lambda arrival: arrival.time)
+    if readers or meters:
+        arrivals = list(runbooks.as_sent(random, policy, arrivals))
     inventory = with_instances(random, inventory) if instances else inventory
     inventory = with_redundant_services(random, inventory) if redundant else inventory
     cluster = Recorded(policy, inventory, random)
@@ -332,6 +373,8 @@ def rehearse(
             rollouts.step()
         if rivals and random.random() < 0.05:
             overrule(cluster, random, vetoes)
+        if selects and random.random() < 0.02:
+            cluster.change(runbooks.relabelling(random, cluster.fleet.inventory()))
         if absence and absence[0] < cluster.time:
             cluster.change(api.Patch(hosts=[absence[1]]))
             absence = None
@@ -343,7 +386,7 @@ def rehearse(
             cluster.change(random_patch(random, cluster.fleet.inventory(), inventory))
         if seed % 3 == 2 and random.random() < 0.006:
             if random.random() < 0.5:
-                cluster.edit(policy=edited(random, cluster.policy))
+                cluster.edit(policy=runbooks.edited(random, cluster.policy))
             else:
                 cluster.edit(inventory=part_of(random, inventory))
     cluster.run_until(cluster.time + 0.5)

@@ -8,6 +8,7 @@ from galewatch.lab.check.history import History
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.needs import Episode, Needs
 from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.trials import Trials
 from galewatch.lab.check.world import World
 
 
@@ -18,6 +19,7 @@ class ActionChecks:
         history: History,
         world: World,
         needs: Needs,
+        trials: Trials,
         shadow: bool,
         findings: Findings,
         position: Callable[[], int],
@@ -27,7 +29,7 @@ class ActionChecks:
         self.episodes: dict[int, Episode] = {}
         """The one that each of the agent's actions belongs to, by the number of its decision."""
         self._log, self._history, self._world, self._needs = log, history, world, needs
-        self._shadow, self._findings, self._position = shadow, findings, position
+        self._trials, self._shadow, self._findings, self._position = trials, shadow, findings, position
 
     @property
     def _time(self) -> float:
@@ -67,6 +69,19 @@ class ActionChecks:
                 lambda: f"{decision.label} was claimed at {self._position()} and sent, though {why}",
             )
             self.no_other_cause(decision, action, subject)
+            self.in_turn(decision, action, subject)
+            for window in world.ledger.closed_windows(action.kind, subject, time):
+                self._findings.expect(
+                    Check.COMPATIBLE, False, lambda: f"{decision.label} was claimed against {window.name}"
+                )
+
+    def in_turn(self, decision: Decision, action: Action, subject: Subject) -> None:
+        """At its commit, and again at its claim."""
+        if self._world.policy.is_patient(action.kind):
+            why = self._trials.objection(action.kind, subject, surely=False)
+            self._findings.expect(
+                Check.IN_TURN, why is None, lambda: f"{decision.label}: at position {self._position()} {why}"
+            )
 
     def no_other_cause(self, decision: Decision, action: Action, subject: Subject) -> None:
         """At its commit, and again at its claim."""

@@ -21,11 +21,13 @@ class Host(_Item, frozen=True):
     ready: bool = True
     protected: bool = False
     aliases: list[str] = []
+    labels: dict[str, str] = {}
 
 
 class Tenant(_Item, frozen=True):
     id: str
     protected: bool = False
+    labels: dict[str, str] = {}
 
 
 class Instance(_Item, frozen=True):
@@ -53,6 +55,7 @@ class Service(_Item, frozen=True):
     depends_on: list[str] = []
     redundant: bool = False
     """Other services stand in for it, so no `keep` rule guards it."""
+    labels: dict[str, str] = {}
 
     def listing(self, instances: list[Instance]) -> "Service":
         """The same service, with these instances."""
@@ -172,6 +175,9 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"decision {self.number} at {self.position} ({self.outcome}: {what})"
 
 
+Outcome = Literal["helped", "did_not_help", "unknown"]
+
+
 class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):
     id: str
     state: Literal["pending", "claimed", "done", "failed", "cancelled", "unknown", "shadow"]
@@ -179,6 +185,7 @@ class ActionState(msgspec.Struct, frozen=True, omit_defaults=True):
     finished: float | None = None
     finished_position: int | None = None
     claimed_position: int | None = None
+    outcome: Outcome | None = None
 
 
 Mode = Literal["live", "approve", "shadow"]

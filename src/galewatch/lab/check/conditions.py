@@ -10,14 +10,14 @@ import enum
 import math
 from bisect import bisect_left, insort
 from collections.abc import Iterable
-from itertools import islice
+from functools import cache
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.lab.check.policy import Condition
-from galewatch.lab.check.stretch import LOG_END, Happened, Place, Reset, Stretch
+from galewatch.lab.check.policy import Condition, Run
+from galewatch.lab.check.stretch import LOG_END, Happened, Interval, Place, Reset, Stretch
 
 WINDOW = 4
 """The last few samples, among which a late one takes its place and a repeat is recognised."""
@@ -48,13 +48,19 @@ class _Reading(msgspec.Struct, frozen=True, gc=False):
     says: State | None = None
     """The state that the current run leads to."""
     run: int = 0
-    """Counted only until it is whole."""
+    """Counted only until it has enough samples."""
     onset: int = 0
     """The position of the first sample of the run that brought the state about."""
     borrowed: int = 0
     """For the successor of an instance that left while firing: how many samples it is short of a run."""
     fired: float = -math.inf
     """The date of the sample that last made it fire."""
+    is_whole: bool = False
+    """Whether the current run is long enough to bring its state about."""
+    began: float = -math.inf
+    """The date of the current run's first sample."""
+    bad: int = 0
+    """For `out_of`: a bit for each of the last samples that met `fires`, the newest lowest."""
 
 
 _SILENT = _Reading(State.UNKNOWN)
@@ -211,6 +217,12 @@ class SeriesHistory:
         for fold in self._folds.values():
             fold.note_retraction(position)
 
+    def blur(self, position: int, values: list[float]) -> None:
+        """The sample at that position may have any of these values."""
+        for fold in self._folds.values():
+            if len(set(map(fold.leads_to, values))) > 1:
+                fold.doubt(fold.possible | State.CLEAR | State.FIRING | State.UNKNOWN, position)
+
     def fall_silent(self, position: int, date: float) -> None:
         self.silent = True
         self._window.clear()
@@ -228,12 +240,19 @@ def _both_nan(value: float, other: Happened) -> bool:
     return math.isnan(value) and math.isnan(other.value)
 
 
+@cache
+def _terms(condition: Condition) -> tuple[Interval, Interval, dict[State, Run], bool]:
+    """Worked out once, since a fleet has millions of folds."""
+    runs = {State.FIRING: condition.firing_run, State.CLEAR: condition.clearing_run}
+    return condition.fires.interval, condition.clears.interval, runs, condition.is_plain
+
+
 class Fold:
     """One condition over one history."""
 
     def __init__(self, condition: Condition, happened: list[Happened]) -> None:
         self.condition, self._happened = condition, happened
-        self._fires, self._clears = condition.fires.interval, condition.clears.interval
+        self._fires, self._clears, self._runs, self._is_plain = _terms(condition)
         self._readings = [_Reading()]
         """Before the first thing that happened, and after each."""
         self._doubts, self._doubted_at = _NO_DOUBT, 0
@@ -317,16 +336,14 @@ class Fold:
         for each in reversed(self._readings):
             if each.state is State.FIRING or self._doubts:
                 return True
-            if each.says is State.CLEAR and each.run >= self.condition.samples:
+            if each.says is State.CLEAR and each.is_whole:
                 break
         return False
 
     def was_well_since(self, position: int) -> bool:
         """Whether a whole healthy run was completed after that position."""
         return any(
-            happened.position > position
-            and reading.says is State.CLEAR
-            and reading.run >= self.condition.samples
+            happened.position > position and reading.says is State.CLEAR and reading.is_whole
             for happened, reading in zip(self._happened, self._readings[1:], strict=True)
         )
 
@@ -337,16 +354,17 @@ class Fold:
         """
         if date == -math.inf:
             return True
-        needed, first, end = self.condition.samples, bisect_left(self._happened, (date,)), len(self._happened)
+        first, end = bisect_left(self._happened, (date,)), len(self._happened)
         if self._readings[-1].borrowed and self._predecessor:
             return self._predecessor.has_run_since(date, surely)
         if surely and self.state is State.CLEAR:
-            first = max(first, end - 1) if needed <= WINDOW else end
+            needed, span_s = self.condition.clearing_run
+            first = max(first, end - 1) if needed <= WINDOW and not span_s else end
         for at in reversed(range(first, end)):
             reading = self._readings[at + 1]
             if surely and reading.onset != self.onset:
                 break
-            if reading.says is self.state and reading.run >= needed:
+            if reading.says is self.state and reading.is_whole:
                 return self._run_to(at)[-1].date >= date
         return False
 
@@ -373,6 +391,18 @@ class Fold:
             return False
         return earlier.was_unhealthy(start, end) or earlier.stands_in_for_errors(start, end)
 
+    @property
+    def has_reported(self) -> bool:
+        return any(each.what != "deploy" for each in self._happened)
+
+    def is_bad_after(self, date: float, surely: bool) -> bool:
+        """Whether it fires, and a later sample does not meet `clears`. It is sure only of the newest."""
+        if not surely:
+            return bool(self.possible & State.FIRING) and self.was_unhealthy((date, 0), (math.inf, 0))
+        (low, high), last = self._clears, self._happened[-1] if self._happened else Happened(date, 0)
+        is_bad = not (math.isnan(last.value) or low < last.value < high)
+        return self.possible == State.FIRING and last.date > date and is_bad
+
     def was_unhealthy(self, start: Place, end: Place) -> bool:
         (low, high), happened = self._clears, self._happened
         between = happened[bisect_left(happened, start) : bisect_left(happened, end)]
@@ -389,7 +419,12 @@ class Fold:
 
     def is_prolonged_by(self, value: float) -> bool:
         last = self._readings[-1]
-        if last.run < self.condition.samples or last.says is not last.state or last.borrowed or self._doubts:
+        if (
+            not (last.is_whole and self._is_plain)
+            or last.says is not last.state
+            or last.borrowed
+            or self._doubts
+        ):
             return False
         is_bad = self._fires[0] < value < self._fires[1]
         return (
@@ -401,13 +436,13 @@ class Fold:
 
     def refold(self, start: int) -> bool:
         """From that place in the history on. Returns whether its state or its doubts changed."""
-        before, readings, needed = self._readings[-1], self._readings, self.condition.samples
+        before, readings = self._readings[-1], self._readings
         del readings[start + 1 :]
         for at in range(start, len(self._happened)):
             readings.append(self._step(readings[-1], at))
         if (
             self._doubts
-            and readings[-1].run >= needed
+            and readings[-1].is_whole
             and self._first_of_run(len(readings) - 2) > self._doubted_at
         ):
             self._doubts, self._fired_before_edit = _NO_DOUBT, False
@@ -425,27 +460,44 @@ class Fold:
             return _Reading(onset=position) if self.condition.reset_by_deploy and not spared else last
         reading = self._after_sample(last, value, at)
         if last.borrowed > 1:
-            return replace(last, says=reading.says, run=reading.run, borrowed=last.borrowed - 1)
-        if last.borrowed and not (reading.says is State.FIRING and reading.run >= self.condition.samples):
+            return replace(
+                reading, state=last.state, onset=last.onset, fired=last.fired, borrowed=last.borrowed - 1
+            )
+        if last.borrowed and not (reading.says is State.FIRING and reading.is_whole):
             return replace(reading, state=State.CLEAR, onset=self._first_of_run(at))
         return reading
 
-    def _after_sample(self, last: _Reading, value: float, at: int) -> _Reading:
+    def leads_to(self, value: float) -> State | None:
         if self._fires[0] < value < self._fires[1]:
-            says = State.FIRING
-        elif self._clears[0] < value < self._clears[1]:
-            says = State.CLEAR
-        else:
-            return _Reading(last.state, onset=last.onset, fired=last.fired)
-        run = min(last.run + 1, self.condition.samples) if says is last.says else 1
-        if run >= self.condition.samples and says is not last.state:
-            return _Reading(says, says, run, self._first_of_run(at), fired=self._happened[at].date)
-        return _Reading(last.state, says, run, last.onset, fired=last.fired)
+            return State.FIRING
+        return State.CLEAR if self._clears[0] < value < self._clears[1] else None
+
+    def _after_sample(self, last: _Reading, value: float, at: int) -> _Reading:
+        condition, says, date = self.condition, self.leads_to(value), self._happened[at].date
+        is_bad = says is State.FIRING
+        bad = (2 * last.bad + is_bad) % (1 << condition.out_of) if condition.out_of else 0
+        if says is None:
+            return _Reading(last.state, onset=last.onset, fired=last.fired, bad=bad)
+        needed, span_s = self._runs[says]
+        run, began = (min(last.run + 1, needed), last.began) if says is last.says else (1, date)
+        is_whole = (bad.bit_count() if bad and is_bad else run) >= needed and date - began >= span_s
+        if is_whole and says is not last.state:
+            return _Reading(says, says, run, self._first_of_run(at), 0, date, True, began, bad * is_bad)
+        return _Reading(last.state, says, run, last.onset, 0, last.fired, is_whole, began, bad)
 
     def _run_to(self, end: int) -> list[Happened]:
-        """The samples of the run that ends at that place in the history, newest first."""
+        """The fewest samples that make the run which ends at that place in the history, newest first."""
         samples = (self._happened[at] for at in range(end, -1, -1) if self._happened[at].what == "sample")
-        return list(islice(samples, self.condition.samples))
+        run = [next(samples)]
+        says = self.leads_to(run[0].value)
+        needed, span_s = self._runs[says or State.CLEAR]
+        may_skip = says is State.FIRING and self.condition.out_of
+        for sample in samples:
+            if len(run) >= needed and run[0].date - run[-1].date >= span_s:
+                break
+            if not may_skip or self.leads_to(sample.value) is says:
+                run.append(sample)
+        return run
 
     def _first_of_run(self, end: int) -> int:
         return min(sample.position for sample in self._run_to(end))
@@ -498,6 +550,13 @@ class _AnyOf(Fold):
     def stands_in_for_errors(self, start: Place, end: Place) -> bool:
         return any(fold.stands_in_for_errors(start, end) for fold in self._folds)
 
+    @property
+    def has_reported(self) -> bool:
+        return any(fold.has_reported for fold in self._folds)
+
+    def is_bad_after(self, date: float, surely: bool) -> bool:
+        return any(fold.is_bad_after(date, surely) for fold in self._folds)
+
     def was_unhealthy(self, start: Place, end: Place) -> bool:
         return any(fold.was_unhealthy(start, end) for fold in self._folds)
 
@@ -518,3 +577,14 @@ class _AnyOf(Fold):
     def doubt(self, states: int, position: int) -> None:
         for fold in self._folds:
             fold.doubt(states, position)
+
+
+class Members(_AnyOf):
+    """An `any` condition on one subject or instance. Members that never reported there are left out."""
+
+    def __init__(self, folds: list[Fold]) -> None:
+        super().__init__([one for one in folds if one.has_reported or one.possible != State.CLEAR] or folds)
+
+    @property
+    def possible(self) -> int:
+        return _of_all([fold.possible for fold in self._folds])

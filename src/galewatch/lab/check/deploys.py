@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from itertools import islice, product, takewhile
 from typing import NamedTuple
 
+from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Retract
 from galewatch.lab.check.conditions import Fired, Fold, SeriesHistory, State
 from galewatch.lab.check.doubts import LATE_S, Tells, tells
@@ -96,6 +97,8 @@ class Deploys:
         """By service and position, the policy under which each release was learnt of."""
         self._served: dict[str, set[tuple[Release, Release]]] = defaultdict(set)
         self.paused: dict[str, Pause] = {}
+        self.relabelled_at: dict[str, int] = {}
+        """Where new labels last gave a service another override."""
         self._readings: dict[object, list[Reading]] = {}
 
     def versions(self, service: str) -> Versions:
@@ -129,6 +132,12 @@ class Deploys:
                 )
 
     # Series
+
+    def condition(self, service: str, premise: Premise) -> Condition:
+        condition = self._epoch().condition(premise.condition, Subject("service", service))
+        if condition.any:
+            raise InvalidInput(f"the checker cannot judge a rollback on an `any`, as {premise.condition} is")
+        return condition
 
     def _signals(self) -> Iterator[str]:
         signals = self._epoch().policy.signals.items()
@@ -173,7 +182,7 @@ class Deploys:
     def spares_newcomers(self, service: str, premise: Premise) -> bool:
         """Whether the errors may be an older version's: the service lists only hosts, and those that have
         joined since its deploy may show none."""
-        versions, condition = self.versions(service), self._epoch().policy.conditions[premise.condition]
+        versions, condition = self.versions(service), self.condition(service, premise)
         if self._epoch().policy.signals[condition.signal].of != "instance":
             return False
         low, high = condition.fires.interval
@@ -214,7 +223,7 @@ class Deploys:
 
     def has_only_well_newcomers(self, service: str, premise: Premise) -> bool:
         """Whether that is beyond doubt: hosts have joined since the notice, and none has had a bad sample."""
-        versions, condition = self.versions(service), self._epoch().policy.conditions[premise.condition]
+        versions, condition = self.versions(service), self.condition(service, premise)
         members, (low, high) = list(self.roster(service).present.values()), condition.fires.interval
 
         def is_well(member: Member) -> bool:
@@ -336,11 +345,12 @@ class Deploys:
 
     def _held_before(self, premise: Premise, service: str, release: Release) -> Iterator[bool]:
         """Both answers, if an edit or a late notice has left the product too little to tell by."""
-        condition, roster = self._epoch().policy.conditions[premise.condition], self.roster(service)
+        condition, roster = self.condition(service, premise), self.roster(service)
         then, dated = self._policy_at.get((service, release.position)), _moment(release)
         old, learnt = self.versions(service).before(release), self._log.time_at(release.position)
         reshaped = roster.changes(dated, Moment(learnt, release.position + 1))
-        if not (then and condition in then.conditions.values()):
+        is_as_then = then and self._epoch().policy.conditions[premise.condition] in then.conditions.values()
+        if not is_as_then or release.position <= self.relabelled_at.get(service, -1):
             yield from EITHER
             return
         may_have_left = any(member.is_named or member.left != NEVER for member in roster.ever)
@@ -438,7 +448,7 @@ class Deploys:
         self, service: str, premise: Premise, deploy: Release, successor: Release, time: float
     ) -> set[Tells]:
         """What the instances say whose samples do not tell, if they are enough to decide the verdict."""
-        condition, versions = self._epoch().policy.conditions[premise.condition], self.versions(service)
+        condition, versions = self.condition(service, premise), self.versions(service)
         start, end, roster = _moment(versions.origin(deploy)), _moment(successor), self.roster(service)
         its = [
             each

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
-from galewatch.lab.check.conditions import Fold, SeriesHistory, State
+from galewatch.lab.check.conditions import Fold, Members, SeriesHistory, State
 from galewatch.lab.check.deploys import STATES, Deploys, backing
 from galewatch.lab.check.facts import Fact, Statement
 from galewatch.lab.check.fleet import Epoch, Fleet, Subject, Touched
@@ -32,6 +32,10 @@ def _is(fold: Fold, state: State, surely: bool) -> bool:
     return fold.possible == state if surely else bool(fold.possible & state)
 
 
+def _has_shown_it(fold: Fold) -> bool:
+    return fold.has_run_since(0, surely=False) and fold.has_run_since_a_reset()
+
+
 class Evidence:
     def __init__(self, log: Log) -> None:
         self.epoch = Epoch(Fleet(log.inventory), log.edits.policy_at(0))
@@ -41,8 +45,9 @@ class Evidence:
         self._conditions: dict[str, dict[Condition, None]] = defaultdict(dict)
         """For each signal, all that an action ever rests on. Each is folded from the start."""
         for policy in log.edits.policies:
-            for premise in (premise for kind in policy.actions.values() for premise in kind.when):
-                condition = policy.conditions[premise.condition]
+            for condition in policy.conditions_of(
+                *(p for kind in policy.actions.values() for p in kind.when)
+            ):
                 self._conditions[condition.signal][condition] = None
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
         self.ever_silent: set[Subject] = set()
@@ -123,13 +128,30 @@ class Evidence:
         self._listed = self._series.within(self.epoch)
         self._always_listed &= self._listed
         self._histories = {number: kept for number, kept in self._histories.items() if self._listed[number]}
-        for condition in {*policy.conditions.values()} - {*before.conditions.values()}:
+        had = [each for declared in before.conditions.values() for each in declared.alternatives()]
+        new = {*policy.conditions.values()} - {*before.conditions.values()}
+        for condition in (each for declared in new for each in declared.alternatives()):
             if condition in self._conditions[condition.signal]:
                 block = self._series.blocks[condition.signal, policy.signals[condition.signal].of]
                 for number in filter(self.is_listed, block.numbers):
                     history = self.history(number)[0]
-                    earlier = [history[old] for old in before.conditions.values() if old in history]
+                    earlier = [history[old] for old in had if old in history]
                     history[condition].replace(earlier, position)
+
+    def relabel(self, subject: Subject, had: dict[str, str], position: int) -> set[Subject]:
+        """Another override is an edit of the condition. Returns the subjects that this bears on."""
+        touched = set()
+        for name, declared in self.epoch.policy.conditions.items():
+            old, new = declared.for_labels(had), self.epoch.condition(name, subject)
+            if old == new or new not in self._conditions[new.signal]:
+                continue
+            for history, subjects in map(self.history, self._series.about(self.epoch, new.signal, subject)):
+                if subjects[0] == subject:
+                    history[new].replace([history[old]], position)
+                    touched.update(subjects)
+        if touched and subject.type == "service":
+            self.deploys.relabelled_at[subject.id] = position
+        return touched
 
     def follow(self, touched: Touched, position: int) -> list[Notice]:
         """What has left is forgotten. Returns the notices that were waiting for what has joined."""
@@ -201,9 +223,9 @@ class Evidence:
     def _failing(self, service: str, left: list[Member]) -> Iterator[tuple[str, dict[Fold, set[str]]]]:
         """For each condition: those that may be firing as they leave, and the versions that they may run."""
         policy = self.epoch.policy
-        for name, condition in policy.conditions.items():
-            signal = condition.signal
-            if policy.signals[signal].of == "instance" and condition in self._conditions[signal]:
+        for name in policy.conditions:
+            signal = (condition := self.epoch.condition(name, Subject("service", service))).signal
+            if condition in self._conditions[signal] and policy.signals[signal].of == "instance":
                 folds = {member.histories[signal][condition]: member for member in left}
                 firing = {fold: member for fold, member in folds.items() if fold.possible & State.FIRING}
                 yield (
@@ -227,8 +249,10 @@ class Evidence:
         how long it lasts if a run is not three samples, and whether it is if the version changes too.
         """
         policy, running = self.epoch.policy, self.versions(service).latest.version
-        condition, kinds = policy.conditions[name], policy.actions.values()
-        is_of_hosts = any(p.condition == name for kind in kinds if kind.target == "host" for p in kind.when)
+        condition, kinds = self.epoch.condition(name, Subject("service", service)), policy.actions.values()
+        is_of_hosts = any(
+            name in policy.members(p.condition) for kind in kinds if kind.target == "host" for p in kind.when
+        )
         for version in sorted(set[str]().union(*gone.values())):
             folds = [fold for fold, versions in gone.items() if version in versions]
             heirs = [
@@ -238,7 +262,12 @@ class Evidence:
             ]
             for heir, fold in zip(heirs, itertools.cycle(folds)):
                 heir.succeed(fold)
-                is_plain = len(heirs) <= len(folds) and condition.samples == 3 and not is_of_hosts
+                is_plain = (
+                    len(heirs) <= len(folds)
+                    and condition.samples == 3
+                    and condition.is_plain
+                    and not is_of_hosts
+                )
                 if not (is_plain and keeps_version) or fold.possible != State.FIRING or len(gone[fold]) > 1:
                     heir.doubt(State.CLEAR | State.FIRING, position)
 
@@ -249,15 +278,20 @@ class Evidence:
 
     def _folds(self, condition_name: str, subject: Subject) -> list[Fold]:
         condition = self.epoch.policy.conditions[condition_name]
-        numbers = self._series.about(self.epoch, condition.signal, subject)
-        return [self.history(number)[0][condition] for number in numbers]
+        if condition.any:
+            of_each = (self._folds(member, subject) for member in condition.any)
+            return [Members(list(folds)) for folds in zip(*of_each, strict=True)]
+        histories = map(self.history, self._series.about(self.epoch, condition.signal, subject))
+        if condition.overrides:
+            return [history[self.epoch.condition(condition_name, its[0])] for history, its in histories]
+        return [history[condition] for history, _ in histories]
 
     def _backing(
         self, kind: Kind, premise: Premise, subject: Subject, surely: bool, since: float = -math.inf
     ) -> tuple[list[Fold], int]:
         """The series that are as the premise wants them, and how many of those are still too few."""
         if kind.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
-            condition = self.epoch.policy.conditions[premise.condition]
+            condition = self.deploys.condition(subject.id, premise)
             backers, too_few = backing(premise, self.deploys.witnesses(subject.id, condition), surely, since)
             may_be_old = surely and len(backers) > too_few and premise.state == "firing"
             if may_be_old and self.deploys.spares_newcomers(subject.id, premise):
@@ -295,6 +329,34 @@ class Evidence:
                 return False
         return True
 
+    def symptom(self, kind: Kind, subject: Subject) -> int:
+        """The states that it may be in, on instances of all versions."""
+        may_fire, must_fire, may_clear, must_clear = True, True, False, False
+        for premise in kind.symptom:
+            folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
+            too_few = share_of(premise.on_more_than, len(folds))
+            opposite = State.CLEAR if wanted is State.FIRING else State.FIRING
+            may_fire &= sum(_is(fold, wanted, surely=False) for fold in folds) > too_few
+            must_fire &= sum(_is(fold, wanted, surely=True) for fold in folds) > too_few
+            may_clear |= sum(not _is(fold, opposite, surely=False) for fold in folds) <= too_few
+            # A series that is new, or that only a deploy has cleared, need not pass for a recovery.
+            shown = [fold for fold in folds if _is(fold, opposite, surely=True) and _has_shown_it(fold)]
+            must_clear |= bool(shown) and len(folds) - len(shown) <= too_few
+        return (
+            State.FIRING * may_fire
+            | State.CLEAR * may_clear
+            | State.UNKNOWN * (not (must_fire or must_clear))
+        )
+
+    def is_bad_after(self, kind: Kind, subject: Subject, date: float, surely: bool) -> bool:
+        """Whether a later sample shows its symptom. It is left open whether each premise needs one."""
+        return (all if surely else any)(
+            any(fold.is_bad_after(date, surely) for fold in self._folds(premise.condition, subject))
+            if premise.state == "firing"
+            else not surely
+            for premise in kind.symptom
+        )
+
     def was_well_since(self, kind: Kind, subject: Subject, position: int) -> bool:
         """Whether any series that its premises rest on has had a whole healthy run."""
         folds = (fold for premise in kind.when for fold in self._folds(premise.condition, subject))
@@ -303,7 +365,7 @@ class Evidence:
     def is_mostly_failing(self, kind: Kind, service: Subject) -> bool:
         """Whether a rollback's premises surely hold on most instances of the current version, however few."""
         for premise in kind.when:
-            witnesses = self.deploys.witnesses(service.id, self.epoch.policy.conditions[premise.condition])
+            witnesses = self.deploys.witnesses(service.id, self.deploys.condition(service.id, premise))
             own = [each for each in witnesses if any(each.on_version)]
             backers, _ = backing(premise, own, surely=True)
             if len(backers) <= share_of(max(0.5, premise.on_more_than), len(own)):
@@ -337,13 +399,18 @@ class Evidence:
 
     def is_observed(self, kind: Kind, subject: Subject, position: int) -> bool:
         """Whether each premise has a series that is not new. Without one, no symptom can be seen to go."""
+        policy = self.epoch.policy
         return all(
             any(
-                self._was_always_heard(number, position)
-                or self.history(number)[0][condition].has_run_since(0, surely=False)
-                for number in self._series.about(self.epoch, condition.signal, subject)
+                self._was_always_heard(number, position) or fold.has_run_since(0, surely=False)
+                for name in policy.members(premise.condition)
+                for number, fold in zip(
+                    self._series.about(self.epoch, policy.conditions[name].signal, subject),
+                    self._folds(name, subject),
+                    strict=True,
+                )
             )
-            for condition in (self.epoch.policy.conditions[premise.condition] for premise in kind.when)
+            for premise in kind.when
         )
 
     def _was_always_heard(self, number: int, position: int) -> bool:

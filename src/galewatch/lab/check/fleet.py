@@ -12,7 +12,8 @@ from xxhash import xxh3_64_intdigest
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Event, Host, Instance, Inventory, Patch, Retract, Service, Tenant
-from galewatch.lab.check.policy import Owner, Policy, Signal, Target
+from galewatch.lab.check.matchers import matches
+from galewatch.lab.check.policy import Condition, Owner, Policy, Target
 
 
 class InstanceName(NamedTuple):
@@ -171,8 +172,17 @@ class Fleet:
         ]
         return found[0] if len(found) == 1 else None
 
+    def named_by(self, event: Event, of: Owner) -> Name | None:
+        if of == "instance":
+            return self.instance_named(event)
+        name: str | None = getattr(event, of)
+        return name if name in self.ids[of] else None
+
     def knows(self, subject: Subject) -> bool:
         return subject.id in self.ids[subject.type]
+
+    def labels_of(self, subject: Subject) -> dict[str, str]:
+        return labels_of(self.ids[subject.type][subject.id])
 
     def subjects(self, of: Target) -> Iterator[Subject]:
         return (Subject(of, id_) for id_ in self.ids[of])
@@ -192,6 +202,11 @@ class Fleet:
         if of == "host":
             return {Subject(of, host) for service in own for host in self.hosts_of(service)}
         return {Subject(of, service if of == "service" else self.services[service].tenant) for service in own}
+
+
+def labels_of(item: Host | Tenant | Service) -> dict[str, str]:
+    own = {name: getattr(item, name) for name in ("id", "rack", "tenant", "group") if hasattr(item, name)}
+    return item.labels | own
 
 
 def as_patch(inventory: Inventory) -> Patch:
@@ -229,6 +244,14 @@ class Epoch(NamedTuple):
         subject = declared and Subject(declared.target, target)
         return subject if subject and self.fleet.knows(subject) else None
 
+    def selects(self, select: Sequence[str], subject: Subject) -> bool:
+        return not select or matches(select, self.fleet.labels_of(subject))
+
+    def condition(self, name: str, subject: Subject) -> Condition:
+        """As its overrides have it for this subject."""
+        declared = self.policy.conditions[name]
+        return declared.for_labels(self.fleet.labels_of(subject)) if declared.overrides else declared
+
 
 class NameTable:
     """Finds names by a 64-bit hash, which is small enough to hand to every worker."""
@@ -260,6 +283,11 @@ class Block(NamedTuple):
     of: Owner
     numbers: range
     table: NameTable
+
+
+def _is_declared(block: Block, policy: Policy) -> bool:
+    signal = policy.signals.get(block.signal)
+    return signal is not None and (signal.of, signal.role) == (block.of, "sample")
 
 
 class Series:
@@ -330,7 +358,7 @@ class Series:
         return [
             block.numbers.start + self._places[block.of][name]
             for block in self.blocks.values()
-            if policy is None or policy.signals.get(block.signal) == Signal(block.of)
+            if policy is None or _is_declared(block, policy)
             for name in names[block.of]
         ]
 

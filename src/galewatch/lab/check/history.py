@@ -43,11 +43,8 @@ class History:
         for request in self.requests.values():
             if request.decision and request.decision.outcome == "merged":
                 self._merges.setdefault((request.kind, request.target), []).append(request.decision.position)
-        self.states: dict[str, ActionState] = {
-            read.id: read.view
-            for read in sorted(record.all(ActionRead), key=lambda r: r.invoked)
-            if read.view
-        }
+        self.last_read = {r.id: r for r in sorted(record.all(ActionRead), key=lambda r: r.invoked) if r.view}
+        self.states: dict[str, ActionState] = {id_: r.view for id_, r in self.last_read.items() if r.view}
 
         reads = record.all(DecisionsRead)
         sightings = [(read.returned, read.machine, d) for read in reads for d in read.decisions]

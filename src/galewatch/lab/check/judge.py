@@ -31,7 +31,7 @@ def judge(record: Record, workers: int = 1) -> Verdict:
     history = History(record, log, findings)
     stamps = read_stamps(record, log, history)
     outages = Outages(record, stamps)
-    replay = Replay(log, history, record.all(Excuse), record.run.target == "shadow")
+    replay = Replay(log, history, outages, record.all(Excuse), record.run.target == "shadow")
     found = replayed_in_shares(replay.run, log, workers)
     findings.add(found.findings)
     check_saved(record, log, history, findings)

@@ -129,7 +129,7 @@ def _within(gap: Span, waits: list[Span]) -> list[Span]:
 def _check_actions(record: Record, history: History, outages: Outages, findings: Findings) -> None:
     if record.run.target == "shadow":
         return
-    last_read = {r.id: r.invoked for r in sorted(record.all(ActionRead), key=lambda r: r.invoked) if r.view}
+    last_read = {id_: read.invoked for id_, read in history.last_read.items()}
     for id_, (decision, _) in history.acts.items():
         view = history.states.get(id_)
         deadline = outages.deadline(history.first_seen[decision.number], ACTION_END_S)

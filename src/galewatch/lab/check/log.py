@@ -2,11 +2,13 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import (
     Change,
     Configure,
@@ -25,18 +27,20 @@ from galewatch.lab.check.api import (
 from galewatch.lab.check.controls import Orders
 from galewatch.lab.check.edits import Edits
 from galewatch.lab.check.fleet import Series
+from galewatch.lab.check.policy import Signal
 from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.readers import Meters, Readers
 from galewatch.lab.check.record import ActionRead, DecisionsRead, Record, SetAside
 from galewatch.lab.check.scan import (
     SAMPLE,
     Columns,
     Notice,
+    Sample,
     Samples,
     Stray,
     Wanted,
     in_series_order,
     scan,
-    variant_of,
 )
 from galewatch.lab.check.sieve import Sieve
 
@@ -78,6 +82,11 @@ class Log:
         self.inventory = record.run.inventory
         self.edits = Edits(record)
         self.series = Series(self.edits.patches, self.edits.policies)
+        self.blurred: dict[int, list[float]] = {}
+        """By position: the samples of rates that may have any of several values."""
+        self._readers, self._meters = Readers(self.edits.policies), Meters()
+        routed = self._readers.names
+        blocks = [block for block in self.series.blocks.values() if block.signal not in routed]
         noticed = {
             name for p in self.edits.policies for name, signal in p.signals.items() if signal.role != "sample"
         }
@@ -91,7 +100,7 @@ class Log:
         notes: list[tuple[int, Note]] = []
         set_aside = record.all(SetAside)
         is_event, lines, events = bytearray(1), bytearray(4), bytearray(4)  # These grow in place.
-        for page in scan(Wanted(list(self.series.blocks.values()), noticed), record.log, workers):
+        for page in scan(Wanted(blocks, noticed - routed, routed), record.log, workers):
             if not len(page.positions):
                 continue
             if not self._extend(page, findings):
@@ -107,6 +116,8 @@ class Log:
             lines += page.line_hashes.data
             events += page.event_hashes.data
         self.samples, self.may_lapse = sieve.finish(self._stamps[-1])
+        self._readers.finish(findings)
+        self.copies = self._readers.copies
         self.first_heard = sieve.first_heard
         self.orders = Orders(notes, self.edits, self.time_at)
         self._round_results: dict[tuple[str, int], str] = {}
@@ -132,22 +143,24 @@ class Log:
 
     def _follow_edits(self, page: Columns) -> tuple[Samples, NDArray[np.bool_]]:
         """Returns its samples, and which series an edit or a deploy bears on."""
-        edited, placed = np.zeros(self.series.count, np.bool_), []
+        edited, placed = np.zeros(self.series.count, np.bool_), list[Sample]()
         strays = [(stray.position, stray) for stray in page.strays]
         for position, item in sorted([*page.notes, *strays], key=lambda pair: pair[0]):
             if isinstance(item, Stray):
-                if name := (fleet := self.edits.fleet).instance_named(event := item.event):
-                    number = self.series.number(event.signal, "instance", name)
-                    value = np.nan if event.value is None else event.value
-                    placed.append((position, number, value, event.ts, item.time, variant_of(event)))
-                elif event.service and (event.instance or event.host not in fleet.hosts_of(event.service)):
-                    insort(self.unplaced[event.service, event.signal, event.instance or event.host], event.ts)
+                placed += self._place(item, page.notices)
             elif isinstance(item, Follow):
                 self.edits.follow(item)
             elif isinstance(item, Retract):
+                signal = self.edits.policy_at(position).signals.get(item.signal)
+                if signal and (signal.rate_s or signal.pattern):
+                    raise InvalidInput(
+                        f"the checker cannot judge a retraction of a rate or a pattern: {item}"
+                    )
                 edited[self.series.retracted(item)] = True
             elif isinstance(item, Configure | Change) and (done := self.edits.read(position, item)):
                 edit, touched = done
+                if touched and self._readers.names:
+                    self._meters.forget(self.series.named(touched.left))
                 if edit.policy or not touched:
                     edited[:] = True
                     continue
@@ -161,6 +174,29 @@ class Log:
         if not placed:
             return page.samples, edited
         return in_series_order(np.concatenate([page.samples, np.array(placed, SAMPLE)])), edited
+
+    def _place(self, stray: Stray, notices: list[Notice]) -> Iterator[Sample]:
+        """Gives it as a sample, or adds it to the notices, or neither if it counts for nothing."""
+        (position, time, event), fleet = stray, self.edits.fleet
+        policy, is_routed = self.edits.policy_at(position), event.signal in self._readers.names
+        if is_routed and not self._readers.counts(position, event):
+            return
+        signal = policy.signals[event.signal] if is_routed else Signal("instance")
+        if signal.role != "sample":
+            notices.append(Notice(position, event))
+        elif name := fleet.named_by(event, signal.of):
+            number = self.series.number(event.signal, signal.of, name)
+            values, variant = self._meters.measure(signal, policy.unknown_after_s, number, event, time)
+            if len(values) > 1:
+                self.blurred[position] = values
+            if values:
+                yield position, number, values[0], event.ts, time, variant
+        elif (
+            signal.of == "instance"
+            and event.service
+            and (event.instance or event.host not in fleet.hosts_of(event.service))
+        ):
+            insort(self.unplaced[event.service, event.signal, event.instance or event.host], event.ts)
 
     def all_kept_from(self, position: int) -> int:
         """For a deploy's notice there: from where on the sieve dropped none of its service's samples."""

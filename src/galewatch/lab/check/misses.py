@@ -9,10 +9,10 @@ from galewatch.lab.check.api import Proposal, Report, machine_of
 from galewatch.lab.check.history import History
 from galewatch.lab.check.live import DECIDE_S
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
-from galewatch.lab.check.needs import BLOCKED_PAGES_AFTER_S, OwedPage
+from galewatch.lab.check.needs import BLOCKED_PAGES_AFTER_S
 from galewatch.lab.check.outages import Outages
 from galewatch.lab.check.paged import PAGE_S
-from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.votes import CALL_AGE_S_MAX
 

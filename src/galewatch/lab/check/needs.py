@@ -12,9 +12,10 @@ from galewatch.lab.check.deploys import Pause
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Kind, Rate
-from galewatch.lab.check.promises import Check
+from galewatch.lab.check.promises import Check, OwedPage
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import Conflict, Protection
+from galewatch.lab.check.trials import Trials
 from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.versions import Release
 from galewatch.lab.check.world import World
@@ -27,13 +28,6 @@ OUTAGE_COVERS_S = 120.0
 """An outage's page stands while its services are well for a minute, and for a minute after."""
 
 Cause = Literal["event", "hold_down", "unblocked"]
-
-
-class OwedPage(NamedTuple):
-    check: Check
-    since: float
-    about: list[set[str]]
-    """Its key must have all the words of one of these."""
 
 
 class Episode(NamedTuple):
@@ -69,7 +63,7 @@ class _Case:
 
 
 class Needs:
-    def __init__(self, log: Log, world: World, excuses: list[Excuse]) -> None:
+    def __init__(self, log: Log, world: World, trials: Trials, excuses: list[Excuse]) -> None:
         self.all: list[Need] = []
         self.owed: list[OwedPage] = []
         self.look_alikes: set[tuple[str, Subject, int]] = set()
@@ -78,7 +72,7 @@ class Needs:
         """Those on which a new run may let an action be taken again, or end a veto or a place in a budget."""
         self.rehearsed: set[Subject] = set()
         """Those that have had an action in shadow mode, which the gate may take to be in force."""
-        self._log, self._world = log, world
+        self._log, self._world, self._trials = log, world, trials
         self._excuses: dict[str, list[Excuse]] = defaultdict(list)
         for excuse in excuses:
             for service in excuse.services:
@@ -143,6 +137,7 @@ class Needs:
                 # Under one reading of its doubts the symptom has gone, so what follows may be a new episode.
                 case.episode = case.episode._replace(dismissed=False)
             admissible = case.episode is not None and not world.objection(name, subject, time, surely=True)
+            admissible = admissible and not self._trials.objection(name, subject, surely=True)
             if admissible and world.too_soon(name, subject, surely=True):
                 admissible = False
                 self.awaiting_samples.add(subject)
@@ -272,7 +267,11 @@ class Needs:
         kind, versions = world.policy.actions[name], world.evidence.versions(service.id)
         latest = versions.latest
         is_new = latest.by == "notice" and versions.origin(latest) == latest
-        is_failing = is_new and world.evidence.is_mostly_failing(kind, service)
+        is_failing = (
+            is_new
+            and world.epoch.selects(kind.select, service)
+            and world.evidence.is_mostly_failing(kind, service)
+        )
         if case.failing and not (is_failing and case.failing[0] == latest):
             self._end_failing(name, service, case, position)
         if is_failing and not case.failing and time - latest.date < (kind.reverts_deploy_within_s or 0):

@@ -6,6 +6,7 @@ from itertools import pairwise
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import LOG_TIME_ERROR_S, Log
+from galewatch.lab.check.policy import HoldDown
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.record import ActionRead, Execute, OperatorRequest, Record, Restore, Scripted, Settle
 from galewatch.lab.check.rules import Taken
@@ -135,12 +136,14 @@ def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]]
         )
         fences[one.subject] = max(used)
         own = ran[one.subject, log.edits.incarnation(one.subject, one.position)]
+        policy = log.edits.policy_at(one.position)
+        names_kinds = any(isinstance(rule, HoldDown) and rule.actions for rule in policy.rules.values())
         for call, end in ((call, call.runs_until) for call in made if call.runs_until is not None):
-            for earlier, earlier_end in own[-1:]:
+            for earlier, earlier_end in _last_of_each_kind(own) if names_kinds else own[-1:]:
                 findings.expect(
                     Check.APART_AT_TARGET,
                     call.time - earlier_end
-                    >= log.edits.policy_at(one.position).hold_down_s - 2 * LOG_TIME_ERROR_S,
+                    >= policy.hold_down_among(earlier.kind, call.kind) - 2 * LOG_TIME_ERROR_S,
                     lambda: f"{call} began {call.time - earlier_end:.3f} s after the end of {earlier}",
                 )
             for kind, rival in one.rivals:
@@ -151,6 +154,10 @@ def _check_effects(log: Log, taken: list[Taken], calls: dict[str, list[Execute]]
                         lambda: f"{call} overlapped {other}",
                     )
             own.append((call, end))
+
+
+def _last_of_each_kind(ran: list[tuple[Execute, float]]) -> list[tuple[Execute, float]]:
+    return list({call.kind: (call, end) for call, end in ran}.values())
 
 
 def check_scripted(record: Record, history: History, findings: Findings) -> None:

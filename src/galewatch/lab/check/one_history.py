@@ -6,6 +6,8 @@ final log, and that every request comes after all that was seen before it was ma
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from galewatch.lab.check.api import ActionState
 from galewatch.lab.check.history import ENDED, History, acknowledgements
 from galewatch.lab.check.log import Log
@@ -115,11 +117,13 @@ def _check_action_reads(
         if read.view and read.id in ended and ended[read.id][0] + record.run.clock_error_s < read.invoked:
             findings.expect(
                 Check.ENDED_STAYS,
-                read.view == ended[read.id][1],
+                ended[read.id][1] in (read.view, replace(read.view, outcome=None)),
                 lambda: f"{read} came after {ended[read.id]}",
             )
         if read.view and read.view.state in ENDED:
-            ended.setdefault(read.id, (read.returned, read.view))
+            _, first = ended.setdefault(read.id, (read.returned, read.view))
+            if read.view.outcome and first == replace(read.view, outcome=None):
+                ended[read.id] = read.returned, read.view
 
 
 def _check_writes(record: Record, history: History, findings: Findings) -> None:

@@ -9,9 +9,8 @@ from math import inf
 
 from galewatch.lab.check.history import History
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.needs import OwedPage
 from galewatch.lab.check.outages import Outages
-from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.record import ActionRead, PagerCall, Record
 
 PAGE_S = 45.0

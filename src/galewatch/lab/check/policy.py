@@ -4,16 +4,23 @@ The product has its own parser and its own default policy, so a mistake in eithe
 """
 
 import math
+from collections.abc import Iterator, Mapping
+from datetime import datetime, timedelta
 from fractions import Fraction
 from functools import cache
-from typing import Literal
+from typing import Literal, NamedTuple
+from zoneinfo import ZoneInfo
 
 import msgspec
 from msgspec import field
+from msgspec.structs import replace
+
+from galewatch.lab.check.matchers import matches
 
 Target = Literal["host", "tenant", "service"]
 Owner = Literal["host", "tenant", "service", "instance"]
 Params = dict[str, str | float]
+DAYS = "mon", "tue", "wed", "thu", "fri", "sat", "sun"
 
 
 class _Declared(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -23,11 +30,27 @@ class _Declared(msgspec.Struct, frozen=True, omit_defaults=True):
 class Signal(_Declared, frozen=True):
     of: Owner
     role: Literal["sample", "fact", "deploy"] = "sample"
+    metric: str | None = None
+    where: tuple[str, ...] = ()
+    rate_s: float | None = None
+    pattern: str | None = None
+    within_s: float | None = None
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether it takes all events of its name, as they are."""
+        return self == Signal(self.of, self.role)
+
+    def takes(self, labels: Mapping[str, str]) -> bool:
+        return matches(self.where, labels)
 
 
 class Threshold(_Declared, frozen=True):
     above: float | None = None
     below: float | None = None
+    samples: int | None = None
+    """Only in `clears`, as is the next."""
+    for_s: float | None = None
 
     @property
     def interval(self) -> tuple[float, float]:
@@ -35,12 +58,55 @@ class Threshold(_Declared, frozen=True):
         return -math.inf if self.above is None else self.above, math.inf if self.below is None else self.below
 
 
-class Condition(_Declared, frozen=True):
-    signal: str
-    fires: Threshold
-    clears: Threshold
+class Override(_Declared, frozen=True):
+    select: tuple[str, ...]
+    fires: Threshold | None = None
+    clears: Threshold | None = None
+
+
+class Run(NamedTuple):
+    """What it takes to change a condition's state."""
+
+    samples: int
+    span_s: float
+
+
+class Condition(_Declared, frozen=True, cache_hash=True):
+    signal: str = ""
+    fires: Threshold = Threshold()
+    clears: Threshold = Threshold()
     samples: int = 3
     reset_by_deploy: bool = False
+    for_s: float = 0
+    out_of: int | None = None
+    overrides: tuple[Override, ...] = ()
+    any: tuple[str, ...] = ()
+
+    @property
+    def firing_run(self) -> Run:
+        return Run(self.samples, self.for_s)
+
+    @property
+    def clearing_run(self) -> Run:
+        own = self.clears
+        return Run(own.samples or self.out_of or self.samples, self.for_s if own.for_s is None else own.for_s)
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether `samples` in a row change its state, both ways."""
+        return not self.out_of and self.firing_run == self.clearing_run == (self.samples, 0)
+
+    def alternatives(self) -> list["Condition"]:
+        """All that it may be for some subject."""
+        return [self._under(override) for override in (*self.overrides, Override(()))]
+
+    def for_labels(self, labels: Mapping[str, str]) -> "Condition":
+        return self._under(next((one for one in self.overrides if matches(one.select, labels)), Override(())))
+
+    def _under(self, override: Override) -> "Condition":
+        return replace(
+            self, fires=override.fires or self.fires, clears=override.clears or self.clears, overrides=()
+        )
 
 
 class Premise(_Declared, frozen=True):
@@ -72,6 +138,17 @@ class Kind(_Declared, frozen=True):
     params: dict[str, Param] = {}
     second_group: bool = False
     stays_in_service: bool = False
+    select: tuple[str, ...] = ()
+    settles_s: float | None = None
+    after: str | None = None
+
+    @property
+    def settling_s(self) -> float:
+        return 60 if self.settles_s is None else self.settles_s
+
+    @property
+    def symptom(self) -> list[Premise]:
+        return [premise for premise in self.when if premise.state == "firing"] or self.when
 
     def is_alike(self, right: Params, given: Params) -> bool:
         def is_close(name: str) -> bool:
@@ -85,6 +162,7 @@ class Kind(_Declared, frozen=True):
 
 class HoldDown(_Declared, frozen=True, tag="hold_down"):
     seconds: float
+    actions: tuple[str, ...] | None = None
 
 
 class Exclusive(_Declared, frozen=True, tag="exclusive"):
@@ -109,9 +187,34 @@ class Rate(_Declared, frozen=True, tag="rate"):
     times: int
     per_s: float
     same_params: bool = False
+    actions: tuple[str, ...] | None = None
 
 
-Rule = HoldDown | Exclusive | Budget | Keep | Rate
+class Window(_Declared, frozen=True, tag="window"):
+    actions: tuple[str, ...]
+    zone: str
+    days: tuple[str, ...] = DAYS
+    opens: str = field(name="from", default="00:00")
+    closes: str = field(name="to", default="00:00")
+    forbids: bool = False
+    select: tuple[str, ...] = ()
+
+    def allows(self, time: float) -> bool:
+        now = datetime.fromtimestamp(time, ZoneInfo(self.zone))
+        clock = f"{now:%H:%M}"
+        if self.opens < self.closes:
+            is_inside = self.opens <= clock < self.closes
+        else:
+            is_inside = not self.closes <= clock < self.opens
+        opened = now.date() - timedelta(days=clock < self.opens)
+        return (is_inside and DAYS[opened.weekday()] in self.days) != self.forbids
+
+
+Rule = HoldDown | Exclusive | Budget | Keep | Rate | Window
+
+
+def covers(rule: HoldDown | Rate | Window, *kinds: str) -> bool:
+    return rule.actions is None or set(kinds) <= set(rule.actions)
 
 
 class Policy(_Declared, frozen=True):
@@ -124,12 +227,41 @@ class Policy(_Declared, frozen=True):
 
     @property
     def hold_down_s(self) -> float:
-        return max((rule.seconds for rule in self.rules.values() if isinstance(rule, HoldDown)), default=0)
+        """The longest."""
+        return self.hold_down_among()
+
+    def hold_down_among(self, *kinds: str) -> float:
+        rules = (rule for rule in self.rules.values() if isinstance(rule, HoldDown))
+        return max((rule.seconds for rule in rules if covers(rule, *kinds)), default=0)
+
+    def members(self, condition: str) -> tuple[str, ...]:
+        """Those of an `any`, or else the condition itself."""
+        return self.conditions[condition].any or (condition,)
+
+    def conditions_of(self, *premises: Premise) -> Iterator[Condition]:
+        """Those with a signal that they rest on, in each form that overrides give them."""
+        for premise in premises:
+            for member in self.members(premise.condition):
+                yield from self.conditions[member].alternatives()
+
+    def ladder_of(self, kind: str) -> list[str]:
+        """Its steps in order, or none if this kind is no step."""
+        following = {each.after: name for name, each in self.actions.items() if each.after}
+        while kind in self.actions and (before := self.actions[kind].after):
+            kind = before
+        steps = [kind]
+        while steps[-1] in following:
+            steps.append(following[steps[-1]])
+        return steps if len(steps) > 1 else []
+
+    def is_patient(self, kind: str) -> bool:
+        """Whether it is not taken again until the last one has been judged."""
+        return self.actions[kind].settles_s is not None or bool(self.ladder_of(kind))
 
     def clears_unseen(self, premise: Premise) -> bool:
         """Whether it can become clear with no healthy sample: by a deploy, or as instances come and go."""
-        condition = self.conditions[premise.condition]
-        return condition.reset_by_deploy or self.signals[condition.signal].of == "instance"
+        members = map(self.conditions.__getitem__, self.members(premise.condition))
+        return any(each.reset_by_deploy or self.signals[each.signal].of == "instance" for each in members)
 
     def undo_of(self, kind: str) -> str | None:
         return next((name for name, other in self.actions.items() if other.undoes == kind), None)

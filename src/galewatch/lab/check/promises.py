@@ -3,6 +3,7 @@
 import enum
 from collections import Counter
 from collections.abc import Callable
+from typing import NamedTuple
 
 from galewatch.lab.check.verdict import Promise, Violation
 
@@ -14,6 +15,7 @@ class Check(enum.Enum):
     ONE_POSITION = "P1", "Every acknowledgement of a batch names the same positions, and they are its alone"
     PRODUCER_ORDER = "P1", "A producer's batches are stored in the order of their numbers"
     NOTHING_EXTRA = "P1", "Every stored event belongs to a whole batch that was sent, stored once"
+    ROUTED = "P1", "An event is stored for each further signal whose `metric` and `where` it matches"
     CHANGE_KEPT = "P1", "An acknowledged change of the inventory takes effect once, where its answer said"
     ORDER_KEPT = "P1", "An acknowledged order, policy or inventory is in the log, after all seen before it"
 
@@ -21,6 +23,8 @@ class Check(enum.Enum):
     COMPATIBLE = "P2", "A committed action breaks none of the policy's rules"
     LOOK_ALIKE = "P2", "The agent never acts on a look-alike that the policy declares"
     OTHER_CAUSE = "P2", "The agent returns no host to service while another cause for taking it out stands"
+    IN_TURN = "P2", "No step of a ladder is skipped or repeated, and no kind is taken again while it settles"
+    OUTCOME = "P2", "Each action of the agent's that ran gets the outcome that the evidence gives"
     SCRIPTED = "P2", "The agent takes no action against the fleet's own script"
     OPERATOR_KEY = "P2", "An operator's key gets one decision, and it is about what was asked"
     RUNS_ONCE = "P2", "An action has its effect at most once"
@@ -58,7 +62,7 @@ class Check(enum.Enum):
     READS_CURRENT = "P4", "A read shows all that any client had seen before it began"
     CONTROLS_CURRENT = "P4", "A read of the stop switch, holds and modes shows every acknowledged order"
     WRITES_IN_ORDER = "P4", "A write lands after all that any client had seen before it began"
-    ENDED_STAYS = "P4", "An action that has ended never changes state"
+    ENDED_STAYS = "P4", "An action that has ended never changes state, nor does its outcome"
     GATES_AGREE = "P4", "Machines report the same gate hash at the same index"
 
     SLOT_CLOSES = "P5", "With a majority connected, a slot closes within 15 s"
@@ -74,6 +78,7 @@ class Check(enum.Enum):
     LIMIT_PAGES = "P5", "An action that a rate limit or a paging budget blocks pages a person"
     BLOCKED_PAGES = "P5", "A needed action that a rule has blocked for 60 s pages a person"
     ROLLBACK_PAGES = "P5", "A rollback whose errors are still there after 60 s pages a person"
+    NO_BETTER_PAGES = "P5", "A ladder that halts or ends with its symptom still there pages a person"
     DEPLOY_PAGES = "P5", "A deploy that has failed for 60 s and leads to no action pages a person"
     OUTAGE_PAGES = "P5", "A cause that no action fits pages a person"
     RETURN_PAGES = "P5", "The return of a subject that left with an action in force pages a person"
@@ -87,6 +92,13 @@ class Check(enum.Enum):
     def __init__(self, promise: Promise, statement: str) -> None:
         self.promise = promise
         self.statement = statement
+
+
+class OwedPage(NamedTuple):
+    check: Check
+    since: float
+    about: list[set[str]]
+    """Its key must have all the words of one of these."""
 
 
 class Findings:

@@ -29,12 +29,14 @@ from galewatch.lab.check.edits import Edit
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
 from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
-from galewatch.lab.check.needs import Cause, Episode, Needs, OwedPage
-from galewatch.lab.check.policy import Budget, Kind, Policy, Rate
-from galewatch.lab.check.promises import Check, Findings
+from galewatch.lab.check.needs import Cause, Episode, Needs
+from galewatch.lab.check.outages import Outages
+from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Window
+from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import DEPARTED_COUNTS_S, Taken, rivals
-from galewatch.lab.check.scan import Notice
+from galewatch.lab.check.scan import Notice, Sample
+from galewatch.lab.check.trials import Trials
 from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.world import World
 
@@ -85,15 +87,25 @@ class Replayed(NamedTuple):
 
 
 class Replay:
-    def __init__(self, log: Log, history: History, excuses: list[Excuse], shadow: bool) -> None:
+    def __init__(
+        self, log: Log, history: History, outages: Outages, excuses: list[Excuse], shadow: bool
+    ) -> None:
         self.taken: list[Taken] = []
         self._excuses, self._share, self._findings = excuses, WHOLE, Findings()
         self._log, self._history, self._shadow = log, history, shadow
         self._position = 0
         self._world = World(log, lambda: self._position)
-        self.needs = Needs(log, self._world, excuses)
+        self._trials = Trials(log, history, outages, self._world, self._findings, self._look_at)
+        self.needs = Needs(log, self._world, self._trials, excuses)
         self.checks = ActionChecks(
-            log, history, self._world, self.needs, shadow, self._findings, lambda: self._position
+            log,
+            history,
+            self._world,
+            self.needs,
+            self._trials,
+            shadow,
+            self._findings,
+            lambda: self._position,
         )
         self._controls = Controls()
         self._agenda: list[tuple[int, _Step, int, Callable[[], object]]] = []
@@ -116,7 +128,7 @@ class Replay:
         return Replayed(
             self.taken,
             self.needs.all,
-            self.needs.owed,
+            self.needs.owed + self._trials.owed,
             len(self.needs.look_alikes),
             list(self.checks.wrong.values()),
             self.checks.episodes,
@@ -130,6 +142,7 @@ class Replay:
         for position, retraction in self._log.retractions:
             self._at(position, _Step.ORDER, partial(self._retract, retraction))
         self._at(1, _Step.REVIEW, self._review_the_healthy)
+        self._plan_windows()
         for edit in self._log.edits.all:
             self._at(edit.position, _Step.ORDER, partial(self._edit, edit))
         for position, order in self._log.orders.all:
@@ -153,6 +166,15 @@ class Replay:
                 judge = partial(self.checks.admissible, Check.ADMISSIBLE_AT_PREFIX, decision, action)
                 self._at(decision.prefix, _Step.PREFIX, judge)
 
+    def _plan_windows(self) -> None:
+        """They open and close only as a minute begins."""
+        log = self._log
+        if any(isinstance(rule, Window) for policy in log.edits.policies for rule in policy.rules.values()):
+            position = 1
+            while position <= log.head:
+                self._at(position, _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
+                position = log.first_at((log.time_at(position) // 60 + 1) * 60)
+
     def _run(self, horizon: int) -> None:
         """Samples are too many for the agenda, and are in order already."""
         samples, may_lapse, agenda = self._log.samples, self._log.may_lapse, self._agenda
@@ -171,6 +193,7 @@ class Replay:
                 self._sample(sample, lapses)
         self._work_until(horizon, max(_Step))
         self.needs.close(horizon)
+        self._trials.close(self._time)
 
     def _work_until(self, position: int, last: _Step) -> None:
         while self._agenda and self._agenda[0][:2] <= (position, last):
@@ -191,7 +214,7 @@ class Replay:
 
     # Evidence
 
-    def _sample(self, sample: tuple[int, int, float, float, float, int], may_lapse: bool) -> None:
+    def _sample(self, sample: Sample, may_lapse: bool) -> None:
         (position, number, value, ts, time, variant), evidence = sample, self._world.evidence
         if not evidence.is_listed(number):
             signal, name = self._log.series.name_of(number)
@@ -213,6 +236,9 @@ class Replay:
         changed = not is_steady and series.sample(
             position, value, ts, time, evidence.epoch.policy.unknown_after_s
         )
+        if position in self._log.blurred:
+            series.blur(position, self._log.blurred[position])
+            changed = True
         if may_lapse:
             self._watch(number, variant, series.newest)
         for subject in subjects:
@@ -220,6 +246,8 @@ class Replay:
             if changed or (is_awaited and not (is_steady and self._tells_nothing_new(series, subject, time))):
                 self._sampled_at[subject] = time
                 self._after_event(subject, ts)
+            elif subject in self._trials.awaiting_samples:
+                self._look_at(position, subject)
             if not was_live and series.is_live:
                 self._after_sign_of_life(subject)
 
@@ -308,6 +336,8 @@ class Replay:
         world, fleet, named = self._world, self._world.epoch.fleet, subjects_in(patch)
         near = {each for subject in named for each in world.ledger.near(subject)}
         racks = {one: fleet.hosts[one.id].rack for one in named if one.type == "host" and fleet.knows(one)}
+        has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
+        labels = {one: fleet.labels_of(one) for one in named if has_overrides and fleet.knows(one)}
         touched = fleet.apply(patch)
         self._turned_at.update(dict.fromkeys(named, self._time))
         near.update(each for subject in named for each in world.ledger.near(subject))
@@ -318,6 +348,7 @@ class Replay:
                     self._log.first_at(self._time + DEPARTED_COUNTS_S), _Step.REVIEW, self._review_around
                 )
                 self.needs.close(self._position, subject)
+                self._trials.left(subject)
             elif self._share.has(subject.id):
                 for taken in world.ledger.left_in_force.pop(subject, ()):
                     self.needs.owed.append(
@@ -326,6 +357,8 @@ class Replay:
         own = {id_: old for id_, old in touched.replaced.items() if self._share.has(id_)}
         for notice in world.evidence.follow(touched._replace(replaced=own), self._position):
             self._notice(notice)
+        for subject in filter(fleet.knows, labels):
+            self._review_soon(world.evidence.relabel(subject, labels[subject], self._position))
         # A change of a silent host's instances can put it back in service, or take it out.
         hosts = {Subject("host", host) for host in touched.hosts}
         for host in sorted(hosts):
@@ -389,6 +422,7 @@ class Replay:
             self.checks.compatible(decision, action, subject)
             if not by_operator:
                 self.checks.no_other_cause(decision, action, subject)
+                self.checks.in_turn(decision, action, subject)
 
     def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
         if self._share.has(action.target):
@@ -401,6 +435,7 @@ class Replay:
         apart = list(rivals(self._world.epoch, action.kind, subject))
         self.taken.append(taken := Taken(action, subject, self._position, self._time, by_operator, apart))
         self._world.commit(taken)
+        self._trials.committed(taken)
         self._review_around(subject)
         end = self._history.states.get(action.id)
         if self._shadow:
@@ -422,12 +457,15 @@ class Replay:
         if outcome == "overruled" or (state == "cancelled" and self._turned_down(taken)):
             is_wished = outcome == "overruled" or self._log.orders.cancelled(taken.action.id, self._position)
             world.veto(taken, is_wished)
+        if self._share.has(taken.subject.id):
+            self._trials.ended(taken, outcome, self._position)
         self._review_around(taken.subject)
         self._review_later(taken.subject)
         if (
             outcome == "done"
             and not self._shadow
             and world.policy.actions[taken.action.kind].reverts_deploy_within_s
+            and not world.policy.is_patient(taken.action.kind)
         ):
             self._watch_rollback(taken, self._time + ROLLBACK_HELPS_WITHIN_S)
 
@@ -477,9 +515,22 @@ class Replay:
         if not self._share.has(subject.id):
             return
         freed = self._world.expire(subject)
+        self._trials.follow(subject, self._position)
         self.needs.review(subject, self._position, self._controls, cause, since)
         if freed:
             self._review_around(subject)
+
+    def _look_at(self, position: int, subject: Subject) -> None:
+        """For the sake of its trials. Only a patient kind's can change what is needed."""
+
+        def look() -> None:
+            policy = self._world.policy
+            if any(map(policy.is_patient, policy.kinds_on(subject.type))):
+                self._review(subject, "unblocked", self._time)
+            else:
+                self._trials.follow(subject, self._position)
+
+        self._at(position, _Step.REVIEW, look)
 
     def _review_soon(self, subjects: Iterable[Subject]) -> None:
         """After the actions that an order cancels have ended."""
@@ -504,10 +555,12 @@ class Replay:
     def _review_later(self, subject: Subject) -> None:
         """When each of the time limits that now run for it passes."""
         policy, standing = self._world.policy, self._world.ledger.of[subject]
-        ends = [finished + policy.hold_down_s for finished in standing.finished.values()]
+        ends: list[float] = []
         ended = [taken for taken in standing.counted if taken.ended < math.inf]
         for rule in policy.rules.values():
-            if isinstance(rule, Rate):
+            if isinstance(rule, HoldDown):
+                ends += [finished + rule.seconds for finished in standing.finished.values()]
+            elif isinstance(rule, Rate):
                 ends += [taken.ended + rule.per_s for taken in ended]
             elif isinstance(rule, Budget) and rule.within_s:
                 for end in (t.ended + rule.within_s for t in ended if t.action.kind == rule.action):

@@ -10,7 +10,18 @@ from typing import NamedTuple
 from galewatch.lab.check.api import Action, Retract
 from galewatch.lab.check.fleet import Epoch, Subject, ready_hosts
 from galewatch.lab.check.log import ROUNDING_S
-from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Keep, Params, Rate, Rule, share_of
+from galewatch.lab.check.policy import (
+    Budget,
+    Exclusive,
+    HoldDown,
+    Keep,
+    Params,
+    Rate,
+    Rule,
+    Window,
+    covers,
+    share_of,
+)
 
 DEPARTED_COUNTS_S = 3600.0
 """A host that leaves while it is taken out keeps its place in the fleet's budget this long."""
@@ -131,9 +142,15 @@ class Ledger:
             yield Conflict("protected", Protection(), "a person must act in the agent's place")
         for taken in self.of[subject].unfinished:
             yield Conflict("unfinished", None, f"{taken.action.id} is unfinished")
+        if not by_operator:
+            yield from self.closed_windows(kind, subject, time)
         for name, rule in policy.rules.items():
             binding = True
             match rule:
+                case HoldDown() | Rate() if not covers(rule, kind):
+                    continue
+                case Window():
+                    continue
                 case HoldDown():
                     why = self._hold_down(rule, subject, time)
                 case Rate():
@@ -155,8 +172,19 @@ class Ledger:
             if why:
                 yield Conflict(name, rule, why, binding)
 
+    def closed_windows(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
+        for name, rule in self.epoch.policy.rules.items():
+            if (
+                isinstance(rule, Window)
+                and covers(rule, kind)
+                and self.epoch.selects(rule.select, subject)
+                and not rule.allows(time)
+            ):
+                yield Conflict(name, None, "the window does not allow it now")
+
     def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
-        left_s = max(self.of[subject].finished.values(), default=-math.inf) + rule.seconds - time
+        ends = (end for kind, end in self.of[subject].finished.items() if covers(rule, kind))
+        left_s = max(ends, default=-math.inf) + rule.seconds - time
         return f"{left_s:.3f} s of its hold-down are left" if left_s > ROUNDING_S else None
 
     def _rate(self, rule: Rate, kind: str, subject: Subject, params: Params, time: float) -> str | None:

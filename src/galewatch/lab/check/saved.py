@@ -13,6 +13,7 @@ from galewatch.lab.check.record import Batch, Patched, Record
 def check_saved(record: Record, log: Log, history: History, findings: Findings) -> None:
     _check_changes(record, log, findings)
     unexplained = log.is_event.copy()
+    unexplained[log.copies] = False
     last_seq: dict[str, int] = {}
     free_from = 1
     for answer, batch in history.acknowledged:

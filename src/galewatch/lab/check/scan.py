@@ -28,6 +28,7 @@ SAMPLE = np.dtype(
 )
 """`ts` is as it was sent, and `time` is the log's. A missing value is NaN. `variant` is of its labels."""
 Samples = NDArray[np.void]
+Sample = tuple[int, int, float, float, float, int]
 
 
 class Notice(NamedTuple):
@@ -38,7 +39,7 @@ class Notice(NamedTuple):
 
 
 class Stray(NamedTuple):
-    """A sample that does not name an instance in full. Only the inventory at its position can tell whose."""
+    """An event that must be read in log order: it names no instance in full, or `Readers` wants it."""
 
     position: int
     time: float
@@ -51,6 +52,8 @@ class Wanted(NamedTuple):
     blocks: list[Block]
     notices: set[str]
     """The signals of deploys and facts."""
+    routed: set[str]
+    """The names whose events are all strays."""
 
 
 class _Entry(msgspec.Struct, gc=False):
@@ -99,15 +102,20 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         raise InvalidInput(f"the log from {positions[0]} on has an entry of type event with no event")
     hashes = np.zeros(len(entries), np.uint32)
     hashes[is_event] = event_hashes(events)
-    names = {name: code for code, name in enumerate({*wanted.notices, *(b.signal for b in wanted.blocks)})}
+    names = {
+        name: code
+        for code, name in enumerate({*wanted.notices, *wanted.routed, *(b.signal for b in wanted.blocks)})
+    }
     signals, at = _codes(names, map(attrgetter("signal"), events)), positions[is_event]
     noticed = np.flatnonzero(np.isin(signals, [names[name] for name in wanted.notices]))
     notices = [Notice(int(at[row]), events[row]) for row in noticed]
-    samples, strays = [np.empty(0, SAMPLE)], []
+    samples, stamps = [np.empty(0, SAMPLE)], times[is_event]
+    routed = np.flatnonzero(np.isin(signals, [names[name] for name in wanted.routed]))
+    strays = [Stray(int(at[row]), float(stamps[row]), events[row]) for row in routed]
     for block in wanted.blocks:
         rows = signals == names[block.signal]
         own = list(compress(events, rows.tobytes()))
-        found = _samples(block, own, at[rows], times[is_event][rows])
+        found = _samples(block, own, at[rows], stamps[rows])
         samples.append(found.compress(is_known := found["series"] >= block.numbers.start))
         if block.of == "instance":
             strays += [

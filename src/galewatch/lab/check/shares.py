@@ -39,7 +39,7 @@ def is_divisible(log: Log) -> bool:
 def _keeps_to_itself(policy: Policy, name: str) -> bool:
     """Whether a kind rests on its target's own series, and holds no place that its samples could free."""
     kind = policy.actions[name]
-    owners = {policy.signals[policy.conditions[premise.condition].signal].of for premise in kind.when}
+    owners = {policy.signals[condition.signal].of for condition in policy.conditions_of(*kind.when)}
     if kind.target != "service":
         return owners <= {kind.target} and bool(kind.undoes or policy.undo_of(name))
     budgets = (rule for rule in policy.rules.values() if isinstance(rule, Budget) and rule.action == name)

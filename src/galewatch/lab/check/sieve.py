@@ -5,6 +5,8 @@ repeat. The few before it are kept, as are the few before an edit or a deploy. S
 series has *settled*: it has gone some way with nothing unusual, and has just had a whole healthy run. What
 lies between is dropped. The series is clear throughout, whatever lone spikes it has, and has the same last
 few samples by the time they matter.
+
+That holds only where a few samples in a row decide. Nothing is dropped under any other condition.
 """
 
 from collections.abc import Sequence
@@ -34,8 +36,7 @@ class Sieve:
         run = 1
         for policy in policies:
             for kind in policy.actions.values():
-                for premise in kind.when:
-                    condition = policy.conditions[premise.condition]
+                for premise, condition in ((p, each) for p in kind.when for each in policy.conditions_of(p)):
                     numbers = series.blocks[condition.signal, policy.signals[condition.signal].of].numbers
                     block = slice(numbers.start, numbers.stop)
                     low, high = condition.clears.interval
@@ -44,6 +45,7 @@ class Sieve:
                     self._whole[block] |= premise.state == "clear" and not _follows_firing(
                         policy, kind, premise
                     )
+                    self._whole[block] |= not _can_be_sieved(policy, policy.conditions[premise.condition])
                     run = max(run, condition.samples)
         self._run, self._settles_after = run, 2 * WINDOW + run
         """So many samples end any run and refill the window, even if some prove to be repeats."""
@@ -141,6 +143,11 @@ class Sieve:
         is_new = (np.diff(position, prepend=0) != 0) | (np.diff(series, prepend=-1) != 0)
         kept = kept.take(order[is_new & (position > 0)])
         return kept, np.isin(kept["position"], np.concatenate([*self._lapsing, last["position"]]))
+
+
+def _can_be_sieved(policy: Policy, condition: Condition) -> bool:
+    is_simple = condition.is_plain and not (condition.any or condition.overrides)
+    return is_simple and not policy.signals[condition.signal].rate_s
 
 
 def _follows_firing(policy: Policy, kind: Kind, clear: Premise) -> bool:

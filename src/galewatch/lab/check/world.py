@@ -179,7 +179,7 @@ class World:
                 is_observed = self.evidence.is_observed(kind, subject, self._position())
                 if vetoed and is_observed and self.evidence.has_recovered(kind, subject):
                     standing.vetoed.remove(name)
-                    signals = {self.policy.conditions[premise.condition].signal for premise in kind.when}
+                    signals = {condition.signal for condition in self.policy.conditions_of(*kind.when)}
                     standing.recovered[name] = Recovery(
                         signals, standing.vetoed_at.get(name, 0), self._position()
                     )
@@ -220,6 +220,8 @@ class World:
         kind, standing = self.policy.actions[name], self.ledger.of[subject]
         if why := self.pointless(name, subject):
             return why
+        if not self.epoch.selects(kind.select, subject):
+            return "its kind does not select it"
         if why := self.evidence.lacking(kind, subject, surely):
             return why
         is_vetoed = name in standing.vetoed and (surely or name not in standing.maybe_lifted)

@@ -1,0 +1,26 @@
+"""The matchers of a policy's `where` and `select`."""
+
+import re
+from collections.abc import Iterable, Mapping
+from functools import cache
+
+import re2  # type: ignore[import-untyped]
+
+from galewatch.errors import InvalidInput
+
+
+def matches(matchers: Iterable[str], labels: Mapping[str, str]) -> bool:
+    """Whether all of them hold. A missing label is the empty string."""
+    for label, operator, wanted in map(_parts, matchers):
+        value = labels.get(label, "")
+        fits = re2.fullmatch(wanted, value) is not None if "~" in operator else value == wanted
+        if fits == ("!" in operator):
+            return False
+    return True
+
+
+@cache
+def _parts(matcher: str) -> tuple[str, str, str]:
+    if not (found := re.fullmatch(r'(.+?)(=~|!~|!=|=)("?)(.*)\3', matcher, re.DOTALL)):
+        raise InvalidInput(f"{matcher!r} is no matcher")
+    return found[1], found[2], found[4]

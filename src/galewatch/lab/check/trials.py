@@ -1,0 +1,302 @@
+"""What may have become of each action that ran, and which steps of a ladder that admits.
+
+A record shows an action's outcome, but not when it was judged. So a *trial* knows from when it may have been,
+and from when it surely was. A next step is allowed from the first, and required from the second.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from galewatch.lab.check.api import Approve, Outcome
+from galewatch.lab.check.conditions import State
+from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.history import History
+from galewatch.lab.check.log import ROUNDING_S, Log
+from galewatch.lab.check.outages import Outages
+from galewatch.lab.check.policy import Kind
+from galewatch.lab.check.promises import Check, Findings, OwedPage
+from galewatch.lab.check.rules import Taken
+from galewatch.lab.check.world import World
+
+NOTICED_S = 2.0
+"""What holds for this long has held at the end of a round."""
+POLLED_S, POLLED_IDLY_S = 5.0, 70.0
+"""How long a sample that changes no state may go unnoticed: for a patient kind, and for any other."""
+RECOVERS_S = 15.0
+PAGE_STANDS_S = 15.0
+"""A page is demanded only if its cause lasts this long, since it is dropped when that goes."""
+_ANY: set[Outcome] = {"helped", "did_not_help", "unknown"}
+
+
+@dataclass(eq=False)
+class _Trial:
+    taken: Taken
+    kind: Kind
+    is_done: bool
+    is_agents: bool
+    """The agent took it, and it really ran. No other gets an outcome, or is a step."""
+    reported: Outcome | None
+    settles_at: float
+    """Minus infinity if it is judged at once."""
+    allowed: set[Outcome] = field(default_factory=set)
+    sure: tuple[Outcome | None, int] = None, 0
+    """The outcome that now holds beyond doubt, and the position by which the gate must notice that."""
+    is_judged: bool = False
+    """Beyond doubt."""
+    may_be_over: bool = False
+    """Of its episode."""
+    page_from: float = math.inf
+
+    @property
+    def may_be_judged(self) -> bool:
+        return self.is_judged or (self.reported in self.allowed if self.reported else bool(self.allowed))
+
+
+class Trials:
+    def __init__(
+        self,
+        log: Log,
+        history: History,
+        outages: Outages,
+        world: World,
+        findings: Findings,
+        look_at: Callable[[int, Subject], None],
+    ) -> None:
+        """`look_at` has `follow` called for a subject at a later position."""
+        self.owed: list[OwedPage] = []
+        self.awaiting_samples: set[Subject] = set()
+        self._log, self._history, self._outages, self._world = log, history, outages, world
+        self._findings, self._look_at = findings, look_at
+        self._of: dict[Subject, list[_Trial]] = defaultdict(list)
+        self._may_be_aborted: set[Taken] = set()
+        self._episode_ends: dict[tuple[Subject, str], int] = {}
+        """By first step: where it has surely ended, if its symptom stays clear until then."""
+
+    # What happens
+
+    def committed(self, taken: Taken) -> None:
+        """A ladder's first step shows that the episode before has ended."""
+        policy, name = self._world.policy, taken.action.kind
+        if not taken.by_operator and (steps := policy.ladder_of(name))[:1] == [name]:
+            for trial in [each for each in self._steps(taken.subject, steps) if each.may_be_over]:
+                self._drop(trial)
+
+    def ended(self, taken: Taken, ending: str, position: int) -> None:
+        """`ending` is as `World.finish` takes it."""
+        kind, view = self._world.policy.actions[taken.action.kind], self._history.states.get(taken.action.id)
+        reported, decision = view.outcome if view else None, self._history.acts[taken.action.id][0]
+        is_agents = not self._history.operator_asked(decision, position) and bool(
+            view and view.state != "shadow"
+        )
+        has_trial = not kind.undoes and ending != "cancelled"
+        if reported and not (has_trial and is_agents):
+            self._findings.expect(
+                Check.OUTCOME, False, lambda: f"{decision.label} has no claim to {reported}"
+            )
+        if not has_trial or not (is_agents or self._world.policy.is_patient(taken.action.kind)):
+            return
+        trial = _Trial(taken, kind, ending == "done", is_agents, reported, taken.ended + kind.settling_s)
+        self._of[taken.subject].append(trial)
+        claimed = (view and view.claimed_position) or taken.position
+        if taken.orphaned or ending == "overruled" or self._was_stopped(taken, claimed, position - 1):
+            trial.allowed, trial.settles_at = {"unknown"}, -math.inf
+        elif ending != "done":
+            trial.allowed, trial.settles_at = {"did_not_help"}, -math.inf
+        if taken in self._may_be_aborted:
+            trial.allowed.add("unknown")
+        if trial.settles_at == -math.inf:
+            self._conclude(trial)
+        else:
+            self._look_at(self._log.first_at(trial.settles_at - ROUNDING_S), taken.subject)
+
+    def _was_stopped(self, taken: Taken, first: int, last: int) -> bool:
+        """Whether a person aborted it between these positions."""
+        orders = self._log.orders
+        return any(
+            each.forbids(taken.action.kind, taken.subject) for each in orders.during(first, last)
+        ) or any(
+            isinstance(order, Approve) and not order.approved and first <= at <= last
+            for at, order in orders.about.get(taken.action.id, ())
+        )
+
+    def left(self, subject: Subject) -> None:
+        for trial in list(self._of.get(subject, ())):
+            trial.allowed.add("unknown")
+            self._drop(trial)
+
+    def follow(self, subject: Subject, position: int) -> None:
+        """Call it whenever the subject's evidence or actions may have changed."""
+        world, time = self._world, self._log.time_at(position)
+        for taken in world.ledger.of[subject].unfinished:
+            view = self._history.states.get(taken.action.id)
+            if view and view.outcome == "unknown" and self._is_needless(taken, view.state == "failed", time):
+                self._may_be_aborted.add(taken)
+        self.awaiting_samples.discard(subject)
+        if not (trials := self._of.get(subject)):
+            return
+        for trial in trials:
+            if not trial.is_judged and time >= trial.settles_at - ROUNDING_S:
+                self._try(trial, position, time)
+            if trial.page_from < math.inf:
+                self._follow_page(trial, time)
+        ladders = {trial: world.policy.ladder_of(trial.taken.action.kind) for trial in trials}
+        trials[:] = [one for one in trials if ladders[one] or not one.is_judged or one.page_from < math.inf]
+        for steps in {its[0]: its for its in ladders.values() if its}.values():
+            self._follow_episode(subject, steps, position, time)
+
+    def _is_needless(self, taken: Taken, fails: bool, time: float) -> bool:
+        """Whether the gate may be aborting it by itself, in a way that leaves its outcome unknown."""
+        world, name = self._world, taken.action.kind
+        if not world.policy.undo_of(name) or taken.orphaned:
+            return False
+        kind = world.policy.actions[name]
+        is_lacking = fails and world.evidence.lacking(kind, taken.subject, surely=True)
+        return bool(is_lacking) or world.look_alike(name, taken.subject, time, surely=False)
+
+    def close(self, time: float) -> None:
+        """An action may have been judged after the replay's end, but not after it was last read."""
+        for trial in (trial for trials in self._of.values() for trial in trials if not trial.is_judged):
+            read = self._history.last_read.get(trial.taken.action.id)
+            is_comparable = read and read.returned < self._outages.log_time_right_until
+            is_known = read and is_comparable and read.returned + NOTICED_S < max(time, trial.settles_at)
+            if trial.reported and (trial.may_be_judged or is_known):
+                self._conclude(trial)
+
+    # Outcomes
+
+    def _try(self, trial: _Trial, position: int, time: float) -> None:
+        policy, subject, name = self._world.policy, trial.taken.subject, trial.taken.action.kind
+        if policy.actions.get(name) != trial.kind:
+            trial.allowed |= _ANY
+            return
+        possible = self._verdicts(trial)
+        trial.allowed.update(filter(None, possible))
+        sure = possible.pop() if len(possible) == 1 else None
+        if sure != trial.sure[0]:
+            polled_s = (POLLED_S if policy.is_patient(name) else POLLED_IDLY_S) * (sure == "did_not_help")
+            trial.sure = sure, self._noticed_by(trial.taken.ended, time + polled_s)
+            self._look_at(trial.sure[1], subject)
+        elif sure and position >= trial.sure[1]:
+            self._conclude(trial, time)
+            trial.page_from = time if trial.is_agents and trial.is_done else math.inf
+            self._look_at(self._log.first_at(time + PAGE_STANDS_S), subject)
+            return
+        self.awaiting_samples.add(subject)
+
+    def _verdicts(self, trial: _Trial) -> set[Outcome | None]:
+        """Those that the evidence may give now. None is to wait."""
+        evidence, asked = self._world.evidence, (trial.kind, trial.taken.subject)
+        symptom, found = evidence.symptom(*asked), set[Outcome | None]()
+        if symptom & State.CLEAR:
+            found.add("helped")
+        if symptom & State.UNKNOWN:
+            found.add("unknown")
+        for surely in (False, True) if symptom & State.FIRING else ():
+            found.add("did_not_help" if evidence.is_bad_after(*asked, trial.settles_at, surely) else None)
+        return found
+
+    def _noticed_by(self, start: float, time: float) -> int:
+        """Timers count only time that is known to have passed, so a fault may make one begin again."""
+        end = time + NOTICED_S
+        if any(fault.start <= end and start <= fault.end + RECOVERS_S for fault in self._outages.faults):
+            end = self._outages.deadline(start, end - start + RECOVERS_S)
+        is_comparable = end < self._outages.log_time_right_until
+        return self._log.round_end(self._log.first_at(end if is_comparable else math.inf))
+
+    def _conclude(self, trial: _Trial, time: float | None = None) -> None:
+        """It had been judged by that time, or else as it ended."""
+        taken, trial.is_judged = trial.taken, True
+        read = self._history.last_read.get(taken.action.id)
+        is_due = read and read.invoked > (time or taken.ended) + NOTICED_S
+        if trial.is_agents and (trial.reported or is_due):
+            self._findings.expect(
+                Check.OUTCOME,
+                trial.reported in trial.allowed,
+                lambda: (
+                    f"{taken.action}, which ended at {taken.ended}, has the outcome {trial.reported}, "
+                    f"and the evidence allows {sorted(trial.allowed)}"
+                ),
+            )
+
+    def _drop(self, trial: _Trial) -> None:
+        if not trial.is_judged:
+            self._conclude(trial, math.inf)
+        self._of[trial.taken.subject].remove(trial)
+
+    def _follow_page(self, trial: _Trial, time: float) -> None:
+        if not self._wants_page(trial):
+            trial.page_from = math.inf
+        elif time >= trial.page_from + PAGE_STANDS_S:
+            about = [{"better", trial.taken.action.kind}]
+            self.owed.append(OwedPage(Check.NO_BETTER_PAGES, trial.page_from, about))
+            trial.page_from = math.inf
+
+    def _wants_page(self, trial: _Trial) -> bool:
+        world, subject, name = self._world, trial.taken.subject, trial.taken.action.kind
+        policy, is_last = world.policy, world.ledger.of[subject].counted[-1:] == [trial.taken]
+        if not is_last or trial.taken.by_operator or policy.actions.get(name) != trial.kind:
+            return False
+        if trial.reported == "helped" or not policy.is_patient(name):
+            return False
+        if world.evidence.symptom(trial.kind, subject) & State.CLEAR:
+            return False
+        if trial.reported == "unknown":
+            return bool(policy.ladder_of(name))
+        return not policy.undo_of(name) and not any(
+            world.epoch.selects(kind.select, subject)
+            and not world.evidence.lacking(kind, subject, surely=False)
+            for kind in policy.actions.values()
+            if kind.after == name
+        )
+
+    # Ladders
+
+    def _steps(self, subject: Subject, kinds: list[str]) -> list[_Trial]:
+        return [trial for trial in self._of.get(subject, ()) if trial.taken.action.kind in kinds]
+
+    def _follow_episode(self, subject: Subject, steps: list[str], position: int, time: float) -> None:
+        world, trials, key = self._world, self._steps(subject, steps), (subject, steps[0])
+        symptom = world.evidence.symptom(world.policy.actions[steps[0]], subject)
+        unfinished = [
+            each.action.id for each in world.ledger.of[subject].unfinished if each.action.kind in steps
+        ]
+        views = filter(None, map(self._history.states.get, unfinished))
+        is_running = any((view.claimed_position or math.inf) < position for view in views)
+        is_settled = all(trial.may_be_judged for trial in trials if trial.is_agents)
+        if symptom & State.CLEAR and is_settled and not is_running:
+            for trial in trials:
+                trial.may_be_over = True
+        if symptom != State.CLEAR or unfinished or not all(trial.is_judged for trial in trials):
+            self._episode_ends.pop(key, None)
+        elif key not in self._episode_ends:
+            self._episode_ends[key] = self._noticed_by(time, time)
+            self._look_at(self._episode_ends[key], subject)
+        elif position >= self._episode_ends[key]:
+            del self._episode_ends[key]
+            for trial in trials:
+                self._drop(trial)
+
+    def objection(self, name: str, subject: Subject, surely: bool) -> str | None:
+        """Why the agent may not take this kind yet, or again. With `surely`, why it need not."""
+        policy = self._world.policy
+        if not policy.is_patient(name):
+            return None
+        for trial in self._steps(subject, [name]):
+            if not (trial.is_judged if surely else trial.may_be_judged):
+                return f"{trial.taken.action.id} has yet to be judged"
+            is_spent = trial.is_agents and not (trial.may_be_over or trial.taken.by_operator)
+            if policy.ladder_of(name) and (surely or is_spent):
+                return f"{trial.taken.action.id} was this step, in the same episode"
+        return self.unadmitted(name, subject, surely)
+
+    def unadmitted(self, name: str, subject: Subject, surely: bool) -> str | None:
+        before = self._world.policy.actions[name].after
+        if before is None or any(
+            trial.is_judged and not trial.may_be_over if surely else trial.may_be_judged
+            for trial in self._steps(subject, [before])
+            if trial.reported == "did_not_help"
+        ):
+            return None
+        return f"no {before} has been found not to help in this episode"

@@ -1,0 +1,225 @@
+"""Adds the constructs of runbooks to a random policy, and gives its inventory and events what those read."""
+
+from collections import defaultdict
+from datetime import datetime
+from zoneinfo import ZoneInfo
+
+from msgspec.structs import replace
+
+from galewatch.lab.check import api
+from galewatch.lab.check.policy import (
+    DAYS,
+    Condition,
+    HoldDown,
+    Kind,
+    Override,
+    Premise,
+    Rate,
+    Threshold,
+    Window,
+)
+from galewatch.lab.fleet import random_policy
+from galewatch.lab.fleet.random_events import Arrival
+from galewatch.lab.fleet.random_policy import LEVELS
+
+SELECTS = (
+    ["role=db"],
+    ["role!=db"],
+    ["role=~d.|web"],
+    ['role!~"w.*"', "id!=h1"],
+    ["role="],
+    ["rack!=r0", "group!=g0"],
+)
+ZONES = "UTC", "Europe/Oslo", "Asia/Kathmandu", "Europe/Athens"
+"""Midnight comes to the last of these in the course of a run."""
+
+
+def _select(random):
+    return tuple(random.choice(SELECTS))
+
+
+def _changed(policy, section, change):
+    return replace(policy, **{section: {name: change(one) for name, one in getattr(policy, section).items()}})
+
+
+def edited(random, policy):
+    """An edit that leaves each `any` as it is."""
+    unions = {name: one for name, one in policy.conditions.items() if one.any}
+    others = {name: one for name, one in policy.conditions.items() if not one.any}
+    new = random_policy.edited(random, replace(policy, conditions=others))
+    return replace(new, conditions=new.conditions | unions)
+
+
+def with_runs(random, policy):
+    """`for_s`, `out_of`, and a run of its own for clearing."""
+
+    def change(one):
+        clears = replace(
+            one.clears, samples=random.choice([None, None, 1, 2, 5]), for_s=random.choice([None, None, 0, 12])
+        )
+        if random.random() < 0.5:
+            return replace(one, clears=clears, for_s=random.choice([0, 5, 20]))
+        return replace(one, clears=clears, out_of=one.samples + random.choice([0, 2, 7]))
+
+    return _changed(policy, "conditions", change)
+
+
+def with_selects(random, policy):
+    """`overrides`, and kinds with `select`. An override may turn a condition off, or the other way round."""
+
+    def override(one, select):
+        never = Threshold(above=LEVELS + 1) if one.fires.above is not None else Threshold(below=-1)
+        return Override(tuple(select), *random.choice([(never, None), (_bare(one.clears), one.fires)]))
+
+    policy = _changed(
+        policy,
+        "conditions",
+        lambda one: replace(
+            one, overrides=tuple(override(one, its) for its in random.sample(SELECTS, random.randrange(3)))
+        ),
+    )
+    return _changed(
+        policy,
+        "actions",
+        lambda one: one if one.undoes or random.random() < 0.5 else replace(one, select=_select(random)),
+    )
+
+
+def _bare(threshold):
+    return Threshold(threshold.above, threshold.below)
+
+
+def _labelled(random, item):
+    return replace(
+        item, labels=random.choice([{}, {"role": "db"}, {"role": "web"}, {"role": "dbs", "id": "h1"}])
+    )
+
+
+def with_roles(random, inventory):
+    parts = inventory.hosts, inventory.tenants, inventory.services
+    return api.Inventory(*([_labelled(random, item) for item in items] for items in parts))
+
+
+def relabelling(random, inventory):
+    part = random.choice([part for part in ("hosts", "tenants", "services") if getattr(inventory, part)])
+    return api.Patch(**{part: [_labelled(random, random.choice(getattr(inventory, part)))]})
+
+
+def with_unions(random, policy):
+    """Kinds other than rollbacks rest on an `any` of their condition and others about the same subjects."""
+    of = {name: policy.signals[one.signal].of for name, one in policy.conditions.items()}
+    unions = {
+        f"{name}_or": Condition(any=(name, *random.sample(others, random.randint(1, min(2, len(others))))))
+        for name in of
+        if (others := [other for other in of if other != name and of[other] == of[name]])
+    }
+
+    def change(kind):
+        when = [
+            replace(one, condition=name) if (name := f"{one.condition}_or") in unions else one
+            for one in kind.when
+        ]
+        return kind if kind.reverts_deploy_within_s else replace(kind, when=when)
+
+    return _changed(replace(policy, conditions=policy.conditions | unions), "actions", change)
+
+
+def with_windows(random, policy, start):
+    """Windows that open or close during the run, and hold-downs and rates that name kinds."""
+
+    def kinds():
+        return tuple(random.sample(list(policy.actions), random.randint(1, len(policy.actions))))
+
+    def window():
+        zone = random.choice(ZONES)
+        edges = (datetime.fromtimestamp(start + 60 * random.randrange(8), ZoneInfo(zone)) for _ in range(2))
+        days = random.choice([DAYS, DAYS, ("mon",), ("tue", "sun")])
+        select = random.choice([(), _select(random)])
+        return Window(
+            kinds(), zone, days, *(f"{edge:%H:%M}" for edge in edges), random.random() < 0.5, select
+        )
+
+    rules = {
+        "window": window(),
+        "rest": HoldDown(random.choice([15, 60]), kinds()),
+        "seldom": Rate(random.randint(1, 2), 150, actions=kinds()),
+    }
+    return replace(policy, rules=policy.rules | rules)
+
+
+def with_ladders(random, policy):
+    """Most kinds get a `settles_s`, and up to two further steps."""
+    actions = dict(policy.actions)
+    for name, kind in policy.actions.items():
+        if kind.undoes:
+            continue
+        actions[last := name] = replace(kind, settles_s=random.choice([None, 0, 5, 5, 20]))
+        others = [one.when for one in policy.actions.values() if one.target == kind.target and not one.undoes]
+        for step in range(random.randrange(3)):
+            when = random.choice([kind.when, kind.when, random.choice(others)])
+            actions[f"{name}_{step}"] = Kind(
+                kind.target, when, settles_s=random.choice([None, 5, 10]), after=last
+            )
+            last = f"{name}_{step}"
+            if random.random() < 0.3:
+                actions[f"un{last}"] = Kind(kind.target, [Premise(when[0].condition, "clear")], undoes=last)
+    return replace(policy, actions=actions)
+
+
+def with_readers(random, policy):
+    """Signals about the same subjects share a metric, or have a `where` under their own name."""
+    signals = {
+        name: replace(
+            one, metric=random.choice([None, f"of_{one.of}"]), where=(f"part=~{name}|all", "mode!=test")
+        )
+        for name, one in policy.signals.items()
+        if one.role != "deploy" and random.random() < 0.7
+    }
+    return replace(policy, signals=policy.signals | signals)
+
+
+def with_meters(random, policy):
+    def change(one):
+        is_rising = all(
+            each.fires.below is None
+            for each in policy.conditions.values()
+            if policy.signals.get(each.signal) is one
+        )
+        if one.role == "sample" and is_rising and random.random() < 0.5:
+            return replace(one, pattern="out of (memory|room)", within_s=random.choice([20, 45]))
+        return replace(one, rate_s=random.choice([1, 5, 20])) if one.role == "sample" else one
+
+    return _changed(policy, "signals", change)
+
+
+def as_sent(random, policy, arrivals):
+    """Turns levels into the counters and texts that signals read, under their metrics, among decoys."""
+    totals, last, readings = defaultdict(float), {}, {}
+    for _, event in sorted(arrivals, key=lambda one: min(one.time, one.event.ts)):
+        series = _series(event)
+        if (
+            policy.signals[event.signal].rate_s
+            and event.value is not None
+            and (series, event.ts) not in readings
+        ):
+            step = (event.value + 0.01) * min(10, abs(event.ts - last.get(series, event.ts)))
+            totals[series] = readings[series, event.ts] = step + totals[series] * (random.random() > 0.03)
+            last[series] = event.ts
+    for time, event in arrivals:
+        name, signal = event.signal, policy.signals[event.signal]
+        if signal.rate_s and event.value is not None:
+            event = replace(event, value=readings[_series(event), event.ts])
+        elif signal.pattern and event.value is not None:
+            event = replace(
+                event, value=None, text="it ran out of room" if event.value > LEVELS / 2 else "fine"
+            )
+        if signal.where:
+            event = replace(event, signal=signal.metric or name, labels=(event.labels or {}) | {"part": name})
+            if random.random() < 0.3:
+                decoy = random.choice([{"mode": "test"}, {"part": f"{name}x"}])
+                yield Arrival(time, replace(event, value=float(LEVELS), labels=event.labels | decoy))
+        yield Arrival(time, event)
+
+
+def _series(event):
+    return event.signal, event.service, event.host, event.tenant, str(event.labels)
