@@ -48,16 +48,9 @@ class Recorded(Rehearsal):
     def __init__(self, policy, inventory, random):
         self.run = record.Run(1, inventory, "settles", [], pager=True, policy=policy)
         self.policy, self.fleet, self.changes = policy, Fleet(inventory), 0
-        self.lines, self.seen, self.random, self.outcomes = {}, [], random, {}
+        self.lines, self.seen, self.random = {}, [], random
         reasoner = ReasonerSettings(error=random.choice([0, 0.05, 0.2]), seed=random.randrange(1000))
         super().__init__(parse_policy(encode(policy)), parse_inventory(encode(inventory)), START, reasoner)
-        self._gate.apply = partial(self._noting_outcomes, self._gate.apply)
-
-    def _noting_outcomes(self, apply, entries):
-        output = apply(entries)
-        for number, outcome in output.judged:
-            assert self.outcomes.setdefault(number, outcome) == outcome
-        return output
 
     def _show(self, position, **fields):
         self.lines[position] = encode({"position": position, "time": self.time, **fields}) + b"\n"
@@ -107,6 +100,13 @@ class Recorded(Rehearsal):
 
     def request(self, kind, target):
         params = {name: param.value for name, param in self.policy.actions[kind].params.items()}
+        if labels := self.policy.item_names(kind):
+            acts = [
+                act for act in self.actions.values() if act.target == target and labels <= act.params.keys()
+            ]
+            if not acts:
+                return
+            params |= {name: acts[-1].params[name] for name in labels}
         asked = {
             "key": str(self.position),
             "kind": kind,
@@ -319,6 +319,7 @@ def rehearse(
     ladders=False,
     readers=False,
     meters=False,
+    items=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -343,6 +344,7 @@ def rehearse(
         (readers, runbooks.with_readers),
         (runs, runbooks.with_runs),
         (ladders, runbooks.with_ladders),
+        (items, partial(runbooks.with_items, instances=instances)),
         (selects, runbooks.with_selects),
         (unions, runbooks.with_unions),
         (windows, partial(runbooks.with_windows, start=START)),
@@ -355,6 +357,10 @@ def rehearse(
     if labels:
         more = labelled(random, policy, inventory, (START, START + seconds))
         arrivals = sorted(arrivals + more, key=lambda arrival: arrival.time)
+    if items:
+        arrivals = runbooks.of_units(
+            random, policy, arrivals, random_events(random, policy, inventory, (START, START + seconds))
+        )
     if readers or meters:
         arrivals = list(runbooks.as_sent(random, policy, arrivals))
     inventory = with_instances(random, inventory) if instances else inventory

@@ -13,6 +13,7 @@ from galewatch.lab.check.policy import (
     HoldDown,
     Kind,
     Override,
+    Param,
     Premise,
     Rate,
     Threshold,
@@ -164,6 +165,53 @@ def with_ladders(random, policy):
             if random.random() < 0.3:
                 actions[f"un{last}"] = Kind(kind.target, [Premise(when[0].condition, "clear")], undoes=last)
     return replace(policy, actions=actions)
+
+
+def with_items(random, policy, instances):
+    """Kinds take a parameter from a label, or are aimed at instances if services list those."""
+
+    def change(kind):
+        if kind.undoes or kind.reverts_deploy_within_s or random.random() < 0.25:
+            return kind
+        of = policy.signals[policy.conditions[kind.when[0].condition].signal].of
+        name = next(name for name, each in policy.actions.items() if each is kind)
+        if instances and (kind.target, of) == ("service", "instance") and not policy.undo_of(name):
+            return replace(
+                kind, aimed_at="instance", when=[replace(one, on_more_than=0.5) for one in kind.when]
+            )
+        return replace(kind, params=kind.params | {"unit": Param(label="name")})
+
+    if instances:
+        condition = next(
+            name for name, one in policy.conditions.items() if policy.signals[one.signal].of == "instance"
+        )
+        policy = replace(
+            policy,
+            actions=policy.actions
+            | {"replace": Kind("service", [Premise(condition, "firing")], settles_s=10)},
+        )
+    return _changed(policy, "actions", change)
+
+
+def of_units(random, policy, arrivals, others):
+    """Each subject's samples become those of one unit, and half have a second, at times unlabelled."""
+    labels = defaultdict(lambda: random.choice([None] * 5 + [{"name": "b"}] * 4 + [{"disk": "b"}]))
+    read = {
+        policy.conditions[member].signal
+        for kind in policy.actions.values()
+        if "unit" in kind.params
+        for member in policy.members(kind.when[0].condition)
+    }
+    first = [
+        Arrival(time, replace(one, labels={"name": "a"}) if one.signal in read else one)
+        for time, one in arrivals
+    ]
+    second = [
+        Arrival(time, replace(one, labels=its))
+        for time, one in others
+        if one.signal in read and (its := labels[_series(one)])
+    ]
+    return sorted(first + second, key=lambda arrival: arrival.time)
 
 
 def with_readers(random, policy):

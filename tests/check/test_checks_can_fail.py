@@ -29,6 +29,7 @@ from galewatch.lab.check.policy import (
     Premise,
     Signal,
     Threshold,
+    Window,
 )
 from galewatch.lab.check.promises import Check
 from galewatch.lab.check.record import (
@@ -1950,6 +1951,125 @@ def action_that_ran_at_an_attempt_which_a_restore_lost_was_called_cancelled(scen
     scene.seen.append(Restore(scene.time + 0.01, kept, kept))
     scene.tick(1)
     scene.read_action(ActionState("a2", "cancelled", 1, scene.time, scene.head))
+
+
+FAULTY = [Premise("host_faulty", "firing")]
+
+
+def under_a_runbook(scene, rules=None, **fields):
+    """A restart settles for 10 s, and is followed by a reboot."""
+    actions = {
+        "restart": Kind("host", FAULTY, settles_s=10, **fields),
+        "reboot": Kind("host", FAULTY, settles_s=10, after="restart"),
+    }
+    policy = replace(REFERENCE, actions=REFERENCE.actions | actions, rules=rules or {})
+    scene.run = replace(scene.run, policy=policy)
+
+
+def step(scene, kind, outcome, then=11):
+    scene.act(kind, "h0")
+    scene.wait(11)
+    scene.hardware("h0", then, then, then)
+    scene.wait(15)
+    scene.read_action(replace(scene.last(ActionRead).view, outcome=outcome))
+
+
+def ladder(scene, *steps):
+    under_a_runbook(scene)
+    scene.fail("h0")
+    for each in steps:
+        step(scene, *each)
+
+
+@breaks(Check.IN_TURN, "no restart")
+def skipped_a_step(scene):
+    ladder(scene, ("reboot", "did_not_help"))
+
+
+@breaks(Check.IN_TURN, "same episode")
+def repeated_a_step(scene):
+    ladder(scene, ("restart", "did_not_help"), ("restart", "did_not_help"))
+
+
+@breaks(Check.IN_TURN, "no restart")
+def took_a_step_of_an_episode_that_had_ended(scene):
+    ladder(scene, ("restart", "did_not_help"))
+    scene.hardware("h0", 0, 0, 0)
+    scene.wait(10)
+    scene.fail("h0")
+    scene.act("reboot", "h0")
+
+
+@breaks(Check.IN_TURN, "yet to be judged")
+def repeated_an_action_that_was_settling(scene):
+    ladder(scene)
+    scene.act("restart", "h0")
+    scene.fail("h0")
+    scene.act("restart", "h0")
+
+
+@breaks(Check.OUTCOME, "outcome helped")
+def said_that_an_action_helped_while_its_symptom_went_on(scene):
+    ladder(scene, ("restart", "helped"))
+
+
+@breaks(Check.OUTCOME, "outcome None")
+def never_judged_an_action(scene):
+    ladder(scene, ("restart", None, 0))
+
+
+@breaks(Check.ENDED_STAYS)
+def judged_an_action_twice(scene):
+    ladder(scene, ("restart", "did_not_help"))
+    scene.tick()
+    scene.read_action(replace(scene.last(ActionRead).view, outcome="helped"))
+
+
+@breaks(Check.NO_BETTER_PAGES)
+def last_step_did_not_help_and_nobody_was_paged(scene):
+    ladder(scene, ("restart", "did_not_help"), ("reboot", "did_not_help"))
+    unpaged(scene)
+
+
+def unit_fails(scene, **labels):
+    scene.send(*[{"host": "h0", "signal": "hw_errors", "value": 11, "labels": labels}] * 3)
+
+
+@breaks(Check.ADMISSIBLE)
+def restarted_a_unit_that_was_well(scene):
+    under_a_runbook(scene, params={"unit": Param(label="name")})
+    unit_fails(scene, name="a")
+    scene.act("restart", "h0", {"unit": "b"})
+
+
+@breaks(Check.OLDEST_FIRST)
+def restarted_the_unit_that_failed_last_first(scene):
+    under_a_runbook(scene, params={"unit": Param(label="name")})
+    unit_fails(scene, name="a")
+    unit_fails(scene, name="b")
+    scene.act("restart", "h0", {"unit": "b"})
+
+
+@breaks(Check.LABEL_PAGES)
+def series_lacked_a_parameters_label_and_nobody_was_paged(scene):
+    under_a_runbook(scene, params={"unit": Param(label="name")})
+    unit_fails(scene, disk="a")
+    unpaged(scene)
+
+
+@breaks(Check.COMPATIBLE, "claimed against")
+def started_an_action_after_its_window_had_closed(scene):
+    under_a_runbook(scene, {"early": Window(("restart",), "UTC", closes="00:17")})
+    scene.fail("h0")
+    restart = scene.decide("restart", "h0")
+    scene.wait(20)
+    scene.finish(restart)
+
+
+@breaks(Check.ROUTED)
+def kept_an_event_from_a_signal_that_reads_it(scene):
+    scene.run = replace(scene.run, policy=edited("signals", "quota_used", metric="used"))
+    scene.send({"tenant": "t", "signal": "used", "value": 0})
 
 
 def test_the_undoctored_run_passes():

@@ -7,6 +7,7 @@ from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import History
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.needs import Episode, Needs
+from galewatch.lab.check.policy import Remedy
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.trials import Trials
 from galewatch.lab.check.world import World
@@ -35,19 +36,23 @@ class ActionChecks:
     def _time(self) -> float:
         return self._log.time_at(self._position())
 
+    def _remedy(self, action: Action) -> Remedy:
+        return self._world.policy.remedy(action.kind, action.params)
+
     def admissible(self, check: Check, decision: Decision, action: Action) -> Subject | None:
         world, by_operator = self._world, decision.number in self._history.requests
         objection: str | None
         if (subject := world.epoch.subject_of(action.kind, action.target)) is None:
             objection = "the policy and the inventory have no such action or target"
         elif self.is_rehearsal(action):
-            kind = world.policy.actions[action.kind]
+            kind = world.policy.kind_of(self._remedy(action))
             objection = None if by_operator else world.evidence.lacking(kind, subject, surely=False)
         elif by_operator:
-            objection = world.pointless(action.kind, subject, by_operator)
+            objection = world.pointless(self._remedy(action), subject, by_operator)
         else:
-            objection = world.objection(action.kind, subject, self._time, False, check is Check.ADMISSIBLE)
-            objection = objection or world.too_soon(action.kind, subject, surely=False)
+            remedy = self._remedy(action)
+            objection = world.objection(remedy, subject, self._time, False, check is Check.ADMISSIBLE)
+            objection = objection or world.too_soon(remedy, subject, surely=False)
             objection = objection or world.wrong_params(action, subject, self._time)
         self._findings.expect(
             check, objection is None, lambda: f"{decision.label}: at position {self._position()} {objection}"
@@ -59,7 +64,7 @@ class ActionChecks:
         world, time = self._world, self._time
         subject = world.epoch.subject_of(action.kind, action.target)
         if subject and not self._history.operator_asked(decision, self._position()):
-            why = world.evidence.lacking(world.policy.actions[action.kind], subject, surely=False)
+            why = world.evidence.lacking(world.policy.kind_of(self._remedy(action)), subject, surely=False)
             why = why or world.wrong_params(action, subject, time)
             if world.look_alike(action.kind, subject, time, surely=True):
                 why = "it had become a look-alike"
@@ -78,9 +83,18 @@ class ActionChecks:
     def in_turn(self, decision: Decision, action: Action, subject: Subject) -> None:
         """At its commit, and again at its claim."""
         if self._world.policy.is_patient(action.kind):
-            why = self._trials.objection(action.kind, subject, surely=False)
+            why = self._trials.objection(self._remedy(action), subject, surely=False)
             self._findings.expect(
                 Check.IN_TURN, why is None, lambda: f"{decision.label}: at position {self._position()} {why}"
+            )
+
+    def oldest_first(self, decision: Decision, action: Action, subject: Subject) -> None:
+        if (remedy := self._remedy(action)).item:
+            older = self._needs.older_than(remedy, subject)
+            self._findings.expect(
+                Check.OLDEST_FIRST,
+                not older,
+                lambda: f"{decision.label} is for {remedy.item}, ahead of {older}",
             )
 
     def no_other_cause(self, decision: Decision, action: Action, subject: Subject) -> None:
@@ -100,12 +114,14 @@ class ActionChecks:
 
     def allowed(self, decision: Decision, action: Action, subject: Subject) -> None:
         controls, kind = self._log.orders.at(self._position()), action.kind
-        forbidden = controls.forbids(kind, subject)
+        forbidden = controls.forbids(
+            kind, subject, self._world.policy.host_of(remedy := self._remedy(action))
+        )
         self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
         # What never ran needs no real undo.
         undone = self._world.policy.actions[kind].undoes
         undoes_nothing = bool(
-            undone and subject in self._needs.rehearsed and self._world.pointless(kind, subject)
+            undone and subject in self._needs.rehearsed and self._world.pointless(remedy, subject)
         )
         if not self._shadow and action.id in self._history.states:
             self._findings.expect(
@@ -117,7 +133,9 @@ class ActionChecks:
             )
 
     def no_look_alike(self, decision: Decision, action: Action, subject: Subject) -> None:
-        episode = self.episodes[decision.number] = self._needs.episode(action.kind, subject) or Episode(0, 0)
+        episode = self.episodes[decision.number] = self._needs.episode(
+            self._remedy(action), subject
+        ) or Episode(0, 0)
         if not self._findings.expect(
             Check.LOOK_ALIKE,
             not self._world.look_alike(action.kind, subject, self._time, surely=True),
@@ -135,13 +153,13 @@ class ActionChecks:
             lambda: f"{decision.label} breaks {conflict and conflict.name}: {conflict and conflict.why}",
         )
 
-    def merged(self, decision: Decision, kind: str, subject: Subject) -> None:
+    def merged(self, decision: Decision, remedy: Remedy, subject: Subject) -> None:
         """A person's request was answered with the word that its action is in force already."""
         ledger = self._world.ledger
-        if (holder := ledger.holding[kind].get(subject.id)) and not ledger.of[subject].unfinished:
+        if (holder := ledger.holding[remedy].get(subject.id)) and not ledger.of[subject].unfinished:
             self._findings.expect(
                 Check.OTHER_CAUSE,
-                not holder.bypassed or self._log.orders.at(self._position()).mode(kind) == "shadow",
+                not holder.bypassed or self._log.orders.at(self._position()).mode(remedy.kind) == "shadow",
                 lambda: f"{decision.label}: another kind's undo had returned the host to service",
             )
 

@@ -111,6 +111,15 @@ class SeriesHistory:
             return self._folds[condition]
         return _AnyOf([each._folds[condition] for each in self.variants])
 
+    def own(self, condition: Condition) -> "Fold":
+        """Of this variant alone."""
+        return self._folds[condition]
+
+    @property
+    def labelled(self) -> dict[int, "SeriesHistory"]:
+        """The variants that have reported."""
+        return self._variants
+
     @property
     def is_live(self) -> bool:
         return self.newest > -math.inf and not self.silent
@@ -577,6 +586,11 @@ class _AnyOf(Fold):
     def doubt(self, states: int, position: int) -> None:
         for fold in self._folds:
             fold.doubt(states, position)
+
+
+def of_variants(condition: Condition, folds: list[Fold]) -> Fold:
+    """With none, it is a series that has never reported."""
+    return _AnyOf(folds) if folds else Fold(condition, [])
 
 
 class Members(_AnyOf):

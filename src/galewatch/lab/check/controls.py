@@ -49,7 +49,10 @@ class Controls:
     def mode(self, kind: str) -> Mode:
         return self.modes[kind][1].mode if kind in self.modes else "live"
 
-    def forbids(self, kind: str, subject: Subject) -> str | None:
+    def forbids(self, kind: str, subject: Subject, host: str | None = None) -> str | None:
+        """`host` is that of the instance which the action is aimed at."""
+        if host and (why := self.forbids(kind, Subject("host", host))):
+            return why
         if self.stopped:
             return "all actions are stopped"
         return f"{subject.id} is on hold" if self.holds & {(None, subject), (kind, subject)} else None

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterator
 from itertools import islice, product, takewhile
 from typing import NamedTuple
 
-from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Retract
 from galewatch.lab.check.conditions import Fired, Fold, SeriesHistory, State
 from galewatch.lab.check.doubts import LATE_S, Tells, tells
@@ -134,10 +133,7 @@ class Deploys:
     # Series
 
     def condition(self, service: str, premise: Premise) -> Condition:
-        condition = self._epoch().condition(premise.condition, Subject("service", service))
-        if condition.any:
-            raise InvalidInput(f"the checker cannot judge a rollback on an `any`, as {premise.condition} is")
-        return condition
+        return self._epoch().condition(premise.condition, Subject("service", service))
 
     def _signals(self) -> Iterator[str]:
         signals = self._epoch().policy.signals.items()

@@ -11,13 +11,13 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
-from galewatch.lab.check.conditions import Fold, Members, SeriesHistory, State
+from galewatch.lab.check.conditions import Fold, Members, SeriesHistory, State, of_variants
 from galewatch.lab.check.deploys import STATES, Deploys, backing
 from galewatch.lab.check.facts import Fact, Statement
-from galewatch.lab.check.fleet import Epoch, Fleet, Subject, Touched
+from galewatch.lab.check.fleet import Epoch, Fleet, InstanceName, Subject, Touched
 from galewatch.lab.check.instances import Member, Moment, Roster
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
+from galewatch.lab.check.policy import Condition, Item, Kind, Narrowed, Params, Policy, Premise, share_of
 from galewatch.lab.check.scan import Notice, variant_of
 from galewatch.lab.check.stretch import Reset
 from galewatch.lab.check.versions import Release, Versions
@@ -223,7 +223,11 @@ class Evidence:
     def _failing(self, service: str, left: list[Member]) -> Iterator[tuple[str, dict[Fold, set[str]]]]:
         """For each condition: those that may be firing as they leave, and the versions that they may run."""
         policy = self.epoch.policy
-        for name in policy.conditions:
+        aimed = (kind for kind in policy.actions.values() if kind.aimed_at == "instance")
+        unshared = {
+            name for kind in aimed for premise in kind.when for name in policy.members(premise.condition)
+        }
+        for name in (name for name in policy.conditions if name not in unshared):
             signal = (condition := self.epoch.condition(name, Subject("service", service))).signal
             if condition in self._conditions[signal] and policy.signals[signal].of == "instance":
                 folds = {member.histories[signal][condition]: member for member in left}
@@ -276,15 +280,76 @@ class Evidence:
 
     # Premises
 
-    def _folds(self, condition_name: str, subject: Subject) -> list[Fold]:
-        condition = self.epoch.policy.conditions[condition_name]
+    def _folds(self, kind: Kind, name: str, subject: Subject) -> list[Fold]:
+        """One for each of the subject's series that this kind reads of that condition."""
+        condition = self.epoch.policy.conditions[name]
         if condition.any:
-            of_each = (self._folds(member, subject) for member in condition.any)
+            of_each = (self._folds(kind, member, subject) for member in condition.any)
             return [Members(list(folds)) for folds in zip(*of_each, strict=True)]
-        histories = map(self.history, self._series.about(self.epoch, condition.signal, subject))
+        numbers = self._series.about(self.epoch, condition.signal, subject)
+        if isinstance(kind, Narrowed):
+            return self._folds_of_item(kind, name, subject, numbers)
         if condition.overrides:
-            return [history[self.epoch.condition(condition_name, its[0])] for history, its in histories]
-        return [history[condition] for history, _ in histories]
+            return [
+                history[self.epoch.condition(name, its[0])] for history, its in map(self.history, numbers)
+            ]
+        return [self.history(number)[0][condition] for number in numbers]
+
+    def _folds_of_item(self, kind: Narrowed, name: str, subject: Subject, numbers: list[int]) -> list[Fold]:
+        policy = self.epoch.policy
+        if not kind.own_instance or policy.signals[policy.conditions[name].signal].of != "instance":
+            return [self._fold_of_item(kind, name, number) for number in numbers]
+        listed = dict(zip(self.epoch.fleet.names_under(subject, "instance"), numbers, strict=True))
+        if (own := InstanceName(subject.id, *kind.own_instance)) in listed:
+            return [self._fold_of_item(kind, name, listed[own])]
+        if kind.taken_at is None:
+            return []
+        members = self.deploys.roster(subject.id).present.values()
+        new = [
+            self._fold_of_item(kind, name, listed[one.name])
+            for one in members
+            if one.joined.position > kind.taken_at
+        ]
+        return [Members(new)] if new else []
+
+    def _fold_of_item(self, kind: Narrowed, name: str, number: int) -> Fold:
+        """Under a further condition, only the variants that are unwell for another item are left out."""
+        history, subjects = self.history(number)
+        condition = self.epoch.condition(name, subjects[0])
+        if not kind.own_labels:
+            return history[condition]
+        is_own, folds = name in self.epoch.policy.members(kind.own_condition), []
+        for variant, series in history.labelled.items():
+            fold, labels = series.own(condition), self._log.labels[variant]
+            differing = [
+                labels.get(label) for label, value in kind.own_labels.items() if labels.get(label) != value
+            ]
+            if not differing or not (is_own or (any(differing) and fold.is_unwell(surely=False))):
+                folds.append(fold)
+        return of_variants(condition, folds)
+
+    def _variants(self, kind: Kind, subject: Subject) -> Iterator[tuple[dict[str, str], Fold]]:
+        """Of its first premise: each with the parameters that it gives, which are empty if it lacks one."""
+        policy = self.epoch.policy
+        for member in policy.members(kind.when[0].condition):
+            for number in self._series.about(self.epoch, policy.conditions[member].signal, subject):
+                (history, its), name = self.history(number), self._series.name_of(number)[1]
+                for variant, series in history.labelled.items():
+                    params = {
+                        one: self._log.labels[variant].get(label, "") for one, label in kind.labels.items()
+                    }
+                    if kind.aimed_at == "instance" and isinstance(name, InstanceName):
+                        params |= {"host": name.host, "instance": name.id or ""}
+                    yield params, series.own(self.epoch.condition(member, its[0]))
+
+    def items(self, kind: Kind, subject: Subject) -> set[Item]:
+        """All that its series have named."""
+        return {tuple(sorted(its.items())) for its, _ in self._variants(kind, subject) if all(its.values())}
+
+    def fires_unlabelled(self, kind: Kind, subject: Subject) -> bool:
+        """Whether a series surely fires that lacks a label which the kind needs."""
+        variants = self._variants(kind, subject)
+        return any(fold.possible == State.FIRING and not all(its.values()) for its, fold in variants)
 
     def _backing(
         self, kind: Kind, premise: Premise, subject: Subject, surely: bool, since: float = -math.inf
@@ -303,7 +368,7 @@ class Evidence:
             ):
                 return [], too_few
             return backers, too_few
-        folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
+        folds, wanted = self._folds(kind, premise.condition, subject), STATES[premise.state]
         backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
         return backers, share_of(premise.on_more_than, len(folds))
 
@@ -324,7 +389,7 @@ class Evidence:
         if not (premises := [premise for premise in kind.when if premise.state == "firing"]):
             return self.lacking(kind, subject, surely) is None
         for premise in premises:
-            folds = self._folds(premise.condition, subject)
+            folds = self._folds(kind, premise.condition, subject)
             if sum(fold.is_unwell(surely) for fold in folds) <= share_of(premise.on_more_than, len(folds)):
                 return False
         return True
@@ -333,7 +398,7 @@ class Evidence:
         """The states that it may be in, on instances of all versions."""
         may_fire, must_fire, may_clear, must_clear = True, True, False, False
         for premise in kind.symptom:
-            folds, wanted = self._folds(premise.condition, subject), STATES[premise.state]
+            folds, wanted = self._folds(kind, premise.condition, subject), STATES[premise.state]
             too_few = share_of(premise.on_more_than, len(folds))
             opposite = State.CLEAR if wanted is State.FIRING else State.FIRING
             may_fire &= sum(_is(fold, wanted, surely=False) for fold in folds) > too_few
@@ -351,7 +416,7 @@ class Evidence:
     def is_bad_after(self, kind: Kind, subject: Subject, date: float, surely: bool) -> bool:
         """Whether a later sample shows its symptom. It is left open whether each premise needs one."""
         return (all if surely else any)(
-            any(fold.is_bad_after(date, surely) for fold in self._folds(premise.condition, subject))
+            any(fold.is_bad_after(date, surely) for fold in self._folds(kind, premise.condition, subject))
             if premise.state == "firing"
             else not surely
             for premise in kind.symptom
@@ -359,7 +424,7 @@ class Evidence:
 
     def was_well_since(self, kind: Kind, subject: Subject, position: int) -> bool:
         """Whether any series that its premises rest on has had a whole healthy run."""
-        folds = (fold for premise in kind.when for fold in self._folds(premise.condition, subject))
+        folds = (fold for premise in kind.when for fold in self._folds(kind, premise.condition, subject))
         return any(fold.was_well_since(position) for fold in folds)
 
     def is_mostly_failing(self, kind: Kind, service: Subject) -> bool:
@@ -393,12 +458,15 @@ class Evidence:
     def _false_on_all(self, kind: Kind, subject: Subject, surely: bool) -> Iterator[list[Fold]]:
         for premise in kind.when:
             opposite = State.CLEAR if premise.state == "firing" else State.FIRING
-            folds = self._folds(premise.condition, subject)
+            folds = self._folds(kind, premise.condition, subject)
             if all(_is(fold, opposite, surely) for fold in folds):
                 yield folds
 
     def is_observed(self, kind: Kind, subject: Subject, position: int) -> bool:
         """Whether each premise has a series that is not new. Without one, no symptom can be seen to go."""
+        if isinstance(kind, Narrowed):
+            each = (self._folds(kind, premise.condition, subject) for premise in kind.when)
+            return all(any(fold.has_run_since(0, surely=False) for fold in folds) for folds in each)
         policy = self.epoch.policy
         return all(
             any(
@@ -406,7 +474,7 @@ class Evidence:
                 for name in policy.members(premise.condition)
                 for number, fold in zip(
                     self._series.about(self.epoch, policy.conditions[name].signal, subject),
-                    self._folds(name, subject),
+                    self._folds(kind, name, subject),
                     strict=True,
                 )
             )
@@ -427,6 +495,7 @@ class Evidence:
         The parameters are None if it is a rollback, and there is no deploy to roll back.
         """
         declared: Params = {name: param.value for name, param in kind.params.items()}
+        declared.update(kind.item if isinstance(kind, Narrowed) else ())
         said = [
             fact.says(unless.equals)
             for (signal, _), fact in self._facts.get(subject, {}).items()

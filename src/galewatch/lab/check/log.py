@@ -82,9 +82,11 @@ class Log:
         self.inventory = record.run.inventory
         self.edits = Edits(record)
         self.series = Series(self.edits.patches, self.edits.policies)
+        self.labels: dict[int, dict[str, str]] = {0: {}}
+        """Of each variant."""
         self.blurred: dict[int, list[float]] = {}
         """By position: the samples of rates that may have any of several values."""
-        self._readers, self._meters = Readers(self.edits.policies), Meters()
+        self._readers, self._meters = Readers(self.edits.policies), Meters(record.run.policy)
         routed = self._readers.names
         blocks = [block for block in self.series.blocks.values() if block.signal not in routed]
         noticed = {
@@ -109,6 +111,7 @@ class Log:
                 page = _without(page, entry)
             self._page_starts.append(int(page.positions[0]))
             sieve.add(*self._follow_edits(page))
+            self.labels |= page.labels
             self.notices += page.notices
             self._round_ends += page.round_ends
             notes += page.notes
@@ -187,6 +190,7 @@ class Log:
         elif name := fleet.named_by(event, signal.of):
             number = self.series.number(event.signal, signal.of, name)
             values, variant = self._meters.measure(signal, policy.unknown_after_s, number, event, time)
+            self.labels.setdefault(variant, event.labels or {})
             if len(values) > 1:
                 self.blurred[position] = values
             if values:

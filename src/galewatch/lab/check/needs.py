@@ -11,7 +11,7 @@ from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.deploys import Pause
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Kind, Rate
+from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Kind, Rate, Remedy
 from galewatch.lab.check.promises import Check, OwedPage
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import Conflict, Protection
@@ -77,16 +77,34 @@ class Needs:
         for excuse in excuses:
             for service in excuse.services:
                 self._excuses[service].append(excuse)
-        self._cases: dict[tuple[str, Subject], _Case] = {}
+        self._cases: dict[Subject, dict[Remedy, _Case]] = defaultdict(dict)
+        self._unlabelled: dict[Subject, dict[str, float]] = defaultdict(dict)
+        """By kind: since when a series has fired that lacks one of its labels."""
 
-    def episode(self, kind: str, subject: Subject) -> Episode | None:
-        case = self._cases.get((kind, subject))
+    def episode(self, remedy: Remedy, subject: Subject) -> Episode | None:
+        case = self._cases[subject].get(remedy)
         return case.episode if case else None
+
+    def older_than(self, remedy: Remedy, subject: Subject) -> list[Remedy]:
+        """The items of its kind that were right before it began to fire, and have never had their turn."""
+        served = {taken.remedy for taken in self._world.ledger.of[subject].counted}
+        onset = episode.onset if (episode := self.episode(remedy, subject)) else 0
+        return [
+            other
+            for other, case in self._cases[subject].items()
+            if other.kind == remedy.kind
+            and other not in (remedy, *served)
+            and case.right
+            and case.right.position < onset
+        ]
 
     def decided(self, decision: Decision, subject: Subject) -> None:
         """A decision of the agent's."""
-        if (case := self._cases.get((decision.kind or "", subject))) is None:
-            return
+        for remedy, case in self._cases[subject].items():
+            if remedy.kind == decision.kind:
+                self._note(decision, subject, case)
+
+    def _note(self, decision: Decision, subject: Subject, case: _Case) -> None:
         if decision.outcome != "no_action" and subject.type == "service":
             case.answered = self._world.evidence.versions(subject.id).latest.version
         if case.declined_in_shadow is not None:
@@ -104,8 +122,8 @@ class Needs:
         elif case.episode and decision.outcome == "no_action" and decision.supporters:
             case.episode = case.episode._replace(dismissed=True)
 
-    def met(self, kind: str, subject: Subject, decision: Decision, seen: float) -> None:
-        if (case := self._cases.get((kind, subject))) and case.right:
+    def met(self, remedy: Remedy, subject: Subject, decision: Decision, seen: float) -> None:
+        if (case := self._cases[subject].get(remedy)) and case.right:
             case.right.decision, case.right.seen = decision.number, seen
             case.right.ended = decision.time
             self._close(case.met, decision.time)
@@ -114,7 +132,7 @@ class Needs:
             if (
                 service
                 and service.instances is not None
-                and self._world.policy.actions[kind].reverts_deploy_within_s
+                and self._world.policy.actions[remedy.kind].reverts_deploy_within_s
             ):
                 # The rollback takes its instances away, so nobody can see how long they would have failed.
                 case.met.required, case.met = True, None
@@ -126,8 +144,11 @@ class Needs:
         self.awaiting_samples.discard(subject)
         if world.awaits_recovery(subject):
             self.awaiting_samples.add(subject)
-        for name in world.policy.kinds_on(subject.type) if world.epoch.fleet.knows(subject) else ():
-            kind, case = world.policy.actions[name], self._cases.setdefault((name, subject), _Case())
+        cases = self._cases[subject]
+        cases.update((remedy, _Case()) for remedy in world.remedies(subject) if remedy not in cases)
+        self._follow_labels(subject, time, controls)
+        for remedy, case in cases.items():
+            name, kind = remedy.kind, world.policy.kind_of(remedy)
             self._follow_episode(case, world.evidence.onsets(kind, subject), position)
             if (
                 case.episode
@@ -136,9 +157,9 @@ class Needs:
             ):
                 # Under one reading of its doubts the symptom has gone, so what follows may be a new episode.
                 case.episode = case.episode._replace(dismissed=False)
-            admissible = case.episode is not None and not world.objection(name, subject, time, surely=True)
-            admissible = admissible and not self._trials.objection(name, subject, surely=True)
-            if admissible and world.too_soon(name, subject, surely=True):
+            admissible = case.episode is not None and not world.objection(remedy, subject, time, surely=True)
+            admissible = admissible and not self._trials.objection(remedy, subject, surely=True)
+            if admissible and world.too_soon(remedy, subject, surely=True):
                 admissible = False
                 self.awaiting_samples.add(subject)
             elif case.episode and kind.reverts_deploy_within_s and world.is_in_doubt(kind, subject, time):
@@ -150,12 +171,12 @@ class Needs:
             look_alike = bool(admissible or case.met) and world.look_alike(name, subject, time, surely=False)
             if admissible:
                 self.admissible.add(subject)
-            allowed = admissible and not controls.forbids(name, subject)
+            allowed = admissible and not controls.forbids(name, subject, world.policy.host_of(remedy))
             is_blamed_elsewhere = False
             if kind.reverts_deploy_within_s:
                 allowed = allowed and not self._is_excused(kind, subject, time)
                 is_blamed_elsewhere = self._is_blamed_elsewhere(kind, subject, time)
-            conflicts = list(self._conflicts(name, subject, time, controls)) if allowed else []
+            conflicts = list(self._conflicts(remedy, subject, time, controls)) if allowed else []
             right, declined = allowed and not conflicts, bool(case.declined_in_shadow)
             case.declined_in_shadow = None
             shadowed = controls.mode(name) == "shadow"
@@ -177,9 +198,34 @@ class Needs:
             if case.met and (look_alike or world.evidence.lacking(kind, subject, surely=True)):
                 self._close(case.met, time)
                 case.met = None
-            self._follow_block(case, [] if look_alike or shadowed else conflicts, time)
+            self._follow_block(case, [] if look_alike or shadowed or is_blamed_elsewhere else conflicts, time)
             if kind.reverts_deploy_within_s:
                 self._follow_deploy(name, subject, case, position)
+
+    def _follow_labels(self, subject: Subject, time: float, controls: Controls) -> None:
+        """A page is demanded only if that series alone would have called for the action."""
+        world = self._world
+        lacking = [
+            name
+            for name, kind in world.policy.actions.items()
+            if kind.params
+            and kind.labels
+            and kind.target == subject.type
+            and world.epoch.fleet.knows(subject)
+            if not (kind.after or controls.forbids(name, subject))
+            and world.epoch.selects(kind.select, subject)
+            if world.evidence.fires_unlabelled(kind, subject)
+            and not world.evidence.lacking(kind, subject, surely=True)
+            and not world.look_alike(name, subject, time, surely=False)
+        ]
+        self._end_unlabelled(subject, time, lacking)
+        for name in lacking:
+            self._unlabelled[subject].setdefault(name, time)
+
+    def _end_unlabelled(self, subject: Subject, time: float, staying: Container[str]) -> None:
+        for name in [name for name in self._unlabelled.get(subject, ()) if name not in staying]:
+            if time - (since := self._unlabelled[subject].pop(name)) >= REQUIRED_AFTER_S:
+                self.owed.append(OwedPage(Check.LABEL_PAGES, since, [{"label", name}]))
 
     def _is_excused(self, kind: Kind, service: Subject, time: float) -> bool:
         """Whether it shares an outage, or has not fired afresh since one ended."""
@@ -214,22 +260,26 @@ class Needs:
         return max([pause.until if pause else -math.inf, *ends])
 
     def follows(self, subject: Subject) -> bool:
-        return any((kind, subject) in self._cases for kind in self._world.policy.kinds_on(subject.type))
+        return bool(self._cases.get(subject) or self._unlabelled.get(subject))
 
     def close(self, position: int, subject: Subject | None = None, staying: Container[str] = ()) -> None:
         """Stops following one subject, or all, but for the kinds that are staying."""
         time = self._log.time_at(position)
-        for key in [(kind, subject) for kind in self._world.policy.actions] if subject else list(self._cases):
-            if key[0] not in staying and (case := self._cases.pop(key, None)):
+        for each in [subject] if subject else list(self._cases):
+            self._end_unlabelled(each, time, staying)
+            for remedy in [remedy for remedy in self._cases[each] if remedy.kind not in staying]:
+                case = self._cases[each].pop(remedy)
                 self._close(case.right, time)
                 self._close(case.met, time)
                 self._follow_block(case, [], time)
-                self._end_failing(*key, case, position)
+                self._end_failing(remedy.kind, each, case, position)
 
-    def _conflicts(self, name: str, subject: Subject, time: float, controls: Controls) -> Iterator[Conflict]:
-        yield from self._world.other_causes(name, subject, controls)
-        for params in self._world.params(self._world.policy.actions[name], subject, time):
-            yield from self._world.ledger.conflicts(name, subject, params or {}, time)
+    def _conflicts(
+        self, remedy: Remedy, subject: Subject, time: float, controls: Controls
+    ) -> Iterator[Conflict]:
+        yield from self._world.other_causes(remedy.kind, subject, controls)
+        for params in self._world.params(self._world.policy.kind_of(remedy), subject, time):
+            yield from self._world.ledger.conflicts(remedy.kind, subject, params or {}, time)
 
     def _follow_episode(self, case: _Case, onsets: list[int | None], position: int) -> None:
         if None in onsets:
@@ -289,7 +339,7 @@ class Needs:
                 each.start <= until and due - FAILING_PAGES_AFTER_S <= each.end + OUTAGE_COVERS_S
                 for each in self._excuses.get(service.id, ())
             )
-            and name not in self._world.ledger.of[service].vetoed
+            and Remedy(name) not in self._world.ledger.of[service].vetoed
             and not any(each.forbids(name, service) for each in self._log.orders.during(since, position))
         ):
             rollbacks = (

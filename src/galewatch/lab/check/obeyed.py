@@ -34,11 +34,13 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             lambda: f"the target got {call}, which was claimed at {claim and log.time_at(claim)}",
         )
         decision, action = history.acts[call.id]
-        if claim is not None and (kind := log.edits.policy_at(decision.position).actions.get(action.kind)):
+        policy = log.edits.policy_at(decision.position)
+        if claim is not None and (kind := policy.actions.get(action.kind)):
+            host = policy.host_of(policy.remedy(action.kind, action.params))
             subject = Subject(kind.target, action.target)
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
-            _check_claim(log, action, subject, since, claim, findings)
+            _check_claim(log, action, subject, host, since, claim, findings)
             _check_not_cancelled(log, history, call, claim, taken, findings)
             if (
                 call.attempt == 1
@@ -107,10 +109,10 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
 
 
 def _check_claim(
-    log: Log, action: Action, subject: Subject, since: int, claim: int, findings: Findings
+    log: Log, action: Action, subject: Subject, host: str | None, since: int, claim: int, findings: Findings
 ) -> None:
     meanwhile = list(log.orders.during(since, claim))
-    forbidden = next((controls for controls in meanwhile if controls.forbids(action.kind, subject)), None)
+    forbidden = next((each for each in meanwhile if each.forbids(action.kind, subject, host)), None)
     findings.expect(
         Check.HELD,
         forbidden is None,

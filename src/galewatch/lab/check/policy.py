@@ -13,13 +13,15 @@ from zoneinfo import ZoneInfo
 
 import msgspec
 from msgspec import field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from galewatch.lab.check.matchers import matches
 
 Target = Literal["host", "tenant", "service"]
 Owner = Literal["host", "tenant", "service", "instance"]
 Params = dict[str, str | float]
+Item = tuple[tuple[str, str], ...]
+"""The parameters that tell a kind's needs on one target apart, sorted by name. Most kinds have none."""
 DAYS = "mon", "tue", "wed", "thu", "fri", "sat", "sun"
 
 
@@ -40,6 +42,11 @@ class Signal(_Declared, frozen=True):
     def is_plain(self) -> bool:
         """Whether it takes all events of its name, as they are."""
         return self == Signal(self.of, self.role)
+
+    @property
+    def looks_back_s(self) -> float:
+        """How old the events may be that one of its values rests on."""
+        return 1.25 * self.rate_s if self.rate_s else self.within_s or 0
 
     def takes(self, labels: Mapping[str, str]) -> bool:
         return matches(self.where, labels)
@@ -98,6 +105,8 @@ class Condition(_Declared, frozen=True, cache_hash=True):
 
     def alternatives(self) -> list["Condition"]:
         """All that it may be for some subject."""
+        if not self.overrides:
+            return [self]
         return [self._under(override) for override in (*self.overrides, Override(()))]
 
     def for_labels(self, labels: Mapping[str, str]) -> "Condition":
@@ -123,14 +132,15 @@ class LookAlike(_Declared, frozen=True):
 
 
 class Param(_Declared, frozen=True):
-    value: str | float
+    value: str | float = ""
     tolerance: float = 0
+    label: str | None = None
 
 
 class Kind(_Declared, frozen=True):
     """A kind of action."""
 
-    target: Target
+    aimed_at: Owner = field(name="target")
     when: list[Premise]
     unless: list[LookAlike] = []
     undoes: str | None = None
@@ -141,6 +151,15 @@ class Kind(_Declared, frozen=True):
     select: tuple[str, ...] = ()
     settles_s: float | None = None
     after: str | None = None
+
+    @property
+    def target(self) -> Target:
+        return "service" if self.aimed_at == "instance" else self.aimed_at
+
+    @property
+    def labels(self) -> dict[str, str]:
+        """By the parameter that takes each."""
+        return {name: param.label for name, param in self.params.items() if param.label}
 
     @property
     def settling_s(self) -> float:
@@ -158,6 +177,35 @@ class Kind(_Declared, frozen=True):
             return bool(one == other)
 
         return right.keys() == given.keys() and all(map(is_close, right))
+
+
+class Narrowed(Kind, frozen=True, kw_only=True):
+    """A kind, as it applies to one item."""
+
+    item: Item
+    own_labels: dict[str, str]
+    """Those of the item's series."""
+    own_instance: tuple[str, str] | None
+    """Its host and its id."""
+    own_condition: str
+    """The one that is read on those series alone."""
+    taken_at: int | None = None
+    """For an outcome: if its instance has left, those that joined after this position stand in."""
+
+
+class Remedy(NamedTuple):
+    """What is needed, in force, vetoed and judged as one."""
+
+    kind: str
+    item: Item = ()
+
+    def of_kind(self, kind: str | None) -> "Remedy":
+        return Remedy(kind or "", self.item)
+
+    def overlaps(self, other: "Remedy") -> bool:
+        """Whether their items agree on the parameters that they share."""
+        theirs = dict(other.item)
+        return all(theirs.get(name, value) == value for name, value in self.item)
 
 
 class HoldDown(_Declared, frozen=True, tag="hold_down"):
@@ -243,6 +291,35 @@ class Policy(_Declared, frozen=True):
         for premise in premises:
             for member in self.members(premise.condition):
                 yield from self.conditions[member].alternatives()
+
+    def item_names(self, kind: str) -> set[str]:
+        """An undo has those of its action."""
+        source = self.actions[self.actions[kind].undoes or kind]
+        return {*source.labels, *("host", "instance") * (source.aimed_at == "instance")}
+
+    def remedy(self, kind: str, params: Mapping[str, object]) -> Remedy:
+        return Remedy(
+            kind, tuple((name, str(params.get(name, ""))) for name in sorted(self.item_names(kind)))
+        )
+
+    def kind_of(self, remedy: Remedy, taken_at: int | None = None) -> Kind:
+        kind = self.actions[remedy.kind]
+        if not remedy.item:
+            return kind
+        source, values = self.actions[kind.undoes or remedy.kind], dict(remedy.item)
+        return Narrowed(
+            **asdict(kind),
+            item=remedy.item,
+            own_labels={label: values.get(name, "") for name, label in source.labels.items()},
+            own_instance=(values["host"], values["instance"]) if source.aimed_at == "instance" else None,
+            own_condition=source.when[0].condition,
+            taken_at=taken_at,
+        )
+
+    def host_of(self, remedy: Remedy) -> str | None:
+        """Of the instance that it is aimed at."""
+        kind = self.kind_of(remedy) if remedy.item else None
+        return kind.own_instance[0] if isinstance(kind, Narrowed) and kind.own_instance else None
 
     def ladder_of(self, kind: str) -> list[str]:
         """Its steps in order, or none if this kind is no step."""

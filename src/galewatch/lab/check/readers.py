@@ -5,7 +5,7 @@ reads it. Python runs for each such event, so signals that only take what bears 
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -15,9 +15,12 @@ from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Event
+from galewatch.lab.check.conditions import WINDOW
 from galewatch.lab.check.policy import Policy, Signal
 from galewatch.lab.check.promises import Check, Findings
 from galewatch.lab.check.scan import variant_of
+
+_ANYTHING = [-1e300, 1e300]
 
 
 class Readers:
@@ -73,13 +76,20 @@ class _Counter:
         self._totals: list[tuple[float, float]] = []
         """Since the last silence: each sample's date, and the increase up to it."""
         self._last = 0.0
+        self._sent: deque[tuple[float, float | None]] = deque(maxlen=WINDOW)
+        self._late_at = -math.inf
+        """The newest date when a sample last came late."""
 
-    def rates(self, date: float, value: float | None, rate_s: float, silence_s: float) -> list[float]:
-        totals = self._totals
-        if totals and date <= totals[-1][0]:
-            return []  # A late or repeated sample is no reset.
+    def rates(self, date: float, event: Event, rate_s: float, silence_s: float) -> list[float]:
+        totals, value = self._totals, event.value
+        if (event.ts, value) in self._sent:
+            return []
+        self._sent.append((event.ts, value))
         if value is None:
             return [math.nan]
+        if totals and date <= totals[-1][0]:
+            self._late_at = totals[-1][0]
+            return [math.nan, *_ANYTHING]  # It is no reset, and may count or not.
         if totals and date - totals[-1][0] > silence_s:
             totals.clear()
         total = totals[-1][1] + (value - self._last if value >= self._last else value) if totals else 0.0
@@ -91,31 +101,56 @@ class _Counter:
                 rates.append((total - before) / (date - then))
         totals.append((date, total))
         self._last = value
-        return rates or [math.nan]
+        may_rest_on_late = date - self._late_at <= 1.25 * rate_s
+        return (rates or [math.nan]) + _ANYTHING * may_rest_on_late
+
+
+class _Texts:
+    def __init__(self) -> None:
+        self._matches: dict[bytes, tuple[float, Counter[float]]] = {}
+        """For each line that matched: its date, and how often it came at each log time."""
+        self._newest = -math.inf
+
+    def add_match(self, event: Event, date: float, time: float) -> None:
+        self._matches.setdefault(_canonical(event), (date, Counter()))[1][time] += 1
+
+    def counts(self, date: float, within_s: float) -> list[float]:
+        """Equal lines count once, unless one request has them. The log does not show where requests end."""
+        times = [its for then, its in self._matches.values() if date - within_s < then <= date]
+        most = sum(max(its.values()) for its in times)
+        is_late, self._newest = date < self._newest, max(date, self._newest)
+        return [*range(len(times), most + 1), *_ANYTHING * is_late]
 
 
 class Meters:
     """What rates and patterns remember of each series."""
 
-    def __init__(self) -> None:
+    def __init__(self, policy: Policy) -> None:
+        self._named: dict[str, set[str]] = defaultdict(set)
+        """By signal: the labels that parameters name. No others tell a pattern's series apart."""
+        for kind in policy.actions.values():
+            for condition in policy.conditions_of(kind.when[0]):
+                self._named[condition.signal].update(kind.labels.values())
         self._counters: dict[int, dict[int, _Counter]] = defaultdict(lambda: defaultdict(_Counter))
-        self._matches: dict[int, dict[bytes, float]] = defaultdict(dict)
-        """The date of each event that matched. One that is sent again counts once."""
+        self._texts: dict[int, dict[int, _Texts]] = defaultdict(lambda: defaultdict(_Texts))
 
     def forget(self, series: list[int]) -> None:
         for number in series:
             self._counters.pop(number, None)
-            self._matches.pop(number, None)
+            self._texts.pop(number, None)
 
     def measure(self, signal: Signal, silence_s: float, series: int, event: Event, time: float) -> Measured:
         date, variant = min(event.ts, time), variant_of(event)
         is_fresh = time - date <= silence_s
         if signal.pattern and signal.within_s:
-            matches = self._matches[series]
+            labels = {
+                name: its for name, its in (event.labels or {}).items() if name in self._named[event.signal]
+            }
+            texts = self._texts[series][variant := variant_of(replace(event, labels=labels))]
             if is_fresh and re2.search(signal.pattern, event.text or ""):
-                matches.setdefault(_canonical(event), date)
-            return Measured([sum(date - signal.within_s < each <= date for each in matches.values())], 0)
+                texts.add_match(event, date, time)
+            return Measured(texts.counts(date, signal.within_s), variant)
         if signal.rate_s and is_fresh:
             counter = self._counters[series][variant]
-            return Measured(counter.rates(date, event.value, signal.rate_s, silence_s), variant)
+            return Measured(counter.rates(date, event, signal.rate_s, silence_s), variant)
         return Measured([math.nan if event.value is None else event.value], variant)

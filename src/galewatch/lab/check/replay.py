@@ -31,7 +31,7 @@ from galewatch.lab.check.history import ENDED, History
 from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.needs import Cause, Episode, Needs
 from galewatch.lab.check.outages import Outages
-from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Window
+from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Remedy, Window
 from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import DEPARTED_COUNTS_S, Taken, rivals
@@ -384,7 +384,7 @@ class Replay:
             return
         subject = Subject(order.of, order.target)
         if order.kind and not order.held:
-            self._world.release(order.kind, subject)
+            self._world.release(Remedy(order.kind), subject)
         self._review_soon([subject])
 
     def _retract(self, order: Retract) -> None:
@@ -406,9 +406,10 @@ class Replay:
                 self.needs.decided(decision, subject)
                 self.checks.set_aside(decision, subject)
         elif decision.outcome == "merged" and (subject := epoch.subject_of(request.kind, request.target)):
+            remedy = epoch.policy.remedy(request.kind, request.params)
             if self._share.has(subject.id):
-                self.checks.merged(decision, request.kind, subject)
-            self._world.adopt(request.kind, subject)
+                self.checks.merged(decision, remedy, subject)
+            self._world.adopt(remedy, subject)
             self._review(subject, "unblocked", self._time)
 
     def _judge(self, decision: Decision, action: Action, by_operator: bool) -> None:
@@ -417,12 +418,14 @@ class Replay:
         self.checks.allowed(decision, action, subject)
         if not by_operator:
             self.checks.no_look_alike(decision, action, subject)
-            self.needs.met(action.kind, subject, decision, self._history.first_seen[decision.number])
+            remedy = self._world.policy.remedy(action.kind, action.params)
+            self.needs.met(remedy, subject, decision, self._history.first_seen[decision.number])
         if not self.checks.is_rehearsal(action):
             self.checks.compatible(decision, action, subject)
             if not by_operator:
                 self.checks.no_other_cause(decision, action, subject)
                 self.checks.in_turn(decision, action, subject)
+                self.checks.oldest_first(decision, action, subject)
 
     def _act(self, decision: Decision, action: Action, by_operator: bool) -> None:
         if self._share.has(action.target):
@@ -433,7 +436,10 @@ class Replay:
             self.needs.rehearsed.add(subject)
             return
         apart = list(rivals(self._world.epoch, action.kind, subject))
-        self.taken.append(taken := Taken(action, subject, self._position, self._time, by_operator, apart))
+        remedy = self._world.policy.remedy(action.kind, action.params)
+        self.taken.append(
+            taken := Taken(action, subject, self._position, self._time, by_operator, apart, remedy)
+        )
         self._world.commit(taken)
         self._trials.committed(taken)
         self._review_around(subject)
@@ -474,7 +480,8 @@ class Replay:
         log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
         if log.orders.cancelled(action.id, position):
             return True
-        if self._controls.forbids(action.kind, taken.subject) or not self._history.awaits_approval(
+        host = self._world.policy.host_of(taken.remedy)
+        if self._controls.forbids(action.kind, taken.subject, host) or not self._history.awaits_approval(
             log, decision, action, position - 1
         ):
             return False
@@ -496,7 +503,7 @@ class Replay:
                 and world.ledger.of[taken.subject].counted[-1:] == [taken]
                 and world.epoch.subject_of(taken.action.kind, service)
                 and (latest := world.evidence.versions(service).newest).version == taken.action.params["to"]
-                and (episode := self.needs.episode(taken.action.kind, taken.subject))
+                and (episode := self.needs.episode(taken.remedy, taken.subject))
                 and (
                     episode.onset < taken.position
                     or taken.position < latest.position < episode.settled < looked_from

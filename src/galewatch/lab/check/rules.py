@@ -17,6 +17,7 @@ from galewatch.lab.check.policy import (
     Keep,
     Params,
     Rate,
+    Remedy,
     Rule,
     Window,
     covers,
@@ -39,6 +40,7 @@ class Taken:
     """Whether an operator asked for it, then or since."""
     rivals: list[tuple[str, Subject]]
     """The actions that could not run together with it, at its commit."""
+    remedy: Remedy
     orphaned: bool = False
     """Its target has left the inventory. One that has that name now waits only for its end."""
     failed: bool = False
@@ -72,17 +74,17 @@ class Standing:
     unfinished: list[Taken] = field(default_factory=list)
     counted: list[Taken] = field(default_factory=list)
     """All but those that were cancelled."""
-    finished: dict[str, float] = field(default_factory=dict)
+    finished: dict[Remedy, float] = field(default_factory=dict)
     """When the last action of each kind came to an end."""
-    vetoed: set[str] = field(default_factory=set)
+    vetoed: set[Remedy] = field(default_factory=set)
     """The kinds that a person undid, overruled, cancelled or left unapproved."""
-    unapproved: set[str] = field(default_factory=set)
+    unapproved: set[Remedy] = field(default_factory=set)
     """Those whose last veto was an approval that expired, which is nobody's wish."""
-    maybe_lifted: set[str] = field(default_factory=set)
+    maybe_lifted: set[Remedy] = field(default_factory=set)
     """Those whose symptom has gone since the veto, though no samples have shown that yet."""
-    vetoed_at: dict[str, int] = field(default_factory=dict)
+    vetoed_at: dict[Remedy, int] = field(default_factory=dict)
     """Where each veto began."""
-    recovered: dict[str, Recovery] = field(default_factory=dict)
+    recovered: dict[Remedy, Recovery] = field(default_factory=dict)
     """The vetoes that a recovery ended, and that retracting it would bring back."""
     retractions: list[Retract] = field(default_factory=list)
 
@@ -108,8 +110,8 @@ class Ledger:
     def __init__(self, epoch: Epoch, is_silent: Callable[[Subject], bool]) -> None:
         self.epoch, self._is_silent = epoch, is_silent
         self.of: dict[Subject, Standing] = defaultdict(Standing)
-        self.holding: dict[str, dict[str, Taken]] = defaultdict(dict)
-        """For each kind, the targets on which it uses up budget. If it has an undo, it is in force there."""
+        self.holding: dict[Remedy, dict[str, Taken]] = defaultdict(dict)
+        """The targets on which each uses up budget. If it has an undo, it is in force there."""
         self.maybe_over: set[Taken] = set()
         """Those of them that have no undo, and whose symptom may have gone."""
         self.commits: dict[str, list[Taken]] = defaultdict(list)
@@ -127,8 +129,8 @@ class Ledger:
             self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed - standing.unapproved)
             for taken in standing.counted:
                 taken.orphaned, taken.left_rack = True, rack
-                if self.holding[taken.action.kind].get(subject.id) is taken:
-                    self.maybe_over.discard(self.holding[taken.action.kind].pop(subject.id))
+                if self.holding[taken.remedy].get(subject.id) is taken:
+                    self.maybe_over.discard(self.holding[taken.remedy].pop(subject.id))
                     if self.epoch.policy.undo_of(taken.action.kind) and taken not in standing.unfinished:
                         self.left_in_force[subject].append(taken)
                     if taken.action.kind in self._taking_out():
@@ -183,7 +185,7 @@ class Ledger:
                 yield Conflict(name, None, "the window does not allow it now")
 
     def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
-        ends = (end for kind, end in self.of[subject].finished.items() if covers(rule, kind))
+        ends = (end for each, end in self.of[subject].finished.items() if covers(rule, each.kind))
         left_s = max(ends, default=-math.inf) + rule.seconds - time
         return f"{left_s:.3f} s of its hold-down are left" if left_s > ROUNDING_S else None
 
@@ -235,7 +237,7 @@ class Ledger:
             kinds, departed = self._sharing_budget(rule), self.departed.items()
             left = {each.subject.id for each, end in departed if each.action.kind in kinds and time < end}
             used += sum(host not in users and host != candidate for host in left)
-        again = candidate in users and (rule.within_s or candidate in self.holding[rule.action])
+        again = candidate in users and (rule.within_s or self._holds(rule.action, candidate or "", False))
         return used - bool(again) < limit
 
     def _sharing_budget(self, rule: Budget) -> set[str]:
@@ -252,15 +254,22 @@ class Ledger:
         if rule.within_s:
             return {taken.subject.id for taken in self._recent(rule, time)}
         kinds = self._sharing_budget(rule)
-        if len(kinds) == 1 and not (surely and self.maybe_over):
-            return self.holding[rule.action]
+        tables = [holders for remedy, holders in self.holding.items() if remedy.kind in kinds]
+        if len(tables) == 1 and not (surely and self.maybe_over):
+            return tables[0]
         return {
-            target for kind in kinds for target in self.holding[kind] if self._holds(kind, target, surely)
+            target for holders in tables for target, taken in holders.items() if self._counts(taken, surely)
         }
 
     def _holds(self, kind: str, target: str, surely: bool) -> bool:
-        taken = self.holding[kind].get(target)
-        return taken is not None and not (surely and taken in self.maybe_over)
+        return any(self._counts(taken, surely) for taken in self.holders_of(kind, target))
+
+    def holders_of(self, kind: str, target: str) -> list[Taken]:
+        """One for each item."""
+        return [its[target] for remedy, its in self.holding.items() if remedy.kind == kind and target in its]
+
+    def _counts(self, taken: Taken, surely: bool) -> bool:
+        return not (surely and taken in self.maybe_over)
 
     def _keep(self, rule: Keep, host: Subject, surely: bool = False) -> str | None:
         """On a host that is silent or taken out, nothing is lost: the action is allowed, not required."""

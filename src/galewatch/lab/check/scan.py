@@ -74,6 +74,8 @@ class Columns:
     event_hashes: Hashes
     samples: Samples
     """`in_series_order`."""
+    labels: dict[int, dict[str, str]]
+    """Of each of their variants."""
     strays: list[Stray]
     notices: list[Notice]
     notes: list[tuple[int, Note]]
@@ -112,11 +114,15 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
     samples, stamps = [np.empty(0, SAMPLE)], times[is_event]
     routed = np.flatnonzero(np.isin(signals, [names[name] for name in wanted.routed]))
     strays = [Stray(int(at[row]), float(stamps[row]), events[row]) for row in routed]
+    labels: dict[int, dict[str, str]] = {}
     for block in wanted.blocks:
         rows = signals == names[block.signal]
         own = list(compress(events, rows.tobytes()))
         found = _samples(block, own, at[rows], stamps[rows])
         samples.append(found.compress(is_known := found["series"] >= block.numbers.start))
+        if found["variant"].any():
+            variants, firsts = np.unique(found["variant"], return_index=True)
+            labels |= {int(one): own[row].labels or {} for one, row in zip(variants, firsts, strict=True)}
         if block.of == "instance":
             strays += [
                 Stray(int(found["position"][row]), float(found["time"][row]), own[row])
@@ -131,6 +137,7 @@ def scan_page(wanted: Wanted, page: Page) -> Columns:
         hash_lines(lines),
         hashes,
         in_series_order(np.concatenate(samples)),
+        labels,
         strays,
         notices,
         notes,

@@ -15,7 +15,7 @@ from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.history import History
 from galewatch.lab.check.log import ROUNDING_S, Log
 from galewatch.lab.check.outages import Outages
-from galewatch.lab.check.policy import Kind
+from galewatch.lab.check.policy import Kind, Remedy
 from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.rules import Taken
 from galewatch.lab.check.world import World
@@ -33,7 +33,9 @@ _ANY: set[Outcome] = {"helped", "did_not_help", "unknown"}
 @dataclass(eq=False)
 class _Trial:
     taken: Taken
+    declared: Kind
     kind: Kind
+    """As it applies to the action's item."""
     is_done: bool
     is_agents: bool
     """The agent took it, and it really ran. No other gets an outcome, or is a step."""
@@ -71,7 +73,7 @@ class Trials:
         self._findings, self._look_at = findings, look_at
         self._of: dict[Subject, list[_Trial]] = defaultdict(list)
         self._may_be_aborted: set[Taken] = set()
-        self._episode_ends: dict[tuple[Subject, str], int] = {}
+        self._episode_ends: dict[tuple[Subject, Remedy], int] = {}
         """By first step: where it has surely ended, if its symptom stays clear until then."""
 
     # What happens
@@ -80,8 +82,9 @@ class Trials:
         """A ladder's first step shows that the episode before has ended."""
         policy, name = self._world.policy, taken.action.kind
         if not taken.by_operator and (steps := policy.ladder_of(name))[:1] == [name]:
-            for trial in [each for each in self._steps(taken.subject, steps) if each.may_be_over]:
-                self._drop(trial)
+            for trial in self._steps(taken.subject, steps, taken.remedy):
+                if trial.may_be_over and set(taken.remedy.item) <= set(trial.taken.remedy.item):
+                    self._drop(trial)
 
     def ended(self, taken: Taken, ending: str, position: int) -> None:
         """`ending` is as `World.finish` takes it."""
@@ -97,7 +100,10 @@ class Trials:
             )
         if not has_trial or not (is_agents or self._world.policy.is_patient(taken.action.kind)):
             return
-        trial = _Trial(taken, kind, ending == "done", is_agents, reported, taken.ended + kind.settling_s)
+        narrowed = self._world.policy.kind_of(taken.remedy, taken.position)
+        trial = _Trial(
+            taken, kind, narrowed, ending == "done", is_agents, reported, taken.ended + kind.settling_s
+        )
         self._of[taken.subject].append(trial)
         claimed = (view and view.claimed_position) or taken.position
         if taken.orphaned or ending == "overruled" or self._was_stopped(taken, claimed, position - 1):
@@ -113,9 +119,9 @@ class Trials:
 
     def _was_stopped(self, taken: Taken, first: int, last: int) -> bool:
         """Whether a person aborted it between these positions."""
-        orders = self._log.orders
+        orders, host = self._log.orders, self._world.policy.host_of(taken.remedy)
         return any(
-            each.forbids(taken.action.kind, taken.subject) for each in orders.during(first, last)
+            each.forbids(taken.action.kind, taken.subject, host) for each in orders.during(first, last)
         ) or any(
             isinstance(order, Approve) and not order.approved and first <= at <= last
             for at, order in orders.about.get(taken.action.id, ())
@@ -143,8 +149,8 @@ class Trials:
                 self._follow_page(trial, time)
         ladders = {trial: world.policy.ladder_of(trial.taken.action.kind) for trial in trials}
         trials[:] = [one for one in trials if ladders[one] or not one.is_judged or one.page_from < math.inf]
-        for steps in {its[0]: its for its in ladders.values() if its}.values():
-            self._follow_episode(subject, steps, position, time)
+        for first in sorted({one.taken.remedy.of_kind(steps[0]) for one, steps in ladders.items() if steps}):
+            self._follow_episode(subject, first, position, time)
 
     def _is_needless(self, taken: Taken, fails: bool, time: float) -> bool:
         """Whether the gate may be aborting it by itself, in a way that leaves its outcome unknown."""
@@ -168,7 +174,7 @@ class Trials:
 
     def _try(self, trial: _Trial, position: int, time: float) -> None:
         policy, subject, name = self._world.policy, trial.taken.subject, trial.taken.action.kind
-        if policy.actions.get(name) != trial.kind:
+        if policy.actions.get(name) != trial.declared:
             trial.allowed |= _ANY
             return
         possible = self._verdicts(trial)
@@ -236,7 +242,7 @@ class Trials:
     def _wants_page(self, trial: _Trial) -> bool:
         world, subject, name = self._world, trial.taken.subject, trial.taken.action.kind
         policy, is_last = world.policy, world.ledger.of[subject].counted[-1:] == [trial.taken]
-        if not is_last or trial.taken.by_operator or policy.actions.get(name) != trial.kind:
+        if not is_last or trial.taken.by_operator or policy.actions.get(name) != trial.declared:
             return False
         if trial.reported == "helped" or not policy.is_patient(name):
             return False
@@ -246,56 +252,59 @@ class Trials:
             return bool(policy.ladder_of(name))
         return not policy.undo_of(name) and not any(
             world.epoch.selects(kind.select, subject)
-            and not world.evidence.lacking(kind, subject, surely=False)
-            for kind in policy.actions.values()
+            and (policy.item_names(step) or not world.evidence.lacking(kind, subject, surely=False))
+            for step, kind in policy.actions.items()
             if kind.after == name
         )
 
     # Ladders
 
-    def _steps(self, subject: Subject, kinds: list[str]) -> list[_Trial]:
-        return [trial for trial in self._of.get(subject, ()) if trial.taken.action.kind in kinds]
+    def _steps(self, subject: Subject, kinds: list[str], remedy: Remedy) -> list[_Trial]:
+        """The trials of those kinds that bear on this item."""
+        trials = (trial for trial in self._of.get(subject, ()) if trial.taken.action.kind in kinds)
+        return [trial for trial in trials if remedy.overlaps(trial.taken.remedy)]
 
-    def _follow_episode(self, subject: Subject, steps: list[str], position: int, time: float) -> None:
-        world, trials, key = self._world, self._steps(subject, steps), (subject, steps[0])
-        symptom = world.evidence.symptom(world.policy.actions[steps[0]], subject)
-        unfinished = [
-            each.action.id for each in world.ledger.of[subject].unfinished if each.action.kind in steps
-        ]
-        views = filter(None, map(self._history.states.get, unfinished))
-        is_running = any((view.claimed_position or math.inf) < position for view in views)
-        is_settled = all(trial.may_be_judged for trial in trials if trial.is_agents)
-        if symptom & State.CLEAR and is_settled and not is_running:
-            for trial in trials:
+    def _follow_episode(self, subject: Subject, first: Remedy, position: int, time: float) -> None:
+        """Of the steps for one item. One that follows several needs may end with any, and does with all."""
+        world, steps, key = self._world, self._world.policy.ladder_of(first.kind), (subject, first)
+        related = self._steps(subject, steps, first)
+        own = [trial for trial in related if trial.taken.remedy.item == first.item]
+        roots = [trial.kind for trial in related if trial.taken.action.kind == first.kind and trial.is_agents]
+        symptoms = [world.evidence.symptom(kind, subject) for kind in roots] or [State.CLEAR]
+        unfinished = [each for each in world.ledger.of[subject].unfinished if each.action.kind in steps]
+        views = (
+            self._history.states.get(each.action.id) for each in unfinished if each.remedy.item == first.item
+        )
+        is_running = any(view and (view.claimed_position or math.inf) < position for view in views)
+        is_settled = all(trial.may_be_judged for trial in own if trial.is_agents)
+        if any(each & State.CLEAR for each in symptoms) and is_settled and not is_running:
+            for trial in own:
                 trial.may_be_over = True
-        if symptom != State.CLEAR or unfinished or not all(trial.is_judged for trial in trials):
+        if set(symptoms) != {State.CLEAR} or unfinished or not all(trial.is_judged for trial in related):
             self._episode_ends.pop(key, None)
         elif key not in self._episode_ends:
             self._episode_ends[key] = self._noticed_by(time, time)
             self._look_at(self._episode_ends[key], subject)
         elif position >= self._episode_ends[key]:
             del self._episode_ends[key]
-            for trial in trials:
+            for trial in own:
                 self._drop(trial)
 
-    def objection(self, name: str, subject: Subject, surely: bool) -> str | None:
-        """Why the agent may not take this kind yet, or again. With `surely`, why it need not."""
+    def objection(self, remedy: Remedy, subject: Subject, surely: bool) -> str | None:
+        """Why the agent may not take it yet, or again. With `surely`, why it need not."""
         policy = self._world.policy
-        if not policy.is_patient(name):
+        if not policy.is_patient(remedy.kind):
             return None
-        for trial in self._steps(subject, [name]):
+        for trial in self._steps(subject, [remedy.kind], remedy):
             if not (trial.is_judged if surely else trial.may_be_judged):
                 return f"{trial.taken.action.id} has yet to be judged"
             is_spent = trial.is_agents and not (trial.may_be_over or trial.taken.by_operator)
-            if policy.ladder_of(name) and (surely or is_spent):
+            if policy.ladder_of(remedy.kind) and (surely or is_spent):
                 return f"{trial.taken.action.id} was this step, in the same episode"
-        return self.unadmitted(name, subject, surely)
-
-    def unadmitted(self, name: str, subject: Subject, surely: bool) -> str | None:
-        before = self._world.policy.actions[name].after
+        before = policy.actions[remedy.kind].after
         if before is None or any(
             trial.is_judged and not trial.may_be_over if surely else trial.may_be_judged
-            for trial in self._steps(subject, [before])
+            for trial in self._steps(subject, [before], remedy)
             if trial.reported == "did_not_help"
         ):
             return None

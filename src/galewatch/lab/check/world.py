@@ -8,7 +8,7 @@ from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.evidence import Evidence
 from galewatch.lab.check.fleet import Epoch, Subject
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Kind, Params, Policy
+from galewatch.lab.check.policy import Kind, Params, Policy, Remedy
 from galewatch.lab.check.rules import Conflict, Ledger, OtherCause, Recovery, Taken
 from galewatch.lab.check.versions import Release
 
@@ -34,24 +34,28 @@ class World:
         standing.unfinished.append(taken)
         standing.counted.append(taken)
         self.ledger.commits[kind].append(taken)
-        self.ledger.holding[kind].setdefault(subject.id, taken)
+        self.ledger.holding[taken.remedy].setdefault(subject.id, taken)
         if taken.by_operator:
-            self.release(kind, subject)
-            self.adopt(kind, subject)
+            self.release(taken.remedy, subject)
+            self.adopt(taken.remedy, subject)
 
-    def adopt(self, kind: str, subject: Subject) -> None:
+    def adopt(self, remedy: Remedy, subject: Subject) -> None:
         """An operator asked for this. If it was already in force or under way, that makes it theirs."""
-        if undone := self.policy.actions[kind].undoes:
+        if (undone := remedy.of_kind(self.policy.actions[remedy.kind].undoes)).kind:
             if undone not in (standing := self.ledger.of[subject]).vetoed:
                 standing.unapproved.discard(undone)
             self._set_veto(undone, subject)
-        elif taken := self.ledger.holding[kind].get(subject.id):
+        elif taken := self.ledger.holding[remedy].get(subject.id):
             taken.by_operator = True
 
     def finish(self, taken: Taken, outcome: str, time: float) -> None:
         """`failed` is for an action that started. One that did not is `refused` or `cancelled`."""
         kind, subject, ledger = taken.action.kind, taken.subject, self.ledger
         standing, declared = ledger.of[subject], self.policy.actions[kind]
+        holders, undone_on = (
+            ledger.holding[taken.remedy],
+            ledger.holding[taken.remedy.of_kind(declared.undoes)],
+        )
         standing.unfinished.remove(taken)
         taken.ended = time
         if taken.orphaned:
@@ -61,25 +65,23 @@ class World:
                 ledger.commits[kind].remove(taken)
             return
         if outcome != "cancelled":
-            standing.finished[kind] = time
+            standing.finished[taken.remedy] = time
         else:
             ledger.commits[kind].remove(taken)
             standing.counted.remove(taken)
-        if ledger.holding[kind].get(subject.id) is taken and (
-            declared.undoes or outcome not in ("done", "failed")
-        ):
-            del ledger.holding[kind][subject.id]
-        if holder := outcome in ("done", "failed") and ledger.holding[kind].get(subject.id):
+        if holders.get(subject.id) is taken and (declared.undoes or outcome not in ("done", "failed")):
+            del holders[subject.id]
+        if holder := outcome in ("done", "failed") and holders.get(subject.id):
             holder.by_operator = taken.by_operator if holder.half_undone else holder.by_operator
             holder.failed, holder.half_undone = outcome == "failed", ""
         if outcome == "overruled" and self.policy.undo_of(kind):  # The person undid any earlier one too.
-            ledger.holding[kind].pop(subject.id, None)
-        if outcome == "failed" and (undone := ledger.holding[declared.undoes or ""].get(subject.id)):
+            holders.pop(subject.id, None)
+        if outcome == "failed" and (undone := undone_on.get(subject.id)):
             undone.half_undone = taken.action.id
         if outcome == "done" and declared.undoes:
-            ledger.holding[declared.undoes].pop(subject.id, None)
+            undone_on.pop(subject.id, None)
         if outcome == "done" and (declared.undoes or kind) in (taking_out := self.policy.kinds_taking_out()):
-            for other in filter(None, (ledger.holding[name].get(subject.id) for name in taking_out)):
+            for other in (each for name in taking_out for each in ledger.holders_of(name, subject.id)):
                 other.bypassed = bool(declared.undoes)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             versions = self.evidence.versions(subject.id)
@@ -124,22 +126,25 @@ class World:
     def veto(self, taken: Taken, is_wished: bool) -> None:
         """A rollback's veto is about its deploy, so there is none if another deploy has come since."""
         if not self.policy.actions[taken.action.kind].reverts_deploy_within_s or self._is_about_latest(taken):
-            standing, kind = self.ledger.of[taken.subject], taken.action.kind
-            if kind not in standing.vetoed:
-                (standing.unapproved.discard if is_wished else standing.unapproved.add)(kind)
-            self._set_veto(kind, taken.subject)
+            standing, remedy = self.ledger.of[taken.subject], taken.remedy
+            if remedy not in standing.vetoed:
+                (standing.unapproved.discard if is_wished else standing.unapproved.add)(remedy)
+            self._set_veto(remedy, taken.subject)
 
-    def _set_veto(self, kind: str, subject: Subject) -> None:
+    def _set_veto(self, remedy: Remedy, subject: Subject) -> None:
         standing = self.ledger.of[subject]
-        standing.vetoed.add(kind)
-        standing.maybe_lifted.discard(kind)
-        standing.vetoed_at[kind] = self._position()
-        standing.recovered.pop(kind, None)
+        standing.vetoed.add(remedy)
+        standing.maybe_lifted.discard(remedy)
+        standing.vetoed_at[remedy] = self._position()
+        standing.recovered.pop(remedy, None)
 
-    def release(self, kind: str, subject: Subject) -> None:
-        """A person ends their veto, for good."""
-        self.ledger.of[subject].vetoed.discard(kind)
-        self.ledger.of[subject].recovered.pop(kind, None)
+    def release(self, remedy: Remedy, subject: Subject) -> None:
+        """A person ends their veto, for good. With no item, that is on all of the kind's."""
+        standing = self.ledger.of[subject]
+        for each in [*standing.vetoed, *standing.recovered]:
+            if each.kind == remedy.kind and remedy.overlaps(each):
+                standing.vetoed.discard(each)
+                standing.recovered.pop(each, None)
 
     def retract(self, order: Retract) -> set[Subject]:
         """Returns the subjects that it bears on. A veto comes back if the recovery that ended it is taken
@@ -148,43 +153,43 @@ class World:
         for subject in subjects:
             standing = self.ledger.of[subject]
             standing.retractions.append(order)
-            for name, recovery in list(standing.recovered.items()):
+            for remedy, recovery in list(standing.recovered.items()):
                 if order.signal in recovery.signals and any(map(recovery.is_hit_by, standing.retractions)):
-                    del standing.recovered[name]
-                    standing.vetoed.add(name)
-                    kind = self.policy.actions[name]
+                    del standing.recovered[remedy]
+                    standing.vetoed.add(remedy)
+                    kind = self.policy.kind_of(remedy)
                     is_open = len(kind.when) > 1 or self.evidence.was_well_since(
                         kind, subject, recovery.vetoed_at
                     )
-                    (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(name)
+                    (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         return subjects
 
     def deployed(self, service: Subject) -> None:
         self.ledger.of[service].vetoed -= {
-            name for name, kind in self.policy.actions.items() if kind.reverts_deploy_within_s
+            Remedy(name) for name, kind in self.policy.actions.items() if kind.reverts_deploy_within_s
         }
 
     def expire(self, subject: Subject) -> bool:
         """Ends what lasts only as long as a symptom. Returns whether that freed any budget."""
         standing, freed = self.ledger.of[subject], False
-        for name in self.policy.kinds_on(subject.type) if self.epoch.fleet.knows(subject) else ():
-            kind, holders = self.policy.actions[name], self.ledger.holding[name]
-            running = any(taken.action.kind == name for taken in standing.unfinished)
-            holds = subject.id in holders and not running and not self.policy.undo_of(name)
+        for remedy in self.remedies(subject):
+            kind, holders = self.policy.kind_of(remedy), self.ledger.holding[remedy]
+            running = any(taken.remedy == remedy for taken in standing.unfinished)
+            holds = subject.id in holders and not running and not self.policy.undo_of(remedy.kind)
             holds = holds and not holders[subject.id].failed
-            vetoed = name in standing.vetoed and not kind.reverts_deploy_within_s
+            vetoed = remedy in standing.vetoed and not kind.reverts_deploy_within_s
             if holds and self.evidence.is_gone(kind, subject, surely=False):
                 self.ledger.maybe_over.add(holders[subject.id])
             if (holds or vetoed) and self.evidence.is_gone(kind, subject, surely=True):
                 is_observed = self.evidence.is_observed(kind, subject, self._position())
                 if vetoed and is_observed and self.evidence.has_recovered(kind, subject):
-                    standing.vetoed.remove(name)
+                    standing.vetoed.remove(remedy)
                     signals = {condition.signal for condition in self.policy.conditions_of(*kind.when)}
-                    standing.recovered[name] = Recovery(
-                        signals, standing.vetoed_at.get(name, 0), self._position()
+                    standing.recovered[remedy] = Recovery(
+                        signals, standing.vetoed_at.get(remedy, 0), self._position()
                     )
                 elif vetoed:
-                    standing.maybe_lifted.add(name)
+                    standing.maybe_lifted.add(remedy)
                 if holds and is_observed:
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
@@ -192,21 +197,35 @@ class World:
 
     # Questions
 
+    def remedies(self, subject: Subject) -> list[Remedy]:
+        """Each kind on it, once for each item that its series or its actions have named."""
+        policy, found = self.policy, []
+        for name in policy.kinds_on(subject.type) if self.epoch.fleet.knows(subject) else ():
+            if not policy.item_names(name):
+                found.append(Remedy(name))
+                continue
+            source, standing = policy.actions[name].undoes or name, self.ledger.of[subject]
+            known = [*(taken.remedy for taken in standing.counted), *standing.vetoed]
+            items = self.evidence.items(policy.actions[source], subject)
+            items.update(each.item for each in known if each.kind == source)
+            found += [Remedy(name, item) for item in sorted(items)]
+        return found
+
     def awaits_recovery(self, subject: Subject) -> bool:
         """Whether a symptom seems to have gone, and healthy samples have yet to show that."""
         ledger, standing = self.ledger, self.ledger.of[subject]
-        holders = (ledger.holding[kind].get(subject.id) for kind in self.policy.kinds_on(subject.type))
+        holders = (ledger.holding[taken.remedy].get(subject.id) for taken in standing.counted)
         return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
 
-    def pointless(self, name: str, subject: Subject, by_operator: bool = False) -> str | None:
+    def pointless(self, remedy: Remedy, subject: Subject, by_operator: bool = False) -> str | None:
         """Why there is no such action to take, if so. A person may repeat a failed or bypassed one."""
-        undone = self.policy.actions[name].undoes
-        if undone and subject.id not in self.ledger.holding[undone]:
+        undone = self.policy.actions[remedy.kind].undoes
+        if undone and subject.id not in self.ledger.holding[remedy.of_kind(undone)]:
             return "there is nothing to undo"
-        holder = self.ledger.holding[name].get(subject.id)
+        holder = self.ledger.holding[remedy].get(subject.id)
         if (
             holder
-            and self.policy.undo_of(name)
+            and self.policy.undo_of(remedy.kind)
             and not (holder.half_undone and (by_operator or not holder.by_operator))
             and not ((holder.failed or holder.bypassed) and by_operator)
         ):
@@ -214,19 +233,19 @@ class World:
         return None
 
     def objection(
-        self, name: str, subject: Subject, time: float, surely: bool, heed_vetoes: bool = True
+        self, remedy: Remedy, subject: Subject, time: float, surely: bool, heed_vetoes: bool = True
     ) -> str | None:
         """Why the agent may not take this kind of action, apart from `too_soon` and the rules."""
-        kind, standing = self.policy.actions[name], self.ledger.of[subject]
-        if why := self.pointless(name, subject):
+        kind, standing = self.policy.kind_of(remedy), self.ledger.of[subject]
+        if why := self.pointless(remedy, subject):
             return why
         if not self.epoch.selects(kind.select, subject):
             return "its kind does not select it"
         if why := self.evidence.lacking(kind, subject, surely):
             return why
-        is_vetoed = name in standing.vetoed and (surely or name not in standing.maybe_lifted)
+        is_vetoed = remedy in standing.vetoed and (surely or remedy not in standing.maybe_lifted)
         if (heed_vetoes and is_vetoed) or (
-            kind.undoes and self.ledger.holding[kind.undoes][subject.id].by_operator
+            kind.undoes and self.ledger.holding[remedy.of_kind(kind.undoes)][subject.id].by_operator
         ):
             return "it would go against an operator"
         if not (all if surely else any)(params is not None for params in self.params(kind, subject, time)):
@@ -237,27 +256,29 @@ class World:
         """What keeps the agent from returning a host to service. A kind in shadow mode is no cause for a real
         undo, unless it is really in force."""
         for name in self.policy.rival_causes(undo):
-            kind, holder = self.policy.actions[name], self.ledger.holding[name].get(host.id)
-            is_rehearsed = controls.mode(name) == "shadow" and not holder
-            if holder and holder.by_operator:
+            kind, holders = self.policy.actions[name], self.ledger.holders_of(name, host.id)
+            is_rehearsed = controls.mode(name) == "shadow" and not holders
+            if any(each.by_operator for each in holders):
                 yield Conflict("other_cause", None, f"a person's {name} is in force")
             elif self.evidence.symptom_stands(kind, host, surely=False) and (
                 not is_rehearsed or controls.mode(undo) == "shadow"
             ):
-                is_untold = not holder and self.evidence.lacking(kind, host, surely=False)
+                is_untold = not holders and self.evidence.lacking(kind, host, surely=False)
                 binding = not is_rehearsed and self.evidence.symptom_stands(kind, host, surely=True)
                 why = f"the symptom of {name} stands"
                 yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
 
-    def too_soon(self, name: str, subject: Subject, surely: bool) -> str | None:
+    def too_soon(self, remedy: Remedy, subject: Subject, surely: bool) -> str | None:
         """Samples from before an action finished, or from before the deploy to roll back, are no grounds."""
-        kind, since = self.policy.actions[name], self.ledger.of[subject].finished.get(name, -math.inf)
+        kind, since = self.policy.kind_of(remedy), self.ledger.of[subject].finished.get(remedy, -math.inf)
         if surely and kind.undoes and any(map(self.policy.clears_unseen, kind.when)):
             since = max(
                 self.ledger.of[subject].finished.values(), default=since
             )  # An undo may wait for proof.
         if kind.reverts_deploy_within_s:
-            since = max(since, self.evidence.versions(subject.id).latest.date)
+            signals = (self.policy.signals[each.signal] for each in self.policy.conditions_of(*kind.when))
+            lag_s = max(signal.looks_back_s for signal in signals) if surely else 0
+            since = max(since, self.evidence.versions(subject.id).latest.date + lag_s)
         return self.evidence.lacking(kind, subject, surely, since) if since > -math.inf else None
 
     def params(self, kind: Kind, subject: Subject, time: float) -> list[Params | None]:
@@ -268,7 +289,9 @@ class World:
         return len({params is None for params in self.params(kind, subject, time)}) > 1
 
     def wrong_params(self, action: Action, subject: Subject, time: float) -> str | None:
-        right = self.params(self.policy.actions[action.kind], subject, time)
+        right = self.params(
+            self.policy.kind_of(self.policy.remedy(action.kind, action.params)), subject, time
+        )
         return (
             None if action.params in right else f"its parameters are {action.params}, and not among {right}"
         )

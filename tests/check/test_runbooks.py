@@ -1,0 +1,139 @@
+"""The real gate and replicas under random runbooks, as the checker judges them.
+
+To plant a bug in a construct, the gate is given a policy in which that construct means something else, or one
+of its own rules is replaced. The checker still goes by the policy as it was written.
+"""
+
+from collections import Counter
+from contextlib import nullcontext
+from functools import cache
+from unittest import mock
+
+import msgspec
+import pytest
+
+from galewatch.lab.check.judge import judge
+from galewatch.policy.parse import parse_policy
+from tests.check.rehearsed import rehearse
+
+SECONDS = 250
+
+
+def verdict_on(seed, options, bug=None):
+    with bug or nullcontext():
+        cluster = rehearse(seed, SECONDS, **dict.fromkeys(options.split(), True))
+    return judge(cluster.record())
+
+
+honest_verdict_on = cache(verdict_on)
+
+
+@pytest.mark.parametrize(
+    ("options", "checks"),
+    [
+        ("runs", "ADMISSIBLE NEED_MET OUTCOME"),
+        ("selects", "ADMISSIBLE NEED_MET"),
+        ("unions", "ADMISSIBLE NEED_MET"),
+        ("windows", "COMPATIBLE NEED_MET"),
+        ("readers", "ROUTED NEED_MET"),
+        ("meters", "ADMISSIBLE NEED_MET"),
+        ("ladders", "IN_TURN OUTCOME NO_BETTER_PAGES NEED_MET"),
+        ("items", "OLDEST_FIRST LABEL_PAGES NEED_MET"),
+        ("items ladders", "IN_TURN OUTCOME NEED_MET"),
+    ],
+)
+def test_the_gate_and_the_checker_agree(options, checks):
+    judged = Counter()
+    for seed in range(3):
+        verdict = honest_verdict_on(seed, options)
+        assert verdict.violations == [], f"seed {seed}"
+        judged.update(verdict.judged)
+    assert all(judged[check] for check in checks.split()), judged
+
+
+def misread(section, field, change):
+    """The gate gets the policy with that field changed wherever it is given. None leaves it out."""
+
+    def parse(text):
+        policy = msgspec.json.decode(text)
+        for part in policy.get(section, {}).values():
+            if field in part and (wrong := change(part.pop(field))) is not None:
+                part[field] = wrong
+        return parse_policy(msgspec.json.encode(policy))
+
+    return mock.patch("tests.check.rehearsed.parse_policy", parse)
+
+
+def ignored(section, field):
+    return misread(section, field, lambda _: None)
+
+
+def replaced(rule, answer):
+    return mock.patch(f"galewatch.gate.arbiter.{rule}", return_value=answer)
+
+
+def without_a_run(clears):
+    return {name: value for name, value in clears.items() if name in ("above", "below")}
+
+
+BUGS = {
+    "for_s is halved": ("runs", "ADMISSIBLE", misread("conditions", "for_s", lambda s: s / 2)),
+    "for_s is doubled": ("runs", "NEED_MET", misread("conditions", "for_s", lambda s: 2 * s)),
+    "out_of is ignored": ("runs", "ADMISSIBLE", ignored("conditions", "out_of")),
+    "out_of looks too far back": ("runs", "ADMISSIBLE", misread("conditions", "out_of", lambda _: 64)),
+    "clearing has no run of its own": ("runs", "ADMISSIBLE", misread("conditions", "clears", without_a_run)),
+    "overrides are ignored": ("selects", "ADMISSIBLE", ignored("conditions", "overrides")),
+    "the last override wins": (
+        "selects",
+        "ADMISSIBLE",
+        misread("conditions", "overrides", lambda its: its[::-1]),
+    ),
+    "select is ignored": ("selects", "ADMISSIBLE", ignored("actions", "select")),
+    "any lacks a member": ("unions", "NEED_MET", misread("conditions", "any", lambda its: its[:2])),
+    "where lacks a matcher": ("readers", "ADMISSIBLE", misread("signals", "where", lambda its: its[:1])),
+    "metric is ignored": ("readers", "ROUTED", ignored("signals", "metric")),
+    "a rate looks too far back": ("meters", "ADMISSIBLE", misread("signals", "rate_s", lambda s: 2 * s)),
+    "a pattern forgets late": ("meters", "ADMISSIBLE", misread("signals", "within_s", lambda s: 2 * s)),
+    "a pattern must match from the start": (
+        "meters",
+        "NEED_MET",
+        misread("signals", "pattern", "^{}".format),
+    ),
+    "a window is read in UTC": ("windows", "COMPATIBLE", misread("rules", "zone", lambda _: "UTC")),
+    "a window opens on every day": ("windows", "COMPATIBLE", ignored("rules", "days")),
+    "a freeze is a window": ("windows", "NEED_MET", ignored("rules", "forbids")),
+    "a hold-down lacks a kind": (
+        "windows",
+        "APART_AT_TARGET",
+        misread("rules", "actions", lambda its: its[:2]),
+    ),
+    "settling ends early": ("ladders", "IN_TURN", misread("actions", "settles_s", lambda s: s / 4)),
+    "settling ends late": ("ladders", "NEED_MET", misread("actions", "settles_s", lambda s: s + 40)),
+    "steps are skipped": ("ladders", "IN_TURN", ignored("actions", "after")),
+    "steps are repeated": ("ladders", "IN_TURN", replaced("aftermath.ladders.Ladders.is_in_episode", False)),
+    "all actions help": ("ladders", "OUTCOME", replaced("aftermath.trials.Trials._outcome", "helped")),
+    "no last step pages": ("ladders", "NO_BETTER_PAGES", replaced("aftermath.trials.Trials._page", None)),
+    "an item is judged by its whole target": (
+        "items",
+        "OUTCOME",
+        mock.patch("galewatch.gate.levels.Level.after", lambda level, *_: level),
+    ),
+    "a parameter comes from another label": (
+        "items",
+        "ADMISSIBLE",
+        misread(
+            "actions", "params", lambda its: its | {name: {"label": "disk"} for name in its.keys() & {"unit"}}
+        ),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught(name):
+    """Any change to the gate changes a seed's history, so this seeks one that fails only with the bug."""
+    options, check, bug = BUGS[name]
+    assert any(
+        check in verdict_on(seed, options, bug).broken
+        and check not in honest_verdict_on(seed, options).broken
+        for seed in range(25)
+    )
