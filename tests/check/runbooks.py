@@ -76,7 +76,7 @@ def with_selects(random, policy):
         policy,
         "conditions",
         lambda one: replace(
-            one, overrides=tuple(override(one, its) for its in random.sample(SELECTS, random.randrange(3)))
+            one, overrides=tuple(override(one, its) for its in random.sample(SELECTS, random.randrange(4)))
         ),
     )
     return _changed(
@@ -134,7 +134,7 @@ def with_windows(random, policy, start):
     def window():
         zone = random.choice(ZONES)
         edges = (datetime.fromtimestamp(start + 60 * random.randrange(8), ZoneInfo(zone)) for _ in range(2))
-        days = random.choice([DAYS, DAYS, ("mon",), ("tue", "sun")])
+        days = random.choice([DAYS, ("mon",), ("tue", "sun")])
         select = random.choice([(), _select(random)])
         return Window(
             kinds(), zone, days, *(f"{edge:%H:%M}" for edge in edges), random.random() < 0.5, select

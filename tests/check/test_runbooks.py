@@ -13,6 +13,7 @@ import msgspec
 import pytest
 
 from galewatch.lab.check.judge import judge
+from galewatch.lab.check.policy import DAYS
 from galewatch.policy.parse import parse_policy
 from tests.check.rehearsed import rehearse
 
@@ -79,9 +80,9 @@ def without_a_run(clears):
 BUGS = {
     "for_s is halved": ("runs", "ADMISSIBLE", misread("conditions", "for_s", lambda s: s / 2)),
     "for_s is doubled": ("runs", "NEED_MET", misread("conditions", "for_s", lambda s: 2 * s)),
-    "out_of is ignored": ("runs", "ADMISSIBLE", ignored("conditions", "out_of")),
+    "out_of is ignored": ("runs", "OUTCOME", ignored("conditions", "out_of")),
     "out_of looks too far back": ("runs", "ADMISSIBLE", misread("conditions", "out_of", lambda _: 64)),
-    "clearing has no run of its own": ("runs", "ADMISSIBLE", misread("conditions", "clears", without_a_run)),
+    "clearing has no run of its own": ("runs", "OUTCOME", misread("conditions", "clears", without_a_run)),
     "overrides are ignored": ("selects", "ADMISSIBLE", ignored("conditions", "overrides")),
     "the last override wins": (
         "selects",
@@ -89,7 +90,7 @@ BUGS = {
         misread("conditions", "overrides", lambda its: its[::-1]),
     ),
     "select is ignored": ("selects", "ADMISSIBLE", ignored("actions", "select")),
-    "any lacks a member": ("unions", "NEED_MET", misread("conditions", "any", lambda its: its[:2])),
+    "any lacks a member": ("unions", "NEED_MET", misread("conditions", "any", lambda its: its[:1])),
     "where lacks a matcher": ("readers", "ADMISSIBLE", misread("signals", "where", lambda its: its[:1])),
     "metric is ignored": ("readers", "ROUTED", ignored("signals", "metric")),
     "a rate looks too far back": ("meters", "ADMISSIBLE", misread("signals", "rate_s", lambda s: 2 * s)),
@@ -100,7 +101,11 @@ BUGS = {
         misread("signals", "pattern", "^{}".format),
     ),
     "a window is read in UTC": ("windows", "COMPATIBLE", misread("rules", "zone", lambda _: "UTC")),
-    "a window opens on every day": ("windows", "COMPATIBLE", ignored("rules", "days")),
+    "a window has other days": (
+        "windows",
+        "NEED_MET",
+        misread("rules", "days", lambda its: sorted({*DAYS} - {*its})),
+    ),
     "a freeze is a window": ("windows", "NEED_MET", ignored("rules", "forbids")),
     "a hold-down lacks a kind": (
         "windows",
