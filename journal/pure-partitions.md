@@ -34,6 +34,12 @@ Work that all falls in one partition of a large fleet waits up to 5 s, which it 
 The dealer used to ask the arbiter at each patch that brought a target. Reporting a recovery for every new target would poll for ever those that never send samples.
 But a veto can wait only on a need whose symptom has not gone. So a shard remembers the needs whose targets left in that state, for as long as a veto lasts.
 
+## What the test found
+
+The first 8 seeds passed at once. The next 132 found two more impurities, both at policy edits: a line kept the needs of a kind that had gone, and a host
+took its date from the first of its instances in a slice's own order. Reading that code showed a third: a condition that changes from a host's signal
+to an instance's hands its debts to other shards. The dealer now makes such an edit on one shard.
+
 ## Figures
 
 From replays of one recorded hard storm at Northgale's size, on a host at a load of 30 to 50.

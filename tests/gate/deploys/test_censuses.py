@@ -1,8 +1,11 @@
 """What it costs to ask whether a symptom has gone, and that no restart changes the answer."""
 
+import pytest
+
 from galewatch.evidence.deploys import census
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
+from galewatch.gate.gate import Gate
 from galewatch.gate.shard.shard import Shard
 from galewatch.log.entries import Kind
 from galewatch.policy.world import Need
@@ -55,3 +58,15 @@ def test_a_kept_census_equals_a_new_one_while_many_series_change_at_once(monkeyp
     rig.errors("s0", instances=20)
     rig.wait(130)
     assert len(compared) >= 40 and all(compared)
+
+
+@pytest.mark.parametrize("after", ["a restore", "a drop"])
+def test_a_kept_census_still_follows_changes(after):
+    rig = service_on(20)
+    if after == "a restore":
+        rig.gate = Gate(rig.gate.checkpoint())
+    else:
+        rig.gate.seen.drop(rig.gate.world.series["hw_errors"])
+    assert rig.gate.seen.censuses.of(RESTART)[0].agreeing == 0
+    rig.errors("s0", instances=20)
+    assert rig.gate.seen.censuses.of(RESTART)[0].agreeing == 20

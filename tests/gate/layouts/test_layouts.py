@@ -139,4 +139,5 @@ def test_a_planted_impurity_is_caught(monkeypatch, impurity):
     owner, name, spoil = IMPURITIES[impurity]
     monkeypatch.setattr(owner, name, spoil(getattr(owner, name)))
     with pytest.raises(AssertionError, match="layouts differ"):
-        test_every_layout_gives_the_same_marks_and_seals(0)
+        for seed in SEEDS:
+            test_every_layout_gives_the_same_marks_and_seals(seed)

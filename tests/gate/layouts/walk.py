@@ -32,6 +32,7 @@ SERVICES = [*(name for crowd in CROWDS for name in crowd[:6]), *(f"s{number}" fo
 POLICY = policy_with(
     signals=["freeze: {of: service, role: fact}"],
     conditions=["spare: {signal: hw_errors, fires: {above: 10}, clears: {below: 2}}"],
+    rules=["storm: {type: brake, actions: [drain_host], condition: host_faulty, min_healthy: 0.3}"],
     actions=[
         "scale_up: {target: service, when: [{condition: service_slow, is: firing, on_more_than: 0.3}],",
         "  unless: [{fact: freeze, equals: 1, because: it is frozen}]}",
@@ -39,6 +40,11 @@ POLICY = policy_with(
     ],
 ).replace(b"format: 1", b"format: 1\nresolved_for_s: 40")
 MORE_EDITS = [
+    (b"latency_ms: {of: instance}", b"latency_ms: {of: instance, rate_s: 30}"),
+    (b"fires: {above: 500}", b"samples: 2, out_of: 5, fires: {above: 500}"),
+    (b"fires: {above: 1.5}", b"for_s: 20, fires: {above: 1.5}"),
+    (b"  service_slow: {", b"  service_slow: {any: [service_errors, laggy]}\n  laggy: {"),
+    (b"  host_faulty: {", b"  host_faulty: {signal: hw_errors, silent_for_s: 30}\n  unused: {"),
     *[(b"spare: {signal: hw_errors", b"spare: {signal: latency_ms")] * 4,
     (b"freeze", b"frozen"),
     (b"burn_in", b"under_test"),
