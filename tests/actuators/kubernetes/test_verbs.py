@@ -19,6 +19,7 @@ from tests.actuators.kubernetes.scene import (
     settle,
     start_pods,
 )
+from tests.cluster import running_cluster, samples
 from tests.programs import eventually
 
 
@@ -134,3 +135,37 @@ def test_a_drain_under_another_name_is_done_and_tended(plane, name):
     assert [execute(plane, drain), settle(plane, drain)] == [Outcome.RUNNING, Outcome.DONE]
     plane.kubectl("taint", "node", name, "galewatch.io/drained-")
     assert drain.id in reply(plane, "tend", [Standing(drain.id, drain.kind, name, verb=drain.verb)], allow)
+
+
+LADDER = """format: 1
+signals: {crashes: {of: instance}}
+conditions: {crashing: {signal: crashes, fires: {above: 1}, clears: {below: 1}}}
+actions:
+  add_room:
+    target: service
+    when: [{condition: crashing, is: firing, on_more_than: 0}]
+    verb: scale
+    params: {by: {value: 1}, max: {value: 9}}
+    settles_s: 1
+  replace: {target: instance, when: [{condition: crashing, is: firing}], verb: delete_pod, after: add_room}
+"""
+
+
+def test_five_real_machines_scale_a_service_and_then_evict_its_crashing_pod(plane, name, tmp_path):
+    def crashes_until_gone():
+        cluster.send(samples("crashes", 5, service=service["id"], host=name, instance=f"{name}/{bad}"))
+        return bad not in pods(plane, name)
+
+    bad, good = serve(plane, name, "Deployment").values()
+    instances = [{"id": f"{name}/{one}", "host": name} for one in (bad, good)]
+    service = {"id": f"{name}/web", "group": "g", "tenant": name, "version": "v1", "instances": instances}
+    inventory = {"hosts": [{"id": name, "rack": "r"}], "tenants": [{"id": name}], "services": [service]}
+    (policy := tmp_path / "policy.yaml").write_text(LADDER)
+    with running_cluster(
+        tmp_path, inventory=inventory, actuator=plane.actuator_url, extra=["--policy", policy]
+    ) as cluster:
+        eventually(crashes_until_gone, "the eviction")
+        assert cluster.ended(cluster.decided("replace", service["id"])) == "done"
+        first = cluster.decided("add_room", service["id"])["action"]["id"]
+        assert cluster.json("GET", f"/v1/actions/{first}")["outcome"] == "did_not_help"
+    assert (spec_of(plane, name)["replicas"], good in pods(plane, name)) == (3, True)

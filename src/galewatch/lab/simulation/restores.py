@@ -175,7 +175,7 @@ class _Life(Recorded):
         self.series = SeriesIndex(self._gate.world.catalog, self._gate.world.policy.signals)
 
 
-class _DressedLife(_Life):
+class DressedLife(_Life):
     """Its policy has every sort of signal and condition, and its subjects' labels change."""
 
     def __init__(self, rng: Random) -> None:
@@ -206,7 +206,7 @@ class _Moment(NamedTuple):
 
 def restore_at_random(timeline: Timeline, is_dressed: bool = False) -> list[Entry]:
     """Raises `Broken`. Returns the log."""
-    life = (_DressedLife if is_dressed else _Life)(timeline.rng)
+    life = (DressedLife if is_dressed else _Life)(timeline.rng)
     life.live()
     return check_restores(timeline, life, RESTORES)
 

@@ -17,7 +17,7 @@ from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.restores import restore_at_random
-from galewatch.lab.simulation.runbooks import run_a_runbook
+from galewatch.lab.simulation.runbooks import run_a_rough_runbook, run_a_runbook
 from galewatch.lab.simulation.sandbox import narrating
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
 from galewatch.lab.simulation.system_stage import SystemStage, system_stage
@@ -38,6 +38,7 @@ class Scope(enum.StrEnum):
     RESTORES = "restores"
     SIGNALS = "signals"
     RUNBOOKS = "runbooks"
+    ROUGH_RUNBOOKS = "rough-runbooks"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -52,7 +53,7 @@ class Outcome(msgspec.Struct, frozen=True):
 
 def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None) -> Outcome:
     timeline, failure = Timeline(f"{scope} {seed}", trace), None
-    if scope in (Scope.RESTORES, Scope.SIGNALS, Scope.RUNBOOKS):
+    if scope in (Scope.RESTORES, Scope.SIGNALS, Scope.RUNBOOKS, Scope.ROUGH_RUNBOOKS):
         return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
         gc.disable()  # When a collection comes depends on earlier runs, and finalizers would notice.
@@ -89,6 +90,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
     try:
         if scope is Scope.RUNBOOKS:
             entries = run_a_runbook(timeline)
+        elif scope is Scope.ROUGH_RUNBOOKS:
+            entries = run_a_rough_runbook(timeline)
         else:
             entries = restore_at_random(timeline, scope is Scope.SIGNALS)
     except Exception as error:

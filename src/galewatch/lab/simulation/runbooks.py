@@ -2,9 +2,13 @@
 
 Every action and outcome is judged against the samples that were sent, by code that shares nothing with the
 gate's. The samples are regular, and nobody gives orders, so there is one right answer for each.
+
+A *rough* life adds these constructs to the policies, orders, edits and patches of `restores.py`. There the
+gate must only never fail, and be the same when it is restored.
 """
 
 import math
+from collections import defaultdict, deque
 from datetime import datetime, timedelta
 from random import Random
 from typing import Any, NamedTuple
@@ -15,7 +19,7 @@ import msgspec
 from galewatch.evidence.event import Event
 from galewatch.gate import records
 from galewatch.gate.state.actions import Act
-from galewatch.lab.simulation.restores import Recorded, check_restores
+from galewatch.lab.simulation.restores import DressedLife, Recorded, check_restores
 from galewatch.lab.simulation.timeline import EPOCH, Broken, Timeline
 from galewatch.log.entries import Entry
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant
@@ -213,6 +217,65 @@ class _Judge:
                 return
             if not any(act.kind == kind and series in self._own(act) for act in self._acts):
                 raise Broken(f"a step was never taken: {kind} of {series.target} {series.params}")
+
+
+class _RoughLife(DressedLife):
+    def __init__(self, rng: Random) -> None:
+        self._seed = rng.getrandbits(32)
+        self._values = defaultdict[object, deque[Event]](lambda: deque(maxlen=8))
+        super().__init__(rng)
+
+    def _policy_text(self) -> bytes:
+        """An edit keeps the kinds as they were drawn."""
+        policy, rng, last = msgspec.json.decode(super()._policy_text()), Random(self._seed), dict[str, str]()
+        for name, kind in policy["actions"].items():
+            if undone := kind.get("undoes"):
+                kind["target"] = policy["actions"][undone]["target"]
+            else:
+                kind["after"] = last.get(kind["target"]) if rng.random() < 0.5 else None
+                kind["settles_s"], last[kind["target"]] = rng.choice([None, 0, 8, 30]), name
+                first = self._policy.conditions[self._policy.actions[name].when[0].condition]
+                has_instances = (kind["target"], self._policy.signals[first.signal].of) == (
+                    "service",
+                    "instance",
+                )
+                if not kind.get("reverts_deploy_within_s"):
+                    kind["target"] = "instance" if has_instances else kind["target"]
+                    kind["params"] = {"unit": {"label": "unit"}} if rng.random() < 0.6 else {}
+            for premise in kind["when"] if kind["target"] == "instance" else ():
+                premise.pop("on_more_than", None)
+        return msgspec.json.encode(policy)
+
+    def send(self, events: list[Event]) -> None:
+        """Each sample is of one unit. Another unit has the same values, a few samples later."""
+        super().send([copy for event in events for copy in self._of_units(event)])
+
+    def _of_units(self, event: Event) -> list[Event]:
+        if (signal := self._policy.signals.get(event.signal)) is None or signal.role != "sample":
+            return [event]
+        (recent := self._values[event.signal, event.service, event.host, event.tenant]).append(event)
+        values = {"web": event.value, "" if event.host == "h2" else "db": recent[0].value}
+        return [
+            msgspec.structs.replace(event, value=one, labels={"unit": unit}) for unit, one in values.items()
+        ]
+
+    def _record(self, record: records.Record) -> None:
+        if isinstance(record, records.Request) and (sources := self._gate.world.sources.get(record.kind)):
+            used = (act.params for act in self.actions.values() if act.target == record.target)
+            known = {name: value for params in used for name, value in params.items() if name in sources}
+            record = msgspec.structs.replace(record, params=known)
+        super()._record(record)
+
+
+def run_a_rough_runbook(timeline: Timeline) -> list[Entry]:
+    life = _RoughLife(timeline.rng)
+    life.live()
+    timeline.marks.update(f"outcome: {outcome}" for outcome in life.outcomes.values())
+    for act in life.actions.values():
+        timeline.marks.update(
+            f"an action named its {name}" for name in ("unit", "instance") if name in act.params
+        )
+    return check_restores(timeline, life, 60)
 
 
 def run_a_runbook(timeline: Timeline) -> list[Entry]:
