@@ -70,6 +70,15 @@ def seats(world, entries, count):
     return {f"w{number}": api.Seat("s", list(groups)) for number, groups in enumerate(placed)}
 
 
+def passes(rounds, gap_s):
+    waiting, due = [], 0.0
+    for some in rounds:
+        if waiting and some[-1].time > due:
+            yield waiting
+            waiting, due = [], max(due, waiting[-1].time) + gap_s
+        waiting += some
+
+
 def play(options):
     entries, gate, bill = logs.read(options.log), Gate(), Bill((options.phase, options.profile))
     phases, rounds, feeds = logs.phases(entries), logs.rounds(entries), Feeds(gate.view)
@@ -102,7 +111,7 @@ def play(options):
     zones._offers, decode = charged_offers, msgspec.msgpack.Decoder(api.Update).decode
     gc.freeze()
     gc.set_threshold(100_000, 20, 100)
-    for some in rounds:
+    for some in passes(rounds, options.gap):
         if (now := some[-1].time) >= phases["storm"].stop:
             break
         bill.phase = next((name for name, span in phases.items() if int(now) in span), None)
@@ -142,6 +151,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("log", type=Path)
     parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--gap", type=float, default=0.0, help="the least seconds between passes")
     parser.add_argument("--no-whole", action="store_true")
     parser.add_argument("--profile", default="")
     parser.add_argument(
