@@ -31,6 +31,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.state import roster
 from galewatch.gate.view.feed import Feed, Feeds
 from galewatch.lab.replay import zone as zones
+from galewatch.replica.server.feeder import PASS_GAP_S
 from galewatch.replica.server.worker import FETCH_GAP_S
 from galewatch.replica.voting.stances import Stances
 
@@ -151,7 +152,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("log", type=Path)
     parser.add_argument("--workers", type=int, default=8)
-    parser.add_argument("--gap", type=float, default=0.0, help="the least seconds between passes")
+    parser.add_argument("--gap", type=float, default=PASS_GAP_S, help="the least seconds between passes")
     parser.add_argument("--no-whole", action="store_true")
     parser.add_argument("--profile", default="")
     parser.add_argument(

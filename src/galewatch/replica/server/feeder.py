@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 IDLE_S = 10.0
 """With no share for so long, it gives up its world."""
 RETRY_S = 0.2
+PASS_GAP_S = 0.025
+"""A storm has four times as many rounds as usual, and each pass costs the feeder and every worker."""
 RESUME_S = 0.05
 """How long a worker that has another feeder waits for this one to come as far."""
 
@@ -66,7 +68,9 @@ class Feeder:
         self._shares = shares = await asyncio.to_thread(Shares, *await source.open())
         self._wanted_until = time.monotonic() + IDLE_S
         self._bell.ring()
+        due_at = 0.0
         async for one in source.passes():
+            due_at = max(due_at, time.monotonic() - PASS_GAP_S / 2) + PASS_GAP_S * (not one.is_midway)
             if one.update.index > shares.index:
                 shares.deal(*one)
             self._forget_closed(shares)
@@ -74,6 +78,7 @@ class Feeder:
                 self._wanted_until = time.monotonic() + IDLE_S
             elif not self._is_wanted:
                 return
+            await asyncio.sleep(due_at - time.monotonic())
 
     def _forget_closed(self, shares: Shares) -> None:
         if len(standing := set(shares)) != len(self._by_token):
