@@ -68,6 +68,25 @@ def test_a_late_or_repeated_sample_is_no_reset():
     assert (gateway.value(), gateway.notes.moves) == (pytest.approx(1 / 15), [])
 
 
+@pytest.mark.parametrize("before", [0, 2, 8])
+@pytest.mark.parametrize("ahead_s", [20, 700])
+def test_one_sample_dated_ahead_does_not_hide_those_after_it(before, ahead_s):
+    gateway, values = Gateway(RATE), range(0, 150 * (before + 9), 150)
+    count(gateway, *values[:before])
+    count(gateway, values[before], ago_s=-ahead_s)
+    assert gateway.value() is None or gateway.value() > 5
+    count(gateway, *values[before + 1 :])
+    assert (gateway.value(), gateway.states()) == (pytest.approx(10), {"bad": "firing"})
+
+
+def test_a_clock_that_stays_fast_has_rates_and_its_late_copies_are_no_resets():
+    gateway = Gateway(RATE)
+    for step in range(20):
+        count(gateway, 10**6 + step, ago_s=-700)
+        count(gateway, 10**6 + step - 6.5, gap_s=0, ago_s=-700 + 6.5 * 15)
+    assert (gateway.value(), gateway.notes.moves) == (pytest.approx(1 / 15), [])
+
+
 def test_no_rate_rests_on_a_retracted_sample():
     gateway = Gateway(RATE)
     count(gateway, *[10**6] * 9, 10**9)

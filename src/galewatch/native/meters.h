@@ -16,14 +16,31 @@ struct mark {
 
 static inline struct mark *marks_of(const struct table *t, struct row *row) { return (struct mark *)(BUFFER_TS(t, row) + DEPTH); }
 
+// Forgets the marks that are dated after `ts`, so that a sample which was dated ahead of log time does not make
+// those after it late. If one of them was a reset, it has changed the older marks, and they go too.
+static inline void drop_marks_after(const struct table *t, struct row *row, double ts) {
+    struct mark *marks = marks_of(t, row);
+    int64_t kept = 0;
+    while (row->ended <= ts && marks[kept].ts <= ts) kept++;
+    const int64_t dropped = t->rule.marks - kept;
+    memmove(marks + dropped, marks, kept * sizeof *marks);
+    memset(marks, 0, dropped * sizeof *marks);
+    if (row->ended > ts) row->ended = 0;
+}
+
 // Replaces a counter's `value` with its rate, or with NaN if it has none yet. False if the sample counts for
 // nothing. It goes by `ts` as it was sent, since only the sender's clock says how far apart two samples are.
 //
 // Two neighbouring marks are either neighbouring samples, or at most a quarter of the window apart. So the
 // newest mark that is old enough is the newest such sample, or within a quarter of the window's start. Any
 // three marks span over a quarter, so the window holds at most eight. `row->ended` dates the last reset.
-static inline bool measure_rate(const struct table *t, struct row *row, double ts, double *value) {
+// `dated` is the earlier of `ts` and the sample's arrival, as `row->heard` is for the newest mark.
+static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
+    // A late sample from a clock that is still fast lies nearer to the newest mark than to its own arrival.
+    if (ts > row->heard && ts - dated < newest->ts - ts) drop_marks_after(t, row, ts);
+    // Across a leap of the sender's clock, a rate would come out too low.
+    const bool has_leapt = ts - dated > larger(newest->ts - row->heard, 0) + t->rule.window_s;
     if (ts > newest->ts) {
         if (newest->ts && *value < newest->value) {
             for (struct mark *one = marks; one <= newest; one++) one->value -= one->ts ? newest->value : 0;
@@ -39,7 +56,7 @@ static inline bool measure_rate(const struct table *t, struct row *row, double t
     }
     const struct mark *from = newest;
     while (from > marks && ts - from->ts < t->rule.window_s - ROUNDING_S) from--;
-    const bool is_known = from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
+    const bool is_known = !has_leapt && from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
     *value = is_known ? (*value - from->value) / (ts - from->ts) : NAN;
     return is_known || ts == newest->ts;
 }
