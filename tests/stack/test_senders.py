@@ -106,7 +106,8 @@ def test_prometheus_twins_and_their_copies_do_not_add_up_to_three_in_a_row(clust
             show(twin, value)
 
     third = stored(cluster, host="h1", value=25)[0]
-    assert set(third["event"]) == {"ts", "signal", "host", "value"}
+    assert set(third["event"]) == {"ts", "signal", "host", "value", "labels"}
+    assert third["event"]["labels"]["job"] == "hosts"
     assert cluster.decided("drain_host", "h1")["opened"] >= third["time"]
     assert stored(cluster, signal="up")[0]["event"]["labels"]["job"] == "hosts"
 
