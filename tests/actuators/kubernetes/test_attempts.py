@@ -175,7 +175,7 @@ def test_an_aborted_drain_whose_taint_was_made_but_answered_502_is_in_force(plan
     monkeypatch.setattr(Api, "write", made_but_502)
     drain = action("drain_host", name)
     outcomes = execute(plane, drain), abort(plane, drain)
-    assert overview(Scene().run(answers(*outcomes), 10).rig.gate).in_force
+    assert overview(Scene().run(answers(*outcomes), 10).rig.gate.view).in_force
 
 
 def test_a_write_that_is_sent_twice_is_made_once_and_not_called_refused(plane, name, monkeypatch):
