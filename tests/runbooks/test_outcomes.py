@@ -102,6 +102,16 @@ def test_that_holds_with_no_settles_s_too():
     assert site.outcomes == {1: "unknown"}
 
 
+def test_another_premise_that_nothing_reports_does_not_hide_a_recovery():
+    when = "[{condition: bad, is: firing}, {condition: busy, is: clear}]"
+    policy = FAULTY.replace("busy: {of: host}", "busy: {of: instance}")
+    rig = Rig(f"{policy}  restart: {{target: host, when: {when}, settles_s: 10}}".encode())
+    rig.fail("h1")
+    rig.do("restart", "h1")
+    go_on(rig, 14, 0)
+    assert rig.judged == [(1, "helped")]
+
+
 def test_only_firing_premises_are_the_symptom():
     when = "[{condition: bad, is: firing}, {condition: busy, is: clear}]"
     rig = rig_with(f"restart: {{target: host, when: {when}, settles_s: 10}}")

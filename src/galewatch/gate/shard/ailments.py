@@ -26,7 +26,10 @@ def shown(found: Premises, has_gone: bool) -> State:
     for census in _symptom(found):
         too_few = share_of(census.premise.on_more_than, census.total)
         if census.agreeing + census.unknown <= too_few:
-            return CLEAR if has_gone or census.agreeing or not found.is_unobserved() else UNKNOWN
+            # A series starts clear, which shows no recovery. A rollback's deploy does end its symptom.
+            is_reset = found.notices and census.total
+            if has_gone or is_reset or any(map(census.was_heard, census.instances)):
+                return CLEAR
         if census.agreeing <= too_few:
             state = UNKNOWN
     return state

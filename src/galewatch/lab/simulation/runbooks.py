@@ -239,6 +239,8 @@ class _RoughLife(DressedLife):
                     "service",
                     "instance",
                 )
+                if has_instances and rng.random() < 0.7:
+                    kind |= {"reverts_deploy_within_s": None, "unless": []}
                 if not kind.get("reverts_deploy_within_s"):
                     kind["target"] = "instance" if has_instances else kind["target"]
                     kind["params"] = {"unit": {"label": "unit"}} if rng.random() < 0.6 else {}
