@@ -320,6 +320,8 @@ def rehearse(
     readers=False,
     meters=False,
     items=False,
+    brakes=False,
+    silences=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -347,10 +349,12 @@ def rehearse(
         (items, partial(runbooks.with_items, instances=instances)),
         (selects, runbooks.with_selects),
         (unions, runbooks.with_unions),
+        (brakes, runbooks.with_brakes),
+        (silences, runbooks.with_silences),
         (windows, partial(runbooks.with_windows, start=START)),
     ):
         policy = add(random, policy) if is_wanted else policy
-    inventory = runbooks.with_roles(random, inventory) if selects or windows else inventory
+    inventory = runbooks.with_roles(random, inventory) if selects or windows or brakes else inventory
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
     if holes:
         arrivals = with_holes(random, arrivals)
@@ -361,6 +365,8 @@ def rehearse(
         arrivals = runbooks.of_units(
             random, policy, arrivals, random_events(random, policy, inventory, (START, START + seconds))
         )
+    if silences:
+        arrivals = runbooks.with_gaps(random, arrivals)
     if readers or meters:
         arrivals = list(runbooks.as_sent(random, policy, arrivals))
     inventory = with_instances(random, inventory) if instances else inventory

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from galewatch.lab.check import api
 from galewatch.lab.check.policy import (
     DAYS,
+    Brake,
     Condition,
     HoldDown,
     Kind,
@@ -44,11 +45,12 @@ def _changed(policy, section, change):
 
 
 def edited(random, policy):
-    """An edit that leaves each `any` as it is."""
-    unions = {name: one for name, one in policy.conditions.items() if one.any}
-    others = {name: one for name, one in policy.conditions.items() if not one.any}
+    """An edit that leaves each `any`, silence and brake as it is."""
+    kept = {name: one for name, one in policy.conditions.items() if one.any or one.silent_for_s}
+    others = {name: one for name, one in policy.conditions.items() if name not in kept}
+    brakes = {name: rule for name, rule in policy.rules.items() if isinstance(rule, Brake)}
     new = random_policy.edited(random, replace(policy, conditions=others))
-    return replace(new, conditions=new.conditions | unions)
+    return replace(new, conditions=new.conditions | kept, rules=new.rules | brakes)
 
 
 def with_runs(random, policy):
@@ -146,6 +148,45 @@ def with_windows(random, policy, start):
         "seldom": Rate(random.randint(1, 2), 150, actions=kinds()),
     }
     return replace(policy, rules=policy.rules | rules)
+
+
+def with_brakes(random, policy):
+    kinds = [name for name, kind in policy.actions.items() if not kind.undoes]
+    brake = Brake(
+        tuple(random.sample(kinds, random.randint(1, len(kinds)))),
+        random.choice(list(policy.conditions)),
+        random.choice([0.3, 0.5, 0.7]),
+        random.choice([(), (), _select(random)]),
+        random.choice([0, 10, 30]),
+    )
+    return replace(policy, rules=policy.rules | {"storm": brake})
+
+
+def with_silences(random, policy):
+    """A host that falls silent is fenced, unless too many have."""
+    mute = Condition("metric0", samples=random.choice([1, 3]), silent_for_s=random.choice([20, 40]))
+    actions = {
+        "fence": Kind("host", [Premise("mute", "firing")], settles_s=random.choice([None, 5])),
+        "unfence": Kind("host", [Premise("mute", "clear")], undoes="fence"),
+    }
+    brake = Brake(("fence",), "mute", random.choice([0.3, 0.6]), lifts_after_s=5)
+    return replace(
+        policy,
+        conditions=policy.conditions | {"mute": mute},
+        actions=policy.actions | actions,
+        rules=policy.rules | {"quorum": brake},
+    )
+
+
+def with_gaps(random, arrivals):
+    """Now and then a host sends no `metric0` for 80 s, and at times none does."""
+    is_mute = defaultdict(lambda: random.random() < 0.15)
+    return [
+        one
+        for one in arrivals
+        if one.event.signal != "metric0"
+        or not (is_mute[one.event.host, one.time // 80] or is_mute[one.time // 50])
+    ]
 
 
 def with_ladders(random, policy):

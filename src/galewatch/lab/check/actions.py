@@ -1,6 +1,7 @@
 """Judges one decision against the world as the replay has it at that moment."""
 
 from collections.abc import Callable
+from itertools import chain
 
 from galewatch.lab.check.api import Action, Decision
 from galewatch.lab.check.fleet import Subject
@@ -75,9 +76,11 @@ class ActionChecks:
             )
             self.no_other_cause(decision, action, subject)
             self.in_turn(decision, action, subject)
-            for window in world.ledger.closed_windows(action.kind, subject, time):
+            for rule in world.restraints(action.kind, subject, time):
                 self._findings.expect(
-                    Check.COMPATIBLE, False, lambda: f"{decision.label} was claimed against {window.name}"
+                    Check.COMPATIBLE,
+                    not rule.binding,
+                    lambda: f"{decision.label} was claimed against {rule.name}",
                 )
 
     def in_turn(self, decision: Decision, action: Action, subject: Subject) -> None:
@@ -146,6 +149,8 @@ class ActionChecks:
     def compatible(self, decision: Decision, action: Action, subject: Subject) -> None:
         by_operator = decision.number in self._history.requests
         conflicts = self._world.ledger.conflicts(action.kind, subject, action.params, self._time, by_operator)
+        if not by_operator:
+            conflicts = chain(self._world.restraints(action.kind, subject, self._time), conflicts)
         conflict = next((conflict for conflict in conflicts if conflict.binding), None)
         self._findings.expect(
             Check.COMPATIBLE,

@@ -404,6 +404,17 @@ class Fold:
     def has_reported(self) -> bool:
         return any(each.what != "deploy" for each in self._happened)
 
+    def is_healthy(self, surely: bool) -> bool:
+        """As a brake counts: it has reported, is clear, and its newest sample does not meet `fires`."""
+        newest = next((each for each in reversed(self._happened) if each.what == "sample"), None)
+        if newest is None or not self.possible & State.CLEAR:
+            return False
+        is_open = math.isnan(newest.value) or newest is not self._happened[-1]
+        is_calm = self.leads_to(newest.value) is not State.FIRING
+        if surely:
+            return self.possible == State.CLEAR and is_calm and not is_open
+        return is_calm or is_open or bool(self._doubts)
+
     def is_bad_after(self, date: float, surely: bool) -> bool:
         """Whether it fires, and a later sample does not meet `clears`. It is sure only of the newest."""
         if not surely:
@@ -491,7 +502,9 @@ class Fold:
         run, began = (min(last.run + 1, needed), last.began) if says is last.says else (1, date)
         is_whole = (bad.bit_count() if bad and is_bad else run) >= needed and date - began >= span_s
         if is_whole and says is not last.state:
-            return _Reading(says, says, run, self._first_of_run(at), 0, date, True, began, bad * is_bad)
+            spanned = self._happened[bisect_left(self._happened, (began,)) : at] if span_s else []
+            onset = min([self._first_of_run(at), *(each.position for each in spanned)])
+            return _Reading(says, says, run, onset, 0, date, True, began, bad * is_bad)
         return _Reading(last.state, says, run, last.onset, 0, last.fired, is_whole, began, bad)
 
     def _run_to(self, end: int) -> list[Happened]:
@@ -563,6 +576,13 @@ class _AnyOf(Fold):
     def has_reported(self) -> bool:
         return any(fold.has_reported for fold in self._folds)
 
+    def is_healthy(self, surely: bool) -> bool:
+        counted = [fold for fold in self._folds if surely or (fold.has_reported and not self._may_lack(fold))]
+        return bool(counted) and all(fold.is_healthy(surely) for fold in counted)
+
+    def _may_lack(self, fold: Fold) -> bool:
+        return fold.may_be_forgotten
+
     def is_bad_after(self, date: float, surely: bool) -> bool:
         return any(fold.is_bad_after(date, surely) for fold in self._folds)
 
@@ -602,3 +622,6 @@ class Members(_AnyOf):
     @property
     def possible(self) -> int:
         return _of_all([fold.possible for fold in self._folds])
+
+    def _may_lack(self, fold: Fold) -> bool:
+        return False

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from itertools import islice, product, takewhile
 from typing import NamedTuple
 
+from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Retract
 from galewatch.lab.check.conditions import Fired, Fold, SeriesHistory, State
 from galewatch.lab.check.doubts import LATE_S, Tells, tells
@@ -133,6 +134,8 @@ class Deploys:
     # Series
 
     def condition(self, service: str, premise: Premise) -> Condition:
+        if self._epoch().policy.conditions[premise.condition].silent_for_s:
+            raise InvalidInput(f"the checker cannot judge a rollback on a silence: {premise.condition}")
         return self._epoch().condition(premise.condition, Subject("service", service))
 
     def _signals(self) -> Iterator[str]:

@@ -19,6 +19,7 @@ from galewatch.lab.check.instances import Member, Moment, Roster
 from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import Condition, Item, Kind, Narrowed, Params, Policy, Premise, share_of
 from galewatch.lab.check.scan import Notice, variant_of
+from galewatch.lab.check.silences import Silences
 from galewatch.lab.check.stretch import Reset
 from galewatch.lab.check.versions import Release, Versions
 
@@ -44,11 +45,10 @@ class Evidence:
         self._always_listed = self._listed.copy()
         self._conditions: dict[str, dict[Condition, None]] = defaultdict(dict)
         """For each signal, all that an action ever rests on. Each is folded from the start."""
-        for policy in log.edits.policies:
-            for condition in policy.conditions_of(
-                *(p for kind in policy.actions.values() for p in kind.when)
-            ):
-                self._conditions[condition.signal][condition] = None
+        read = [each for policy in log.edits.policies for each in policy.conditions_of(*policy.premises())]
+        for condition in (each for each in read if not each.silent_for_s):
+            self._conditions[condition.signal][condition] = None
+        self.silences = Silences({each for each in read if each.silent_for_s})
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
         self.ever_silent: set[Subject] = set()
         self._facts: dict[Subject, dict[tuple[str, int], Fact]] = defaultdict(dict)
@@ -84,7 +84,12 @@ class Evidence:
             for (signal, _), fact in self._facts.get(subject, {}).items():
                 if signal == order.signal:
                     fact.retract(span.first, span.last)
-        for number in self._series.retracted(order) if self._conditions[order.signal] else ():
+        for number in (
+            self._series.retracted(order)
+            if self._conditions[order.signal] or self.silences.are_declared
+            else ()
+        ):
+            self.silences.doubt(number, order.signal)
             history, its = self.history(number)
             history.retract(span.first, span.last, position)
             subjects.update(its)
@@ -131,9 +136,12 @@ class Evidence:
         had = [each for declared in before.conditions.values() for each in declared.alternatives()]
         new = {*policy.conditions.values()} - {*before.conditions.values()}
         for condition in (each for declared in new for each in declared.alternatives()):
-            if condition in self._conditions[condition.signal]:
+            if condition.silent_for_s or condition in self._conditions[condition.signal]:
                 block = self._series.blocks[condition.signal, policy.signals[condition.signal].of]
                 for number in filter(self.is_listed, block.numbers):
+                    if condition.silent_for_s:
+                        self.silences.doubt(number, condition.signal, condition)
+                        continue
                     history = self.history(number)[0]
                     earlier = [history[old] for old in had if old in history]
                     history[condition].replace(earlier, position)
@@ -143,7 +151,7 @@ class Evidence:
         touched = set()
         for name, declared in self.epoch.policy.conditions.items():
             old, new = declared.for_labels(had), self.epoch.condition(name, subject)
-            if old == new or new not in self._conditions[new.signal]:
+            if old == new or not {old, new} <= self._conditions[new.signal].keys():
                 continue
             for history, subjects in map(self.history, self._series.about(self.epoch, new.signal, subject)):
                 if subjects[0] == subject:
@@ -164,6 +172,7 @@ class Evidence:
             self._follow_service(old, Moment(time, position))
         for number in left:
             self._histories.pop(number, None)
+            self.silences.forget(number)
         for service in (self.epoch.fleet.services[str(name)] for name in touched.joined["service"]):
             self.deploys.rosters[service.id] = Roster(service, Moment(time, position))
             self._follow_rollout(service, Moment(time, position))
@@ -280,7 +289,13 @@ class Evidence:
 
     # Premises
 
-    def _folds(self, kind: Kind, name: str, subject: Subject) -> list[Fold]:
+    def own_folds(self, name: str, subject: Subject) -> list[Fold]:
+        """Of a condition on the subject itself, or on a service's instances."""
+        policy = self.epoch.policy
+        of = policy.signals[policy.conditions[policy.members(name)[0]].signal].of
+        return self._folds(None, name, subject) if subject.type == of.replace("instance", "service") else []
+
+    def _folds(self, kind: Kind | None, name: str, subject: Subject) -> list[Fold]:
         """One for each of the subject's series that this kind reads of that condition."""
         condition = self.epoch.policy.conditions[name]
         if condition.any:
@@ -289,6 +304,8 @@ class Evidence:
         numbers = self._series.about(self.epoch, condition.signal, subject)
         if isinstance(kind, Narrowed):
             return self._folds_of_item(kind, name, subject, numbers)
+        if condition.silent_for_s:
+            return [self.silences.of(number, condition) for number in numbers]
         if condition.overrides:
             return [
                 history[self.epoch.condition(name, its[0])] for history, its in map(self.history, numbers)
@@ -316,6 +333,8 @@ class Evidence:
         """Under a further condition, only the variants that are unwell for another item are left out."""
         history, subjects = self.history(number)
         condition = self.epoch.condition(name, subjects[0])
+        if condition.silent_for_s:
+            return self.silences.of(number, condition)
         if not kind.own_labels:
             return history[condition]
         is_own, folds = name in self.epoch.policy.members(kind.own_condition), []
@@ -344,12 +363,18 @@ class Evidence:
 
     def items(self, kind: Kind, subject: Subject) -> set[Item]:
         """All that its series have named."""
-        return {tuple(sorted(its.items())) for its, _ in self._variants(kind, subject) if all(its.values())}
+        return {
+            tuple(sorted(its.items()))
+            for its, _ in self._variants(kind, subject)
+            if all(map(its.get, kind.labels))
+        }
 
     def fires_unlabelled(self, kind: Kind, subject: Subject) -> bool:
         """Whether a series surely fires that lacks a label which the kind needs."""
         variants = self._variants(kind, subject)
-        return any(fold.possible == State.FIRING and not all(its.values()) for its, fold in variants)
+        return any(
+            fold.possible == State.FIRING and not all(map(its.get, kind.labels)) for its, fold in variants
+        )
 
     def _backing(
         self, kind: Kind, premise: Premise, subject: Subject, surely: bool, since: float = -math.inf

@@ -11,7 +11,7 @@ from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.deploys import Pause
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.log import Log
-from galewatch.lab.check.policy import Budget, Exclusive, HoldDown, Kind, Rate, Remedy
+from galewatch.lab.check.policy import Brake, Budget, Exclusive, HoldDown, Kind, Rate, Remedy
 from galewatch.lab.check.promises import Check, OwedPage
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import Conflict, Protection
@@ -277,6 +277,7 @@ class Needs:
     def _conflicts(
         self, remedy: Remedy, subject: Subject, time: float, controls: Controls
     ) -> Iterator[Conflict]:
+        yield from self._world.restraints(remedy.kind, subject, time)
         yield from self._world.other_causes(remedy.kind, subject, controls)
         for params in self._world.params(self._world.policy.kind_of(remedy), subject, time):
             yield from self._world.ledger.conflicts(remedy.kind, subject, params or {}, time)
@@ -299,7 +300,7 @@ class Needs:
         rules = [conflict.rule for conflict in conflicts] * all(conflict.binding for conflict in conflicts)
         blocked = bool(rules) and not any(rule is None or isinstance(rule, HoldDown) for rule in rules)
         limited = bool(rules) and all(
-            isinstance(r, Rate | Protection) or (isinstance(r, Budget) and r.page) for r in rules
+            isinstance(r, Brake | Rate | Protection) or (isinstance(r, Budget) and r.page) for r in rules
         )
         about = [{name} for name in sorted(case.blockers)]
         if not limited and case.limited_since is not None and time - case.limited_since >= REQUIRED_AFTER_S:

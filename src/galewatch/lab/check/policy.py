@@ -88,6 +88,7 @@ class Condition(_Declared, frozen=True, cache_hash=True):
     out_of: int | None = None
     overrides: tuple[Override, ...] = ()
     any: tuple[str, ...] = ()
+    silent_for_s: float | None = None
 
     @property
     def firing_run(self) -> Run:
@@ -101,7 +102,10 @@ class Condition(_Declared, frozen=True, cache_hash=True):
     @property
     def is_plain(self) -> bool:
         """Whether `samples` in a row change its state, both ways."""
-        return not self.out_of and self.firing_run == self.clearing_run == (self.samples, 0)
+        return not (self.out_of or self.silent_for_s) and self.firing_run == self.clearing_run == (
+            self.samples,
+            0,
+        )
 
     def alternatives(self) -> list["Condition"]:
         """All that it may be for some subject."""
@@ -185,8 +189,8 @@ class Narrowed(Kind, frozen=True, kw_only=True):
     item: Item
     own_labels: dict[str, str]
     """Those of the item's series."""
-    own_instance: tuple[str, str] | None
-    """Its host and its id."""
+    own_instance: tuple[str, str | None] | None
+    """Its host and its id. An entry of `hosts` has none."""
     own_condition: str
     """The one that is read on those series alone."""
     taken_at: int | None = None
@@ -258,10 +262,18 @@ class Window(_Declared, frozen=True, tag="window"):
         return (is_inside and DAYS[opened.weekday()] in self.days) != self.forbids
 
 
-Rule = HoldDown | Exclusive | Budget | Keep | Rate | Window
+class Brake(_Declared, frozen=True, tag="brake"):
+    actions: tuple[str, ...]
+    condition: str
+    min_healthy: float
+    select: tuple[str, ...] = ()
+    lifts_after_s: float = 60
 
 
-def covers(rule: HoldDown | Rate | Window, *kinds: str) -> bool:
+Rule = Brake | HoldDown | Exclusive | Budget | Keep | Rate | Window
+
+
+def covers(rule: Brake | HoldDown | Rate | Window, *kinds: str) -> bool:
     return rule.actions is None or set(kinds) <= set(rule.actions)
 
 
@@ -292,6 +304,13 @@ class Policy(_Declared, frozen=True):
             for member in self.members(premise.condition):
                 yield from self.conditions[member].alternatives()
 
+    def premises(self) -> list[Premise]:
+        """Of all kinds. A brake is like a premise that its condition is clear."""
+        return [premise for kind in self.actions.values() for premise in kind.when] + self.braking()
+
+    def braking(self) -> list[Premise]:
+        return [Premise(rule.condition, "clear") for rule in self.rules.values() if isinstance(rule, Brake)]
+
     def item_names(self, kind: str) -> set[str]:
         """An undo has those of its action."""
         source = self.actions[self.actions[kind].undoes or kind]
@@ -311,7 +330,9 @@ class Policy(_Declared, frozen=True):
             **asdict(kind),
             item=remedy.item,
             own_labels={label: values.get(name, "") for name, label in source.labels.items()},
-            own_instance=(values["host"], values["instance"]) if source.aimed_at == "instance" else None,
+            own_instance=(values["host"], values["instance"] or None)
+            if source.aimed_at == "instance"
+            else None,
             own_condition=source.when[0].condition,
             taken_at=taken_at,
         )

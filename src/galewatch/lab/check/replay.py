@@ -36,7 +36,8 @@ from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.record import Excuse
 from galewatch.lab.check.rules import DEPARTED_COUNTS_S, Taken, rivals
 from galewatch.lab.check.scan import Notice, Sample
-from galewatch.lab.check.trials import Trials
+from galewatch.lab.check.silences import TICK_S
+from galewatch.lab.check.trials import Trials, noticed_by
 from galewatch.lab.check.verdict import Need
 from galewatch.lab.check.world import World
 
@@ -48,12 +49,13 @@ _SAMPLES_AT_ONCE = 100_000
 
 class _Step(enum.IntEnum):
     SILENCE = 0
-    EVENT = 1
-    ORDER = 2
-    FINISH = 3
-    REVIEW = 4
-    DECISION = 5
-    PREFIX = 6
+    COUNT = 1
+    EVENT = 2
+    ORDER = 3
+    FINISH = 4
+    REVIEW = 5
+    DECISION = 6
+    PREFIX = 7
 
 
 def _of_any_version(rollback: Kind) -> Kind:
@@ -94,7 +96,7 @@ class Replay:
         self._excuses, self._share, self._findings = excuses, WHOLE, Findings()
         self._log, self._history, self._shadow = log, history, shadow
         self._position = 0
-        self._world = World(log, lambda: self._position)
+        self._world = World(log, lambda: self._position, partial(noticed_by, log, outages))
         self._trials = Trials(log, history, outages, self._world, self._findings, self._look_at)
         self.needs = Needs(log, self._world, self._trials, excuses)
         self.checks = ActionChecks(
@@ -112,6 +114,8 @@ class Replay:
         self._order = itertools.count()
         self._lapsing: dict[tuple[int, int], float] = {}
         """The series and variants that may fall silent, each with the date of its newest sample."""
+        self._counts_at = 0
+        """Where health is next counted for the brakes, if that is planned."""
         self._room: list[bool] = []
         """Whether each of the fleet's budgets had room when last looked at."""
         self._turned_at: dict[Subject, float] = {}
@@ -143,6 +147,9 @@ class Replay:
             self._at(position, _Step.ORDER, partial(self._retract, retraction))
         self._at(1, _Step.REVIEW, self._review_the_healthy)
         self._plan_windows()
+        self._recount([])
+        if self._world.evidence.silences.are_declared:
+            self._at(1, _Step.SILENCE, self._listen)
         for edit in self._log.edits.all:
             self._at(edit.position, _Step.ORDER, partial(self._edit, edit))
         for position, order in self._log.orders.all:
@@ -223,6 +230,10 @@ class Replay:
                 self._sampled_at.pop(Subject("service", name.service), None)
             return
         history, subjects = evidence.history(number)
+        if self._world.brakes.gauges:
+            self._recount(subjects)
+        if evidence.silences.are_declared:
+            self._hear(sample, subjects)
         series = history.variant(variant)
         was_live = series.is_live
         if time - ts > evidence.epoch.policy.unknown_after_s:
@@ -250,6 +261,31 @@ class Replay:
                 self._look_at(position, subject)
             if not was_live and series.is_live:
                 self._after_sign_of_life(subject)
+
+    def _hear(self, sample: Sample, subjects: list[Subject]) -> None:
+        signal, world = self._log.series.name_of(sample[1])[0], self._world
+        if world.evidence.silences.hear(signal, sample, world.policy.unknown_after_s):
+            for subject in subjects:
+                self._after_event(subject, sample[3])
+
+    def _listen(self) -> None:
+        evidence = self._world.evidence
+        for number in sorted(evidence.silences.tick(self._time, evidence.epoch.policy.unknown_after_s)):
+            self._review_soon(evidence.history(number)[1])
+        self._at(self._log.first_at(self._time + TICK_S), _Step.SILENCE, self._listen)
+
+    def _recount(self, subjects: Iterable[Subject]) -> None:
+        """For the brakes, at the end of this round."""
+
+        def count() -> None:
+            self._counts_at = 0
+            for position in self._world.brakes.count(self._position, self._time):
+                self._at(position, _Step.REVIEW, lambda: self._review_soon(self.needs.admissible))
+
+        self._world.brakes.touch(subjects)
+        if self._world.brakes.gauges and not self._counts_at:
+            self._counts_at = self._log.round_end(max(1, self._position))
+            self._at(self._counts_at, _Step.COUNT, count)
 
     def _tells_nothing_new(self, series: SeriesHistory, subject: Subject, time: float) -> bool:
         """Of a sample that only lengthens runs. A busy service sends dozens in a batch, all at one log time.
@@ -325,6 +361,8 @@ class Replay:
         self.needs.close(self._position, staying=policy.actions)
         world.evidence.adopt(policy, self._position)
         world.ledger.epoch = world.epoch
+        world.brakes.begin()
+        self._recount([])
         for (number, variant), newest in self._lapsing.items():
             self._watch(number, variant, newest)
         for subject in list(world.ledger.of):
@@ -339,6 +377,7 @@ class Replay:
         has_overrides = any(condition.overrides for condition in world.policy.conditions.values())
         labels = {one: fleet.labels_of(one) for one in named if has_overrides and fleet.knows(one)}
         touched = fleet.apply(patch)
+        self._recount(named)
         self._turned_at.update(dict.fromkeys(named, self._time))
         near.update(each for subject in named for each in world.ledger.near(subject))
         for subject in named:
@@ -400,6 +439,8 @@ class Replay:
         request, epoch = self._history.requests.get(decision.number), self._world.epoch
         if decision.outcome == "act" and decision.action:
             self._act(decision, decision.action, by_operator=request is not None)
+        if decision.outcome == "blocked":
+            self._world.brakes.blocked(decision.rule, self._time)
         if request is None:
             subject = epoch.subject_of(decision.kind or "", decision.about or "")
             if subject and self._share.has(subject.id):
@@ -521,6 +562,7 @@ class Replay:
     def _review(self, subject: Subject, cause: Cause, since: float) -> None:
         if not self._share.has(subject.id):
             return
+        self._recount([subject])
         freed = self._world.expire(subject)
         self._trials.follow(subject, self._position)
         self.needs.review(subject, self._position, self._controls, cause, since)

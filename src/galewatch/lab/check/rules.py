@@ -11,6 +11,7 @@ from galewatch.lab.check.api import Action, Retract
 from galewatch.lab.check.fleet import Epoch, Subject, ready_hosts
 from galewatch.lab.check.log import ROUNDING_S
 from galewatch.lab.check.policy import (
+    Brake,
     Budget,
     Exclusive,
     HoldDown,
@@ -144,14 +145,12 @@ class Ledger:
             yield Conflict("protected", Protection(), "a person must act in the agent's place")
         for taken in self.of[subject].unfinished:
             yield Conflict("unfinished", None, f"{taken.action.id} is unfinished")
-        if not by_operator:
-            yield from self.closed_windows(kind, subject, time)
         for name, rule in policy.rules.items():
             binding = True
             match rule:
                 case HoldDown() | Rate() if not covers(rule, kind):
                     continue
-                case Window():
+                case Brake() | Window():
                     continue
                 case HoldDown():
                     why = self._hold_down(rule, subject, time)

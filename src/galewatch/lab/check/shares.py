@@ -31,7 +31,8 @@ def replayed_in_shares(run: Callable[[Share], Replayed], log: Log, workers: int)
 def is_divisible(log: Log) -> bool:
     """After an order, a retraction or a new policy, the sample of a neighbour may bring a need to light."""
     policy, *later = log.edits.policies
-    return not (later or log.orders.all or log.retractions) and all(
+    is_of_the_fleet = policy.braking() or any(each.silent_for_s for each in policy.conditions.values())
+    return not (later or log.orders.all or log.retractions or is_of_the_fleet) and all(
         _keeps_to_itself(policy, name) for name in policy.actions
     )
 

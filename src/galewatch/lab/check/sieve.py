@@ -35,6 +35,8 @@ class Sieve:
         self._silent_after_s = min(policy.unknown_after_s for policy in policies)
         run = 1
         for policy in policies:
+            for condition in policy.conditions_of(*policy.braking()):
+                self.keep_all([*series.blocks[condition.signal, policy.signals[condition.signal].of].numbers])
             for kind in policy.actions.values():
                 for premise, condition in ((p, each) for p in kind.when for each in policy.conditions_of(p)):
                     numbers = series.blocks[condition.signal, policy.signals[condition.signal].of].numbers

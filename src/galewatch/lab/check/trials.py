@@ -30,6 +30,17 @@ PAGE_STANDS_S = 15.0
 _ANY: set[Outcome] = {"helped", "did_not_help", "unknown"}
 
 
+def noticed_by(log: Log, outages: Outages, start: float, time: float) -> int:
+    """The position by which the gate has surely seen a timer run from `start` to `time`.
+
+    Timers count only time that is known to have passed, so a fault may make one begin again.
+    """
+    end = time + NOTICED_S
+    if any(fault.start <= end and start <= fault.end + RECOVERS_S for fault in outages.faults):
+        end = outages.deadline(start, end - start + RECOVERS_S)
+    return log.round_end(log.first_at(end if end < outages.log_time_right_until else math.inf))
+
+
 @dataclass(eq=False)
 class _Trial:
     taken: Taken
@@ -155,6 +166,8 @@ class Trials:
     def _is_needless(self, taken: Taken, fails: bool, time: float) -> bool:
         """Whether the gate may be aborting it by itself, in a way that leaves its outcome unknown."""
         world, name = self._world, taken.action.kind
+        if not taken.orphaned and world.epoch.fleet.ids[taken.subject.type][taken.subject.id].protected:
+            return True
         if not world.policy.undo_of(name) or taken.orphaned:
             return False
         kind = world.policy.actions[name]
@@ -182,7 +195,7 @@ class Trials:
         sure = possible.pop() if len(possible) == 1 else None
         if sure != trial.sure[0]:
             polled_s = (POLLED_S if policy.is_patient(name) else POLLED_IDLY_S) * (sure == "did_not_help")
-            trial.sure = sure, self._noticed_by(trial.taken.ended, time + polled_s)
+            trial.sure = sure, noticed_by(self._log, self._outages, trial.taken.ended, time + polled_s)
             self._look_at(trial.sure[1], subject)
         elif sure and position >= trial.sure[1]:
             self._conclude(trial, time)
@@ -202,14 +215,6 @@ class Trials:
         for surely in (False, True) if symptom & State.FIRING else ():
             found.add("did_not_help" if evidence.is_bad_after(*asked, trial.settles_at, surely) else None)
         return found
-
-    def _noticed_by(self, start: float, time: float) -> int:
-        """Timers count only time that is known to have passed, so a fault may make one begin again."""
-        end = time + NOTICED_S
-        if any(fault.start <= end and start <= fault.end + RECOVERS_S for fault in self._outages.faults):
-            end = self._outages.deadline(start, end - start + RECOVERS_S)
-        is_comparable = end < self._outages.log_time_right_until
-        return self._log.round_end(self._log.first_at(end if is_comparable else math.inf))
 
     def _conclude(self, trial: _Trial, time: float | None = None) -> None:
         """It had been judged by that time, or else as it ended."""
@@ -283,7 +288,7 @@ class Trials:
         if set(symptoms) != {State.CLEAR} or unfinished or not all(trial.is_judged for trial in related):
             self._episode_ends.pop(key, None)
         elif key not in self._episode_ends:
-            self._episode_ends[key] = self._noticed_by(time, time)
+            self._episode_ends[key] = noticed_by(self._log, self._outages, time, time)
             self._look_at(self._episode_ends[key], subject)
         elif position >= self._episode_ends[key]:
             del self._episode_ends[key]

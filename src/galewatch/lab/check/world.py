@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from galewatch.lab.check.api import Action, Retract
+from galewatch.lab.check.brakes import Brakes
 from galewatch.lab.check.controls import Controls
 from galewatch.lab.check.evidence import Evidence
 from galewatch.lab.check.fleet import Epoch, Subject
@@ -14,9 +15,12 @@ from galewatch.lab.check.versions import Release
 
 
 class World:
-    def __init__(self, log: Log, position: Callable[[], int]) -> None:
+    def __init__(
+        self, log: Log, position: Callable[[], int], noticed_by: Callable[[float, float], int]
+    ) -> None:
         self.evidence, self._position = Evidence(log), position
         self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
+        self.brakes = Brakes(self.evidence, noticed_by)
 
     @property
     def epoch(self) -> Epoch:
@@ -251,6 +255,11 @@ class World:
         if not (all if surely else any)(params is not None for params in self.params(kind, subject, time)):
             return "there is no recent deploy to roll back"
         return None
+
+    def restraints(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
+        """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
+        yield from self.ledger.closed_windows(kind, subject, time)
+        yield from self.brakes.conflicts(kind, subject, self._position(), time)
 
     def other_causes(self, undo: str, host: Subject, controls: Controls) -> Iterator[Conflict]:
         """What keeps the agent from returning a host to service. A kind in shadow mode is no cause for a real
