@@ -109,3 +109,11 @@ def test_each_repair_and_disaster_has_a_bug_that_can_still_be_planted():
     assert BUGS.keys() == REPAIRS.keys() | DISASTERS.keys()
     for bug in BUGS.values():
         assert (PACKAGE / bug.path).read_text().count(bug.right) == 1, bug
+
+
+def test_a_ladder_with_label_parameters_keeps_its_order_through_faults(tmp_path):
+    faults = [word for kind in ("kill", "restart all") for word in ("--fault", kind)]
+    run = galewatch_command(
+        "chaos", tmp_path, "--scale", 0.02, "--duration", 45, "--runbook", "--json", *faults
+    )
+    assert kept(run)["judged"].keys() >= {"ROUTED", "IN_TURN", "OLDEST_FIRST", "OUTCOME"}

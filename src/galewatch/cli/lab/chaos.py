@@ -42,6 +42,9 @@ def chaos(
     orders: Annotated[
         bool, Option(help="Also stop, hold, change modes, answer pages, and edit the policy and inventory.")
     ] = False,
+    runbook: Annotated[
+        bool, Option(help="Also restart failing units by a ladder with label parameters.")
+    ] = False,
     churn: Churn = None,
     spikes: Spikes = SPIKES,
     rollouts: Rollouts = None,
@@ -58,14 +61,15 @@ def chaos(
         churn = 0 if orders else CHANGES_PER_S * scale
     if rollouts is None:
         rollouts = ROLLOUTS if churn else 0
-    plan = Plan(record, seed, scale, duration, overload, settle, orders, churn, spikes, rollouts)
+    plan = Plan(record, seed, scale, duration, overload, settle, orders, churn, spikes, rollouts, runbook)
     if fault and (changes or repairs):
         raise InvalidInput("give --changes or --repairs for all their kinds, or name some with --fault")
     if client or target:
         if not (client and target) or fault or changes or repairs or as_json:
             raise InvalidInput("--client and --target go together, and take no faults and no --json")
-        if nodes != ZONES:
-            raise InvalidInput("--nodes shapes a new cluster: leave out --client")
+        if nodes != ZONES or runbook:
+            option = "--runbook" if runbook else "--nodes"
+            raise InvalidInput(f"{option} shapes a new cluster: leave out --client")
         run_until_signalled(run_remote(plan, client, *parse_address(target)))
         typer.echo(f"Recorded. Judge it with: galewatch check {record} --faults FILE")
         return

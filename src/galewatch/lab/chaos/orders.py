@@ -16,7 +16,7 @@ from ruamel.yaml import YAML
 from galewatch.lab.chaos.operator import Operator
 from galewatch.lab.check.api import Approve, Hold, Host, Inventory, Mode, Order, Resolve, SetMode, Stop
 from galewatch.lab.check.observe import Observer
-from galewatch.lab.check.policy import REFERENCE, Policy
+from galewatch.lab.check.policy import Policy
 from galewatch.lab.check.record import Call, Reconfigured
 from galewatch.lab.fleet.pager import MockPager
 from galewatch.lab.fleet.target import SLOW_ACTION_S, MockTarget
@@ -44,6 +44,7 @@ class OnCall:
         operator: Operator,
         pager: MockPager,
         target: MockTarget,
+        policy: Policy,
         seed: int,
         edited: Callable[[Inventory], None] | None,
     ) -> None:
@@ -51,9 +52,9 @@ class OnCall:
         self._observer, self._operator, self._pager, self._target = observer, operator, pager, target
         self._random = Random(seed)
         self._serials = itertools.count(1)
-        self._policy = REFERENCE
+        self._policy = policy
         self._first = operator.inventory
-        kinds = list(REFERENCE.actions)
+        kinds = list(policy.actions)
         self._modes = itertools.cycle(
             self._random.sample(list(itertools.product(kinds, MODES)), 2 * len(kinds))
         )
@@ -100,7 +101,7 @@ class OnCall:
         """The newest decision's action may be unclaimed still. An older one's undo may be due."""
         if decisions := self._observer.decisions[-self._random.choice([1, 500]) :]:
             decision = self._random.choice(decisions)
-            if (kind := REFERENCE.actions.get(decision.kind or "")) and decision.about:
+            if (kind := self._policy.actions.get(decision.kind or "")) and decision.about:
                 subject = kind.target, decision.about
                 await self._for_a_while(Hold(*subject, True), 12, Hold(*subject, False))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -11,12 +12,14 @@ from msgspec.structs import replace
 
 from galewatch.client.access import Access
 from galewatch.cluster.config import ZONES
+from galewatch.cluster.folder import write_json
 from galewatch.errors import Unavailable
 from galewatch.lab.bench.assignment import processes_needed
 from galewatch.lab.bench.limits import patience_s, within
 from galewatch.lab.bench.load import Load
 from galewatch.lab.bench.local import LocalCluster
 from galewatch.lab.bench.scenarios import REASONER
+from galewatch.lab.chaos import runbook
 from galewatch.lab.chaos.disasters import DISASTERS, Disasters
 from galewatch.lab.chaos.nemesis import Nemesis
 from galewatch.lab.chaos.network import Network
@@ -26,6 +29,7 @@ from galewatch.lab.chaos.repairs import FILLS_DISKS
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.api import Inventory
 from galewatch.lab.check.observe import Observer
+from galewatch.lab.check.policy import REFERENCE, Policy
 from galewatch.lab.check.record import Fault, Run, start_record, write_seen
 from galewatch.lab.fleet.intent import scripted
 from galewatch.lab.fleet.pager import MockPager
@@ -58,6 +62,11 @@ class Plan:
     """Changes to the inventory, a second."""
     spikes: float = SPIKES
     rollouts: float = 0.0
+    has_runbook: bool = False
+
+    @property
+    def policy(self) -> Policy:
+        return runbook.POLICY if self.has_runbook else REFERENCE
 
     @property
     def workload(self) -> Workload:
@@ -90,10 +99,18 @@ class Plan:
         inventory = Script.of(self.workload).fleet.inventory()
         start_record(
             self.record,
-            Run(1, inventory, "settles" if self.settles else "cannot_settle", machines, pager=pager),
+            Run(
+                1,
+                inventory,
+                "settles" if self.settles else "cannot_settle",
+                machines,
+                pager=pager,
+                policy=self.policy,
+            ),
         )
         if not self.orders:  # Those move the thresholds and the instances that the script was written for.
-            write_seen(self.record, "script", [scripted(Script.of(self.workload))])
+            steps = frozenset(itertools.product(runbook.STEPS, runbook.hosts_with_units(inventory)))
+            write_seen(self.record, "script", [replace(scripted(Script.of(self.workload)), others=steps)])
         return inventory
 
 
@@ -104,6 +121,9 @@ async def run_local(
     failures: list[BaseException] = []
     cluster = LocalCluster(plan.record / "machines" / "init")
     inventory = plan.begin(cluster.names, pager=True)
+    policy = plan.record / "policy.json" if plan.has_runbook else None
+    if policy:
+        write_json(policy, plan.policy)
     async with (
         plan.target() as target,
         plan.target() as spare,
@@ -133,7 +153,12 @@ async def run_local(
         with contextlib.closing(stage.disks), contextlib.ExitStack() as afterwards:
             async with cluster:
                 await stage.found(
-                    inventory, [target.url, spare.url], pager.url, replace(REASONER, seed=plan.seed), nodes
+                    inventory,
+                    [target.url, spare.url],
+                    pager.url,
+                    replace(REASONER, seed=plan.seed),
+                    nodes,
+                    policy,
                 )
                 await _record(plan, inventory, cluster.client, target, pager, hurt, stage.adopt)
                 if not failures and not DISASTERS.keys().isdisjoint(kinds):
@@ -189,9 +214,18 @@ async def _record(
         start, target.on_rollback = time.time() + 1, load.roll_back
         operator = Operator(observer, inventory, plan.seed)
         work = [load.run(start), operator.run(start + plan.duration_s), hurt(observer, start)]
+        if plan.has_runbook:
+            units = runbook.Units(inventory, target.executes, plan.seed)
+            work.append(units.run(client, plan.record, start, start + plan.duration_s))
         if plan.orders:
             on_call = OnCall(
-                observer, operator, pager, target, plan.seed, None if plan.churn or plan.rollouts else edited
+                observer,
+                operator,
+                pager,
+                target,
+                plan.policy,
+                plan.seed,
+                None if plan.churn or plan.rollouts else edited,
             )
             work.append(on_call.run(start + plan.duration_s))
         tasks = [asyncio.ensure_future(each) for each in work]

@@ -57,13 +57,20 @@ class Stage:
         cluster.client = cluster.folder.with_name("client.json")
 
     async def found(
-        self, inventory: Inventory, actuators: list[str], pager: str, reasoner: ReasonerSettings, nodes: int
+        self,
+        inventory: Inventory,
+        actuators: list[str],
+        pager: str,
+        reasoner: ReasonerSettings,
+        nodes: int,
+        policy: Path | None,
     ) -> None:
         self.adopt(inventory)
         self.actuators = actuators
         self.founding_workers = nodes - len(self.cluster.names)
         addresses = dict([await self.new_machine() for _ in range(nodes)])
         options = [word for address in addresses.values() for word in ("--node", address)]
+        options += ["--policy", str(policy)] if policy else []
         await self.cluster.init(inventory, actuators[0], reasoner, [*options, "--pager", pager])
         for name in addresses:
             self.install(name)

@@ -225,8 +225,12 @@ class Scripted(msgspec.Struct, frozen=True, tag="scripted"):
     targets: frozenset[str]
     rollbacks: dict[str, tuple[str, str]]
     """For each service whose rollout is bad: the right `from` and `to`."""
+    others: frozenset[tuple[str, str]] = frozenset()
+    """Further kinds, each with a target."""
 
     def allows(self, action: Action) -> bool:
+        if (action.kind, action.target) in self.others:
+            return True
         versions = action.params.get("from"), action.params.get("to")
         return action.target in self.targets or self.rollbacks.get(action.target) == versions
 
