@@ -74,9 +74,20 @@ def test_one_sample_dated_ahead_does_not_hide_those_after_it(before, ahead_s):
     gateway, values = Gateway(RATE), range(0, 150 * (before + 9), 150)
     count(gateway, *values[:before])
     count(gateway, values[before], ago_s=-ahead_s)
-    assert gateway.value() is None or gateway.value() > 5
+    assert gateway.value() > 5 if before > 4 else gateway.value() is None
     count(gateway, *values[before + 1 :])
     assert (gateway.value(), gateway.states()) == (pytest.approx(10), {"bad": "firing"})
+
+
+def test_a_copy_of_a_sample_that_was_dated_ahead_is_no_reset():
+    gateway = Gateway(RATE.replace("below: 1}", "below: 1}, samples: 1"))
+    count(gateway, *range(10**6, 10**6 + 8))
+    count(gateway, 10**6 + 8, ago_s=-700)
+    count(gateway, 10**6 + 9)
+    count(gateway, 10**6 + 8, gap_s=0, ago_s=-685)
+    count(gateway, *range(10**6 + 10, 10**6 + 16))
+    assert gateway.value() == pytest.approx(1 / 15)
+    assert not gateway.notes.moves
 
 
 def test_a_clock_that_stays_fast_has_rates_and_its_late_copies_are_no_resets():

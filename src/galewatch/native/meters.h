@@ -28,6 +28,24 @@ static inline void drop_marks_after(const struct table *t, struct row *row, doub
     if (row->ended > ts) row->ended = 0;
 }
 
+// Moves the marks along with a sender's clock that has leapt by more than the window, ahead of log time or back,
+// so that the step across the leap is timed by its arrivals. False if the sample can have no value.
+// Where the counter also falls, a reset cannot be told from a late copy, and the marks do not follow.
+static inline bool follow_clock(const struct table *t, struct row *row, double ts, double dated, double value) {
+    struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
+    const double leap_s = ts - dated - larger(newest->ts - row->heard, 0);
+    // A late sample from a clock that is still fast lies nearer to the newest mark than to its own arrival.
+    const bool is_back = ts > row->heard && ts - dated < newest->ts - ts;
+    const bool has_leapt = (is_back ? -leap_s : leap_s) > t->rule.window_s;
+    if (has_leapt && value >= newest->value && row->ended < newest->ts) {
+        for (struct mark *one = marks; one <= newest; one++) one->ts += one->ts ? leap_s : 0;
+        row->ended += row->ended ? leap_s : 0;
+        return true;
+    }
+    if (is_back) drop_marks_after(t, row, ts);
+    return is_back || !has_leapt;
+}
+
 // Replaces a counter's `value` with its rate, or with NaN if it has none yet. False if the sample counts for
 // nothing. It goes by `ts` as it was sent, since only the sender's clock says how far apart two samples are.
 //
@@ -37,10 +55,7 @@ static inline void drop_marks_after(const struct table *t, struct row *row, doub
 // `dated` is the earlier of `ts` and the sample's arrival, as `row->heard` is for the newest mark.
 static inline bool measure_rate(const struct table *t, struct row *row, double ts, double dated, double *value) {
     struct mark *marks = marks_of(t, row), *newest = marks + t->rule.marks - 1;
-    // A late sample from a clock that is still fast lies nearer to the newest mark than to its own arrival.
-    if (ts > row->heard && ts - dated < newest->ts - ts) drop_marks_after(t, row, ts);
-    // Across a leap of the sender's clock, a rate would come out too low.
-    const bool has_leapt = ts - dated > larger(newest->ts - row->heard, 0) + t->rule.window_s;
+    const bool is_timed = follow_clock(t, row, ts, dated, *value);
     if (ts > newest->ts) {
         if (newest->ts && *value < newest->value) {
             for (struct mark *one = marks; one <= newest; one++) one->value -= one->ts ? newest->value : 0;
@@ -56,7 +71,7 @@ static inline bool measure_rate(const struct table *t, struct row *row, double t
     }
     const struct mark *from = newest;
     while (from > marks && ts - from->ts < t->rule.window_s - ROUNDING_S) from--;
-    const bool is_known = !has_leapt && from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
+    const bool is_known = is_timed && from->ts && ts - from->ts >= t->rule.window_s - ROUNDING_S;
     *value = is_known ? (*value - from->value) / (ts - from->ts) : NAN;
     return is_known || ts == newest->ts;
 }
