@@ -486,9 +486,9 @@ BUGS = [
     Bug(
         "hear only one partition in each step",
         "system",
-        "partitions differ",
-        "gate/arbiter/arbiter.py",
-        {"for batch in batches for need, level": "for batch in batches[:1] for need, level"},
+        "partitions differ|gates differ",
+        "gate/news.py",
+        {"one.levels for one in news)": "one.levels for one in news[:1])"},
     ),
     Bug(
         "drop the rest of a share's pass",
