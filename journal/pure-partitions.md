@@ -40,6 +40,9 @@ The first 8 seeds passed at once. The next 132 found two more impurities, both a
 took its date from the first of its instances in a slice's own order. Reading that code showed a third: a condition that changes from a host's signal
 to an instance's hands its debts to other shards. The dealer now makes such an edit on one shard.
 
+Another 230 seeds, with more sorts of condition, found two more. Pages after a halt came in another order. And a shard that was opened again just after
+a machine had joined was given an outdated attendance, and raised. `test_rare_orders.py` keeps four of the five, since the usual 8 seeds seldom meet them.
+
 ## Figures
 
 From replays of one recorded hard storm at Northgale's size, on a host at a load of 30 to 50.

@@ -43,7 +43,11 @@ MORE_EDITS = [
     (b"latency_ms: {of: instance}", b"latency_ms: {of: instance, rate_s: 30}"),
     (b"fires: {above: 500}", b"samples: 2, out_of: 5, fires: {above: 500}"),
     (b"fires: {above: 1.5}", b"for_s: 20, fires: {above: 1.5}"),
-    (b"  service_slow: {", b"  service_slow: {any: [service_errors, laggy]}\n  laggy: {"),
+    (
+        b"  service_slow: {",
+        b"  service_slow: {any: [stuck, laggy]}\n"
+        b"  stuck: {signal: latency_ms, fires: {above: 800}, clears: {below: 9}}\n  laggy: {",
+    ),
     (b"  host_faulty: {", b"  host_faulty: {signal: hw_errors, silent_for_s: 30}\n  unused: {"),
     *[(b"spare: {signal: hw_errors", b"spare: {signal: latency_ms")] * 4,
     (b"freeze", b"frozen"),

@@ -110,7 +110,8 @@ class Post:
             self._deal_votes(cue.report)
             return
         if isinstance(cue, cues.Seating | cues.Attendance | cues.Halt):
-            self._standing.pop(type(cue), None)
+            if isinstance(cue, cues.Seating):  # It has the attendance too, and an older one may not fit it.
+                self._standing.pop(cues.Attendance, None)
             self._standing[type(cue)] = cue
         elif isinstance(cue, cues.ExamineAll):
             self._standing.pop(cues.Halt, None)

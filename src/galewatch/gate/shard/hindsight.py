@@ -29,7 +29,7 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
 def unwatched(asked: Unwatched, shard: Shard, time: float) -> Findings:
     """After a halt in which the gates could not look for recoveries."""
     seen, findings = shard.seen, Findings()
-    for need, since in asked.since.items():
+    for need, since in sorted(asked.since.items()):
         if not (seen.world.knows(need) and shard.owns(need)):
             continue
         found = Premises(need, seen, time)
