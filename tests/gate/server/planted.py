@@ -16,13 +16,14 @@ HERE = Path(__file__).parent
 def plant_in_gate(name):
     import msgspec
 
+    from galewatch.cluster import sizing
     from galewatch.errors import Unavailable
-    from galewatch.gate import api, watchdog
+    from galewatch.gate import api, checkpoint, watchdog
     from galewatch.gate.arbiter.slots import Slots
     from galewatch.gate.crew import crew
     from galewatch.gate.dealer.dealer import Dealer
     from galewatch.gate.history import cadence, rows, snapshot
-    from galewatch.gate.server import handover
+    from galewatch.gate.server import handover, layout
     from galewatch.gate.shard.shard import Shard
     from galewatch.log.client import LogClient
     from galewatch.log.storage.disk import Folder
@@ -72,10 +73,18 @@ def plant_in_gate(name):
     def planted_load(content):
         if upgraded and (HERE / "cannot-load").exists():
             raise ValueError("planted")
-        history, gate = load(content)
-        if (unsound := HERE / "unsound-from").exists() and gate.clock.index >= int(unsound.read_text()):
-            gate.memory.totals.slots += 1
-        return history, gate
+        return load(content)
+
+    def planted_state(saved, read_state=checkpoint.arbiters_state):
+        memory, state, watch = read_state(saved)
+        if saved and (unsound := HERE / "unsound-from").exists():
+            index = checkpoint.dealers_state(saved)[1].clock.index
+            memory.totals.slots += index >= int(unsound.read_text())
+        return memory, state, watch
+
+    def planted_sizing(*arguments, processes=sizing.processes):
+        chosen = processes(*arguments)
+        return chosen._replace(shards=chosen.shards + 2) if (HERE / "grown").exists() else chosen
 
     def planted_write(*arguments):
         if (HERE / "full").exists():
@@ -90,6 +99,7 @@ def plant_in_gate(name):
         return await read(log, from_index, *limits)
 
     handover.load, Slots.consider, Shard.examine = planted_load, planted_consider, planted_examine
+    sizing.processes, layout.YOUNG_S, checkpoint.arbiters_state = planted_sizing, 0, planted_state
     Dealer.apply, Folder.write, LogClient.entries = planted_apply, planted_write, planted_read
 
 

@@ -1,10 +1,8 @@
-"""A gate in several processes: each kind is killed, paused and made to fail, and the layout changes."""
+"""A gate in several processes: each kind is killed, paused and made to fail."""
 
 import psutil
 import pytest
 
-from galewatch.gate.api import Stance
-from galewatch.gate.server.layout import is_its_turn
 from tests.cluster import samples
 from tests.gate.server.conftest import ALL, await_seal, gate_of, order
 from tests.gate.server.test_faulty_gates import is_stopped, resume
@@ -79,18 +77,3 @@ def test_an_order_that_one_shard_of_every_gate_fails_on_is_set_aside(cluster):
     logs = "".join((cluster.plants / f"{name}.log").read_text() for name in ALL)
     assert "OverflowError: planted, in its shard #" in logs
     resume(cluster)
-
-
-def stance(zone, is_current=True, wishes=False, is_changing=False):
-    return Stance(zone, is_current, wishes, is_changing)
-
-
-def test_gates_change_their_layouts_one_at_a_time_and_leave_two_running():
-    wishing = [stance(zone, wishes=True) for zone in range(5)]
-    assert [is_its_turn(zone, wishing[:zone] + wishing[zone + 1 :]) for zone in range(5)] == [True] + [
-        False
-    ] * 4
-    assert not is_its_turn(1, [stance(0, is_current=False, is_changing=True), *wishing[2:]])
-    assert is_its_turn(1, [stance(0), *wishing[2:]])
-    assert is_its_turn(1, wishing[3:])
-    assert not is_its_turn(1, [stance(3), stance(4, is_current=False)])

@@ -36,11 +36,10 @@ class Layout:
         return self.shards
 
     def stance(self, is_current: bool) -> api.Stance:
-        self._is_changing &= not is_current
         return api.Stance(self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing)
 
     async def review(self, fleet_series: int, share: float, steady: float) -> bool:
-        """Returns whether it has chosen another number, with which the gate must now start over."""
+        """For a gate that is current. Returns whether it must now start over with another number."""
         now, wanted = (
             asyncio.get_running_loop().time(),
             sizing.processes(self._site, fleet_series, share).shards,

@@ -6,6 +6,7 @@ be ahead of the log, or belong to another one.
 
 import asyncio
 import contextlib
+import gc
 import logging
 import sys
 from collections import deque
@@ -103,6 +104,7 @@ class GateProcess:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
+                gc.collect()  # A gate's parts refer to one another, and hold the whole fleet.
 
     async def _fold_once(self) -> None:
         started, restart = await self._load(), None
@@ -240,6 +242,7 @@ class GateProcess:
             pass
         self._queries = Queries(self._name, follower, Reader(follower.fold.history, self._repair))
         self._setback = None
+        log.info("this gate is current, with %d other processes", len(follower.parts()))
 
     async def _review_layout(self, follower: Follower) -> NoReturn:
         view = follower.fold.view

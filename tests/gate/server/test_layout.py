@@ -1,0 +1,51 @@
+"""Members take turns to change their numbers of shards."""
+
+import json
+
+import pytest
+
+from galewatch.gate.api import Stance
+from galewatch.gate.server.layout import is_its_turn
+from tests.cluster import samples
+from tests.gate.server.conftest import ALL, await_seal
+from tests.programs import eventually
+
+
+@pytest.fixture(scope="module")
+def shards():
+    return 0
+
+
+def outage_of(cluster, name):
+    """When its gate left to change, and when it was current again."""
+    lines = (cluster.plants / f"{name}.log").read_text().split("\n")[:-1]
+    words = "the fleet calls for 2 shards", "current, with 4 other processes"
+    times = [json.loads(line)["time"] for line in lines if any(one in line for one in words)]
+    return len(times) > 1 and times[:2]
+
+
+def test_a_fleet_that_grows_gets_shards_on_one_member_after_another(cluster):
+    cluster.send(samples("hw_errors", 50, count=2, host="h1"))
+    await_seal(cluster)
+    (cluster.plants / "grown").touch()
+    outages = sorted(eventually(lambda on=name: outage_of(cluster, on), "a change") for name in ALL)
+    times = [time for outage in outages for time in outage]
+    assert times == sorted(times)
+    cluster.send(samples("hw_errors", 50, count=1, host="h1"))
+    assert cluster.ended(cluster.decided("drain_host", "h1")) == "done"
+    assert not any("disagrees" in (cluster.plants / f"{name}.log").read_text() for name in ALL)
+
+
+def stance(zone, is_current=True, wishes=False, is_changing=False):
+    return Stance(zone, is_current, wishes, is_changing)
+
+
+def test_gates_change_their_layouts_one_at_a_time_and_leave_two_running():
+    wishing = [stance(zone, wishes=True) for zone in range(5)]
+    assert [is_its_turn(zone, wishing[:zone] + wishing[zone + 1 :]) for zone in range(5)] == [True] + [
+        False
+    ] * 4
+    assert not is_its_turn(1, [stance(0, is_current=False, is_changing=True), *wishing[2:]])
+    assert is_its_turn(1, [stance(0), *wishing[2:]])
+    assert is_its_turn(1, wishing[3:])
+    assert not is_its_turn(1, [stance(3), stance(4, is_current=False)])
