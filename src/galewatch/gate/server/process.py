@@ -6,6 +6,7 @@ be ahead of the log, or belong to another one.
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import logging
 import sys
@@ -104,7 +105,7 @@ class GateProcess:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
-                gc.collect()  # A gate's parts refer to one another, and hold the whole fleet.
+                _give_back_memory()
 
     async def _fold_once(self) -> None:
         started, restart = await self._load(), None
@@ -159,7 +160,8 @@ class GateProcess:
                     await self._hand_over.withdraw(attested)
                     if started := await self._from_newest_seal(attested):
                         return started
-                    self._set_back(f"it cannot start from the snapshot {attested.seals[-1].snapshot}")
+                    if attested.seals:
+                        self._set_back(f"it cannot start from the snapshot {attested.seals[-1].snapshot}")
             await asyncio.sleep(2 * RETRY_S)
 
     async def _from_newest_seal(self, attested: Attested) -> Follower | None:
@@ -346,6 +348,13 @@ class GateProcess:
             summary = "No three gates have agreed on a snapshot for ten minutes, so a restart will be slow"
             troubles.append(Trouble("no_seal", summary))
         return troubles
+
+
+def _give_back_memory() -> None:
+    """A gate that has been dropped holds the whole fleet in cycles. The next may not need the room."""
+    gc.collect()
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Only glibc has it.
+        trim(0)
 
 
 def _first_leaf(group: BaseException) -> BaseException:
