@@ -15,6 +15,7 @@ from galewatch.policy.caps import rules_in_force
 from tests.cluster import samples
 from tests.gate.rig import Rig, policy_with
 from tests.operations.stage import faulty, healthy, ok
+from tests.programs import eventually
 
 
 def checks(cluster, decision):
@@ -47,6 +48,40 @@ def test_a_declared_look_alike_is_the_gates_own_check(cluster):
     cluster.send(samples("burn_in", 0, 1, host="h250"))
     drained = checks(cluster, cluster.decided("drain_host", "h250"))
     assert drained["unless"][0] and drained["rack_budget"][1].endswith("at once")
+
+
+def test_a_target_is_explained_as_it_goes_from_unheard_to_drained(cluster):
+    def asked():
+        return cluster.json("GET", "/v1/why?target=h130")
+
+    def states():
+        found = asked()
+        return found["conditions"]["host_faulty"]["state"], found["actions"]["drain_host"]["state"]
+
+    def disk(name, value, count):
+        cluster.send(samples("hw_errors", value, count, host="h130", labels={"disk": name}))
+
+    assert states() == ("never", "not_needed")
+    disk("a", 0, 3)
+    assert states() == ("clear", "not_needed")
+    disk("b", 50, 1)
+    assert states() == ("pending", "not_needed")
+    ok(cluster, "hold", "h130", "-m", "cable swap")
+    cluster.send(samples("burn_in", 1, 1, host="h130"))
+    disk("c", 60, 3)
+    assert states() == ("firing", "look_alike")
+    assert [
+        (one["labels"], one["state"], one["value"]) for one in asked()["conditions"]["host_faulty"]["series"]
+    ] == [({"disk": "c"}, "firing", 60), ({"disk": "b"}, "pending", 50), ({"disk": "a"}, "clear", 0)]
+    cluster.send(samples("burn_in", 0, 1, host="h130"))
+    assert states() == ("firing", "held") and "cable swap" in ok(cluster, "why", "h130")
+    ok(cluster, "release", "h130")
+    drain = cluster.decided("drain_host", "h130")
+    eventually(lambda: states() == ("firing", "in_force"), "the drain's end")
+    assert [(one["decision"], one["state"]) for one in asked()["history"]] == [(drain["number"], "done")]
+    assert f"Decision {drain['number']}, drain_host" in ok(cluster, "why", "h130", "--of", "host")
+    assert "rollback_deploy: not_needed" in ok(cluster, "why", "s1")
+    assert "throttle_tenant: not_needed" in ok(cluster, "why", "t1")
 
 
 def test_a_persons_action_claims_no_check_that_it_skipped(cluster):

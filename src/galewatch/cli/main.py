@@ -26,7 +26,7 @@ COMMANDS = {
     },
     "Use": {
         "send": ("send:send", "Store the events in a JSON Lines or CSV file."),
-        "why": ("why:why", "Show a decision's evidence, checks and reasons."),
+        "why": ("why:why", "Explain a decision, or where a target stands."),
         "retract": ("retract:retract", "Retract evidence, and list the decisions that used it."),
     },
     "See": {

@@ -1,4 +1,4 @@
-"""`galewatch why`: one decision, from its evidence to each replica's reasons."""
+"""`galewatch why`: one decision, from its evidence to each replica's reasons, or one target."""
 
 import asyncio
 from datetime import UTC, datetime
@@ -18,23 +18,34 @@ VALUES_SHOWN = 12
 
 
 def why(
-    decision: Annotated[int, typer.Argument(min=1, help="The decision's number.")],
+    subject: Annotated[str, typer.Argument(help="A decision's number, or a target's id.")],
+    of: Annotated[
+        str | None, typer.Option(help="host, tenant or service. With it, digits are an id.")
+    ] = None,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Show a decision's evidence, its rule checks, and each replica's reasons, dissenters' too."""
+    """Show a decision's evidence, its rule checks, and each replica's reasons, dissenters' too.
+
+    For a target, show its conditions, where each kind of action stands, and its last actions.
+    """
+    is_decision = not of and subject.isascii() and subject.isdigit()
+    if is_decision and not subject.lstrip("0"):
+        raise typer.BadParameter("decisions are numbered from 1")
+    path = f"/v1/decisions/{subject.lstrip('0')}/why" if is_decision else "/v1/why"
+    query = {} if is_decision else {"target": subject} | ({"of": of} if of else {})
 
     async def ask() -> Json:
         async with connect(cluster, token) as client:
-            found: Json = await client.call("GET", f"/v1/decisions/{decision}/why", expect_s=5)
+            found: Json = await client.call("GET", path, query=query, expect_s=5)
             return found
 
     found = asyncio.run(ask())
     if json:
         typer.echo(msgspec.json.encode(found))
     else:
-        Console().print(_explain(found))
+        Console().print(_explain(found) if is_decision else _explain_target(found))
 
 
 def headline(decision: Json) -> Text:
@@ -71,6 +82,30 @@ def _explain(found: Json) -> Tree:
         votes = tree.add(_text("Votes", "bold") + _text("  (one for each replica: its newest answer)", "dim"))
         for vote in found["votes"]:
             _add_vote(votes, vote, decision["outcome"] == "act")
+    return tree
+
+
+def _explain_target(found: Json) -> Tree:
+    def pairs(labels: Json) -> str:
+        return " ".join(f"{name}={value}" for name, value in labels.items() if value is not None)
+
+    tree = Tree(_text(f"{found['of']} {found['target']}  ", "bold") + _text(pairs(found["labels"]), "dim"))
+    conditions, actions = tree.add(_text("Conditions", "bold")), tree.add(_text("Actions", "bold"))
+    for name, condition in found["conditions"].items():
+        branch = conditions.add(_text(f"{name}: {condition['state']}"))
+        for one in condition["series"]:
+            labels = (
+                pairs({"service": one["service"], "host": one["host"]} | one["labels"]) or found["target"]
+            )
+            value = "" if one["value"] is None else f", at {one['value']:g}"
+            branch.add(_text(f"{labels}: {one['state']}{value}", "red" if one["state"] == "firing" else ""))
+    for kind, one in found["actions"].items():
+        rule = f" ({one['rule']})" if one["rule"] else ""
+        actions.add(_text(f"{kind}: {one['state']}{rule}: {one['reason']}"))
+    history = tree.add(_text("History" if found["history"] else "No action so far", "bold"))
+    for act in found["history"]:
+        what = f"{act['kind']} {pairs(act['params'])}".strip()
+        history.add(_text(f"Decision {act['decision']}, {what}: ") + fate(act))
     return tree
 
 

@@ -18,6 +18,7 @@ MARKS: dict[str, str | type] = {
     "GET /v1/status": "head",
     f"GET /v1/head|PATCH /v1/inventory|POST /v1/retractions|GET /v1/retractions/{_ID}": "position",
     f"GET /v1/decisions/{_ID}/why": "decision",
+    "GET /v1/why": "conditions",
     "POST /v1/actions": "outcome",
     f"GET /v1/actions/{_ID}|POST /v1/actions/{_ID}/(approve|cancel|resolve)": "attempt",
     "GET /v1/overview": "decisions",

@@ -10,6 +10,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
+from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
 from galewatch.gate.state.actions import Act
@@ -301,6 +302,25 @@ class About(msgspec.Struct, frozen=True):
     subject: dict[Target, str]
 
 
+class TargetLookup(msgspec.Struct, frozen=True):
+    index: int
+    target: str
+
+
+class Prospect(msgspec.Struct, frozen=True):
+    """Where a kind of action stands on a target."""
+
+    state: str
+    reason: str
+    decided_from: int = 0
+    """If not 0: a decision at this position or later may say more."""
+
+
+class Explanation(msgspec.Struct, frozen=True):
+    portrait: Portrait
+    prospects: dict[str, Prospect]
+
+
 class WorkerView(msgspec.Struct, frozen=True):
     name: str
     zone: int
@@ -401,6 +421,8 @@ CLOSED_CATALOG: Method[int, bytes | None] = Method("closed_catalog", int, bytes 
 OVERVIEW: Method[int, Overview] = Method("overview", int, Overview)
 WORLD: Method[int, bytes] = Method("world", int, bytes)
 SERIES: Method[About, list[int]] = Method("series", About, list[int])
+EXPLAIN: Method[TargetLookup, list[Explanation]] = Method("explain", TargetLookup, list[Explanation])
+"""One for each sort of target that has this id."""
 RETRACTIONS: Method[int, list[Retracted]] = Method("retractions", int, list[Retracted])
 REACH: Method[int, None] = Method("reach", int, None)
 STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)

@@ -11,12 +11,15 @@ import msgspec
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from galewatch.evidence.portrait import Portrait, portray
 from galewatch.gate import api
 from galewatch.gate.dealer import opening
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.names import RecentNames
 from galewatch.gate.retractions import series_about
 from galewatch.gate.shard.shard import Shard
+from galewatch.policy.partitions import partition_of
+from galewatch.policy.topology import TARGETS
 from galewatch.wire.methods import Method
 from galewatch.wire.parcels import PIECE, Parcels
 
@@ -51,6 +54,8 @@ OPENING: Method[api.Update, api.Parcel] = Method("opening", api.Update, api.Parc
 """Takes a feed's first update. The world may be of that entry, or of any later one."""
 EVIDENCE: Method[api.EvidenceWanted, api.Parcel] = Method("evidence", api.EvidenceWanted, api.Parcel)
 """The dealer's parcel is empty, and says where the shards stand."""
+PORTRAITS: Method[str, list[Portrait]] = Method("portraits", str, list[Portrait])
+"""Of a shard's own targets that have this id."""
 
 
 class DealersDesk:
@@ -110,7 +115,17 @@ class ShardsDesk:
     def __init__(self, shard: Callable[[], Shard | None]) -> None:
         """`shard` gives None while it has no partition."""
         self._shard, self._parcels = shard, Parcels()
-        self.handlers: Handlers = {EVIDENCE: self._evidence, PIECE: self._parcels.piece}
+        self.handlers: Handlers = {
+            EVIDENCE: self._evidence,
+            PORTRAITS: self._portraits,
+            PIECE: self._parcels.piece,
+        }
+
+    async def _portraits(self, target: str) -> list[Portrait]:
+        if not (shard := self._shard()):
+            return []
+        sorts = [of for of in TARGETS if partition_of(of, target) in shard.own]
+        return [portray(shard.seen, of, target) for of in sorts if target in shard.seen.world.targets[of]]
 
     async def _evidence(self, wanted: api.EvidenceWanted) -> api.Parcel:
         pieces = opening.evidence(shard.seen, wanted, shard.own) if (shard := self._shard()) else iter(())

@@ -31,6 +31,7 @@ from galewatch.gateway.api import (
     status,
     telemetry,
     why,
+    why_target,
 )
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
@@ -55,6 +56,7 @@ ROUTES = [
     status.routes,
     telemetry.routes,
     why.routes,
+    why_target.routes,
 ]
 EXPRESS = "POST /v1/events", "PATCH /v1/inventory", "POST /api/v1/write", "POST /v1/metrics", "POST /v1/logs"
 

@@ -6,9 +6,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from galewatch.evidence.portrait import Portrait
 from galewatch.gate import api
 from galewatch.gate.crew.crew import Crew
-from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, OPENING, DealersDesk, ShardsDesk
+from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, OPENING, PORTRAITS, DealersDesk, ShardsDesk
 from galewatch.gate.gate import Gate
 from galewatch.wire.methods import Method, Rep, Req
 from galewatch.wire.parcels import PIECE, Parcels
@@ -36,6 +37,9 @@ class Desk(ABC):
 
     async def evidence(self, wanted: api.EvidenceWanted) -> api.Parcel:
         return self._joined(await self._ask(self._all, EVIDENCE, wanted))
+
+    async def portraits(self, target: str) -> list[Portrait]:
+        return [one for its in await self._ask(self._all[1:], PORTRAITS, target) for one in its]
 
     def _joined(self, by_line: list[api.Parcel]) -> api.Parcel:
         async def pieces() -> AsyncIterator[bytes]:

@@ -19,6 +19,7 @@ from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.overview import overview
+from galewatch.gate.view.prospects import explain
 from galewatch.wire import parcels
 from galewatch.wire.rpc import Method
 
@@ -215,6 +216,10 @@ class Queries:
         await self._reach(index)
         return overview(self._view)
 
+    async def _explain(self, lookup: api.TargetLookup) -> list[api.Explanation]:
+        await self._reach(lookup.index)
+        return [explain(self._view, lookup.target, one) for one in await self._desk.portraits(lookup.target)]
+
     async def _world(self, index: int) -> msgspec.Raw:
         await self._reach(index)
         return await self._release(await self._desk.ask(desks.WORLD, None))
@@ -243,6 +248,7 @@ HELD: _Table = {
     api.ACTION: Queries._action,
     api.ANSWER: Queries._answer,
     api.OVERVIEW: Queries._overview,
+    api.EXPLAIN: Queries._explain,
     api.RETRACTIONS: Queries._retractions,
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""

@@ -63,7 +63,7 @@ async def get_decisions(request: web.Request) -> web.Response:
         found = await backend.decisions.read(api.Read(index, after, first_limit, wait_s, wanted))
         if before:
             numbers = range(after + 1, min(before, found.total + 1))
-            lines = await _last_page(backend, found.index, numbers, limit, wanted)
+            lines = await last_page(backend, found.index, numbers, limit, wanted)
         else:
             lines = await _fill_page(backend, found, limit, wanted)
         if lines or loop.time() >= deadline or request.transport is None:
@@ -111,7 +111,7 @@ class _Numbered(msgspec.Struct):
     number: int
 
 
-async def _last_page(
+async def last_page(
     backend: Backend, index: int, numbers: range, limit: int, wanted: api.Filter | None
 ) -> list[bytes]:
     """The last of these decisions that match. A gate reads only forwards, so this goes back in spans."""

@@ -132,6 +132,11 @@ OPERATIONS = {
     "GET /v1/decisions/{number}/why": _read(
         "A decision's evidence, checks and votes", evidence=("integer", "0 skips the search for samples.")
     ),
+    "GET /v1/why": _read(
+        "A target's conditions, where each kind of action stands, and its last actions",
+        target=("string", "Its id. It must be given."),
+        of=("string", "host, tenant or service, if the id is not enough."),
+    ),
     "GET /v1/actions/{id}": _read("An action's state", decisions.ActionState),
     "GET /v1/overview": _read(
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")

@@ -1,0 +1,113 @@
+"""What the evidence now says of one target, for a person who asks why. It changes nothing."""
+
+import math
+from typing import Literal, get_args
+
+import msgspec
+import numpy as np
+
+from galewatch.evidence.conditions.conditions import FIRING, UNKNOWN, Reading
+from galewatch.evidence.deploys.census import Censuses
+from galewatch.evidence.deploys.releases import Notice
+from galewatch.evidence.observations import Observations
+from galewatch.evidence.premises import Premises, Symptoms, explaining_fact
+from galewatch.policy.schema import Target
+from galewatch.policy.world import Need
+
+SERIES_SHOWN_MAX = 64
+
+Shown = Literal["firing", "unknown", "pending", "clear", "never"]
+_rank = get_args(Shown).index
+"""Several series together have the first of their states."""
+
+
+class SeriesView(msgspec.Struct):
+    labels: dict[str, str] | None
+    """None if only the log has them."""
+    state: Shown
+    value: float | None
+    ts: float
+    position: int
+    """Of its newest sample."""
+    service: str | None
+    host: str | None
+
+
+class ConditionView(msgspec.Struct, frozen=True):
+    state: Shown
+    series: list[SeriesView]
+
+
+class NeedView(msgspec.Struct, frozen=True):
+    is_selected: bool
+    symptoms: Symptoms | None
+    look_alike: str | None
+    notices: tuple[Notice, ...]
+
+
+class Portrait(msgspec.Struct, frozen=True):
+    of: Target
+    labels: dict[str, str]
+    conditions: dict[str, ConditionView]
+    needs: dict[str, NeedView]
+    """By kind."""
+
+
+def portray(seen: Observations, of: Target, target: str) -> Portrait:
+    """The inventory must have the target."""
+    world, policy = seen.world, seen.world.policy
+    needs = world.needs_on(of, target)
+    read = {premise.condition for need in needs for premise in policy.actions[need.kind].when}
+    subjects = (of, "instance") if of == "service" else (of,)
+    conditions = {
+        name: _condition(seen, name, world.series_about(one.signal, of, target))
+        for name, one in policy.conditions.items()
+        if name in read or policy.signals[one.signal].of in subjects
+    }
+    views = {need.kind: _need(seen, need) for need in needs}
+    return Portrait(of, world.topology.labels_of(of, target), conditions, views)
+
+
+def _need(seen: Observations, need: Need) -> NeedView:
+    # Censuses of its own, so that a question leaves nothing in those that the gate keeps.
+    premises = Premises(need, seen, seen.time, Censuses(seen).of(need))
+    because, _ = explaining_fact(need, seen)
+    return NeedView(premises.is_selected, premises.symptoms(), because, premises.notices)
+
+
+def _condition(seen: Observations, name: str, numbers: list[int]) -> ConditionView:
+    readings = {series: seen.reading(series, name) for series in numbers}
+    worst = sorted(numbers, key=lambda one: _rank(_state(readings[one], readings[one].toward is FIRING)))
+    views = [
+        view
+        for series in worst[:SERIES_SHOWN_MAX]
+        for member in seen.members(series, name)
+        for view in _variants(seen, *member)
+    ]
+    is_pending = any(view.state == "pending" for view in views)
+    states = sorted((_state(one, is_pending) for one in readings.values()), key=_rank)
+    views.sort(key=lambda view: _rank(view.state))
+    return ConditionView(states[0] if states else "never", views[:SERIES_SHOWN_MAX])
+
+
+def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
+    table, slot = seen.tables.by_condition[name], seen.tables.slots.item(series)
+    choice = table.choices.item(slot) if len(table.rules) > 1 else 0
+    condition, views = seen.world.policy.conditions[name].alternatives()[choice], []
+    _, (service,), (host,), _ = seen.world.catalog.names_of(np.array([series]))
+    for row, one in zip(table.copy_rows(np.array([slot])), seen.variants(series, name), strict=False):
+        if condition.silent_for_s:  # Its table keeps no real values.
+            value, is_pending = None, one.reading.heard <= table.quiet_since
+        else:
+            is_pending = condition.fires.met_by(value := row["value"].item(-1))
+        state, position = _state(one.reading, is_pending), row["position"].item(-1)
+        views.append(SeriesView(one.labels, state, value, one.reading.heard, position, service, host))
+    return views
+
+
+def _state(reading: Reading, is_pending: bool) -> Shown:
+    if reading.state is FIRING:
+        return "firing"
+    if reading.heard == -math.inf:
+        return "never"
+    return "unknown" if reading.state is UNKNOWN else "pending" if is_pending else "clear"

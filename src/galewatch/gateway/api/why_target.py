@@ -1,0 +1,100 @@
+"""Why the agent has, or has not, acted on a target."""
+
+import contextlib
+from typing import get_args
+
+import msgspec
+from aiohttp import web
+
+from galewatch.errors import InvalidInput, Refusal, Unavailable
+from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.label_book import LabelBook
+from galewatch.evidence.portrait import SeriesView
+from galewatch.gate import api
+from galewatch.gate.decisions import Decision
+from galewatch.gateway.api.decisions import last_page, read_action
+from galewatch.gateway.api.scan import entry_at, read_labels
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.http.http import BACKEND, authorize, json_response
+from galewatch.log.entries import Kind
+from galewatch.policy.schema import Target
+
+HISTORY_MAX = 20
+WAITS = "cause", "other_cause"
+"""The gate's own rules under which a need waits for another cause."""
+
+routes = web.RouteTableDef()
+
+
+@routes.get("/v1/why")
+async def get_why_target(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend, target, of = request.app[BACKEND], request.query.get("target"), request.query.get("of")
+    if not target:
+        raise InvalidInput("give target: the id of a host, a tenant or a service")
+    if of not in (None, *get_args(Target)):
+        raise InvalidInput(f"of must be one of {', '.join(get_args(Target))}")
+    index = await backend.head_index()
+    found = await backend.gates.ask_any(api.EXPLAIN, api.TargetLookup(index, target))
+    if not (found := [one for one in found if of in (None, one.portrait.of)]):
+        raise web.HTTPNotFound(text=f"the inventory has no {of or 'host, tenant or service'} {target!r}")
+    if len(found) > 1:
+        sorts = " and a ".join(one.portrait.of for one in found)
+        raise InvalidInput(f"{target!r} is a {sorts}, so say which with `of`")
+    portrait, prospects = found[0].portrait, found[0].prospects
+    await _add_labels(backend, [one for its in portrait.conditions.values() for one in its.series])
+    return json_response(
+        {
+            "target": target,
+            "of": portrait.of,
+            "labels": portrait.labels,
+            "conditions": portrait.conditions,
+            "actions": {
+                kind: await _as_decided(backend, index, api.Filter(target, kind), one)
+                for kind, one in prospects.items()
+            },
+            "history": [
+                {"decision": one.number, **msgspec.structs.asdict(await read_action(backend, one.action.id))}
+                for one in await _latest(backend, index, api.Filter(target, None, "act"), HISTORY_MAX)
+                if one.action and (one.kind in prospects or one.kind not in backend.settings.policy.actions)
+            ],
+        }
+    )
+
+
+async def _latest(backend: Backend, index: int, wanted: api.Filter, most: int) -> list[Decision]:
+    """The newest first."""
+    total = (await backend.gates.ask_any(api.DECISIONS, api.Read(index, 0, 1))).total
+    lines = await last_page(backend, index, range(1, total + 1), most, wanted)
+    return [msgspec.json.decode(line, type=Decision) for line in reversed(lines)]
+
+
+async def _as_decided(
+    backend: Backend, index: int, need: api.Filter, prospect: api.Prospect
+) -> dict[str, object]:
+    """Only its last decision says what stands in a need's way."""
+    for last in await _latest(backend, index, need, 1) if prospect.decided_from else ():
+        if last.position >= prospect.decided_from and last.outcome in ("blocked", "no_action", "escalated"):
+            state = (
+                "waiting" if last.rule in WAITS else "blocked" if last.outcome == "blocked" else "deciding"
+            )
+            return {"state": state, "rule": last.rule, "reason": f"{last.reason} (decision {last.number})"}
+    return {"state": prospect.state, "rule": None, "reason": prospect.reason}
+
+
+async def _add_labels(backend: Backend, views: list[SeriesView]) -> None:
+    """A gate keeps the labels only of series that fire. The log has the others', by their newest samples."""
+    lacking = sorted((one for one in views if one.labels is None), key=lambda one: one.position)
+    frame, book = None, LabelBook()
+    async with backend.log_readers:
+        for view in lacking:
+            if view.position > (frame.entry.last if frame else 0):
+                with contextlib.suppress(Unavailable, Refusal):
+                    entry = await entry_at(backend, view.position)
+                    frame = Frame(entry) if entry.kind is Kind.EVENTS else None
+            if frame and view.position <= frame.entry.last:
+                detail = frame.detail(row := view.position - frame.entry.first)
+                view.labels = detail.labels if detail else None
+                if not view.labels and frame.labelled_at is not None:
+                    (view.labels,) = await read_labels(backend, book, [frame.labelled_at.item(row)])
+            view.labels = view.labels or {}
