@@ -97,3 +97,14 @@ def test_it_leaves_a_feeder_that_stands_still_only_for_a_gate_and_a_feeder_that_
     stream = SimpleNamespace(is_drained=True, has_another_reached=has_another_reached, feeder=None)
     with pytest.raises(serving.Starved if gate_is_ahead and another_is_ahead else EOFError):
         asyncio.run(worker._watch_feeder(stream))
+
+
+def test_a_worker_that_has_had_groups_for_a_minute_without_voting_is_a_trouble():
+    worker = Worker.__new__(Worker)
+    worker._name, worker._waiting_for, worker._reasoner_failure = "n6#1", None, None
+    worker._reasoners, worker._mute_since, worker._assigned_at = SimpleNamespace(troubles=[]), 0, 59
+    assert not worker._troubles()
+    worker._assigned_at = 60
+    assert [one.summary for one in worker._troubles()] == [
+        "Its worker n6#1 casts no votes: it is behind the log."
+    ]

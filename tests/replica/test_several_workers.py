@@ -34,6 +34,12 @@ def is_at_work(cluster, name):
     ]
 
 
+def worker_pid(cluster, name, number):
+    children = psutil.Process(cluster.pid(name)).children()
+    (pid,) = (one.pid for one in children if "replicas" in one.cmdline() and one.cmdline()[-1] == str(number))
+    return pid
+
+
 def joins(cluster):
     return sum(entry.get("type") == "join" for entry in cluster.lines("/v1/log?from=1&limit=100000"))
 
@@ -50,9 +56,7 @@ def test_a_service_that_changes_its_group_takes_its_past_along_and_ends_no_sessi
 
 
 def test_status_and_metrics_name_a_worker_that_hangs(cluster):
-    children = psutil.Process(cluster.pid("n2")).children()
-    (pid,) = (one.pid for one in children if "replicas" in one.cmdline() and one.cmdline()[-1] == "2")
-    os.kill(pid, signal.SIGSTOP)
+    os.kill(pid := worker_pid(cluster, "n2", 2), signal.SIGSTOP)
     try:
         eventually(lambda: cluster.status("n2")["waiting_for"] == "its worker n2#2 to answer", "its name")
         wanted = [("n2", "1.0"), ("n2#1", "1.0"), ("n2#2", "0.0")]
@@ -87,3 +91,31 @@ def test_a_machine_s_workers_share_its_bound_on_calls(cluster):
             release.set()
         cluster.decided("drain_host", hosts[0])
         assert provider.most_at_once == 5
+
+
+SMALL_LIMITS = """
+import sys
+if "replicas" in sys.orig_argv:
+    from galewatch.cluster import sizing
+    from galewatch.replica.server import crew, worker
+    sizing.UNDIVIDED_SERIES_MAX, sizing.SERIES_PER_WORKER, sizing.usable_cores = 8000, 1, lambda site: 4
+    crew.OUTAGE_S = worker.OUTAGE_S = worker.RESIZE_TURN_S = 1
+"""
+
+
+def test_a_machine_adds_workers_as_the_fleet_grows_and_names_one_that_stays_silent(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(SMALL_LIMITS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.delenv(PROCESSES, raising=False)
+    with running_cluster(tmp_path) as cluster:
+        assert len(cluster.status("n1")["replicas"]["workers"]) == 1
+        cluster.send(samples("deploy", None, 1, service="s5", text="v2"))
+        more = [{"id": f"more-{number}", "rack": "more"} for number in range(5000)]
+        cluster.json("PATCH", "/v1/inventory", {"hosts": more})
+        eventually(lambda: all(is_at_work(cluster, name) for name in cluster.names), "two workers on each")
+        for host in small_inventory()["services"][5]["hosts"]:
+            cluster.send(samples("error_rate", 0.5, service="s5", host=host))
+        cluster.decided("rollback_deploy", "s5")
+        os.kill(worker_pid(cluster, "n3", 1), signal.SIGSTOP)
+        wanted = {"key": "worker_silent", "summary": "Its worker n3#1 does not answer."}
+        eventually(lambda: wanted in cluster.status("n3")["troubles"], "the trouble")
