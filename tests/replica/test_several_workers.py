@@ -89,7 +89,11 @@ def test_a_machine_s_workers_share_its_bound_on_calls(cluster):
             eventually(lambda: provider.at_once >= 5, "a call from each machine")
         finally:
             release.set()
-        cluster.decided("drain_host", hosts[0])
+        # Racks' budgets block some, and any may come first.
+        eventually(
+            lambda: any(d["outcome"] == "act" for d in cluster.decisions() if d["subject"] in hosts),
+            "a drain",
+        )
         assert provider.most_at_once == 5
 
 

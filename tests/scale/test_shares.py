@@ -89,7 +89,7 @@ def test_a_feed_opened_between_rounds_gets_only_what_follows(zone):
     early, start = zone.feeds.open("n1", "s"), zone.head
     zone.fail(*HOSTS)
     middle, late = zone.head, zone.feeds.open("n2", "s")
-    opening = late.collect()
+    opening = late.take()
     zone.fail(*HOSTS)
     assert (opening.position, opening.samples) == (middle, [])
     for feed, after in (early, start), (late, middle):
