@@ -230,7 +230,7 @@ class SeriesHistory:
         """The sample at that position may have any of these values."""
         for fold in self._folds.values():
             if len(set(map(fold.leads_to, values))) > 1:
-                fold.doubt(fold.possible | State.CLEAR | State.FIRING | State.UNKNOWN, position)
+                fold.blur(position)
 
     def fall_silent(self, position: int, date: float) -> None:
         self.silent = True
@@ -267,6 +267,8 @@ class Fold:
         self._doubts, self._doubted_at = _NO_DOUBT, 0
         self._fired_before_edit = False
         """While its doubts last, a deploy may find the series failing as an earlier definition did."""
+        self._is_blurred = False
+        """While its doubts last, the product may have read other values."""
         self._predecessor: Fold | None = None
         self._doubts_at: dict[int, int] = {}
         """What they were at each deploy's notice."""
@@ -366,6 +368,8 @@ class Fold:
         first, end = bisect_left(self._happened, (date,)), len(self._happened)
         if self._readings[-1].borrowed and self._predecessor:
             return self._predecessor.has_run_since(date, surely)
+        if self._is_blurred and not surely:
+            return end - first >= min(run.samples for run in self._runs.values())
         if surely and self.state is State.CLEAR:
             needed, span_s = self.condition.clearing_run
             first = max(first, end - 1) if needed <= WINDOW and not span_s else end
@@ -437,6 +441,10 @@ class Fold:
         self._doubts |= states
         self._doubted_at = position
 
+    def blur(self, position: int) -> None:
+        self._is_blurred = True
+        self.doubt(sum(State), position)
+
     def is_prolonged_by(self, value: float) -> bool:
         last = self._readings[-1]
         if (
@@ -465,7 +473,7 @@ class Fold:
             and readings[-1].is_whole
             and self._first_of_run(len(readings) - 2) > self._doubted_at
         ):
-            self._doubts, self._fired_before_edit = _NO_DOUBT, False
+            self._doubts, self._fired_before_edit, self._is_blurred = _NO_DOUBT, False, False
             return True
         return readings[-1].state is not before.state
 

@@ -78,7 +78,7 @@ class _Counter:
         self._last = 0.0
         self._sent: deque[tuple[float, float | None]] = deque(maxlen=WINDOW)
         self._late_at = -math.inf
-        """The newest date when a sample last came late."""
+        """The newest date when a sample last came late, or dated ahead. A rate across it is left open."""
 
     def rates(self, date: float, event: Event, rate_s: float, silence_s: float) -> list[float]:
         totals, value = self._totals, event.value
@@ -93,16 +93,18 @@ class _Counter:
         if totals and date - totals[-1][0] > silence_s:
             totals.clear()
         total = totals[-1][1] + (value - self._last if value >= self._last else value) if totals else 0.0
-        rates: list[float] = []
+        if event.ts > date:
+            self._late_at = date
+        rates, base = list[float](), date - 1.25 * rate_s
         for then, before in reversed(totals):
             if rates and date - then > 1.25 * rate_s:
                 break
             if date - then >= rate_s:
                 rates.append((total - before) / (date - then))
+                base = min(base, then)
         totals.append((date, total))
         self._last = value
-        may_rest_on_late = date - self._late_at <= 1.25 * rate_s
-        return (rates or [math.nan]) + _ANYTHING * may_rest_on_late
+        return (rates or [math.nan]) + _ANYTHING * (base <= self._late_at)
 
 
 class _Texts:
