@@ -3,8 +3,8 @@
 import pytest
 
 from galewatch.lab.check.api import Culprit
-from galewatch.lab.check.log import Log
 from galewatch.lab.check.promises import Findings
+from galewatch.lab.check.reading.log import Log
 from tests.check.scene import MACHINES, Scene
 
 

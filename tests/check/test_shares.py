@@ -5,13 +5,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from galewatch.lab.check import shares
 from galewatch.lab.check.api import Stop
 from galewatch.lab.check.judge import judge
-from galewatch.lab.check.log import Log
 from galewatch.lab.check.policy import REFERENCE
 from galewatch.lab.check.promises import Findings
-from galewatch.lab.check.replay import Share
+from galewatch.lab.check.reading.log import Log
+from galewatch.lab.check.replay import shares
+from galewatch.lab.check.replay.replay import Share
 from galewatch.lab.fleet.random_events import random_events
 from galewatch.lab.fleet.random_policy import random_inventory, random_patch
 from tests.check.rehearsed import START, Recorded, with_short_windows

@@ -25,7 +25,7 @@ from galewatch.gateway.api.machines import Listed, groups_voted_for
 from galewatch.lab.chaos import faults
 from galewatch.lab.chaos.faults import Blow, Injector
 from galewatch.lab.chaos.stage import Stage
-from galewatch.lab.check.live import REJOIN_S
+from galewatch.lab.check.checks.live import REJOIN_S
 
 WORKERS_MAX = 3
 """Beyond those that the cluster began with."""

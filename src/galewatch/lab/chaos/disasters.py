@@ -27,7 +27,7 @@ from galewatch.client.access import Access
 from galewatch.errors import Unavailable
 from galewatch.lab.chaos.faults import TEMPTATION_S, both_ways
 from galewatch.lab.chaos.stage import Stage
-from galewatch.lab.check.live import REJOIN_S
+from galewatch.lab.check.checks.live import REJOIN_S
 from galewatch.lab.check.record import Execute
 
 ROUND_S = 0.1

@@ -17,8 +17,8 @@ from galewatch.errors import Unavailable
 from galewatch.lab.bench.courier import PatchCourier
 from galewatch.lab.chaos.faults import Blow, Injector
 from galewatch.lab.check.api import Event, Host, Patch, Removed, batch_digest
+from galewatch.lab.check.checks.live import REJOIN_S
 from galewatch.lab.check.client import TIMEOUT_S
-from galewatch.lab.check.live import REJOIN_S
 from galewatch.lab.check.record import Answer, Batch, Patched, write_seen
 
 MOVES = 4

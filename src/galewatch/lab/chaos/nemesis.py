@@ -18,7 +18,7 @@ from galewatch.lab.chaos.faults import INJECTORS, LOSES_DATA, MANY_MACHINES, Blo
 from galewatch.lab.chaos.names import NAMES
 from galewatch.lab.chaos.repairs import REPAIRS
 from galewatch.lab.chaos.stage import Stage
-from galewatch.lab.check.live import REJOIN_S
+from galewatch.lab.check.checks.live import REJOIN_S
 from galewatch.lab.check.observe import Observer
 from galewatch.lab.fleet.workload import Burst
 

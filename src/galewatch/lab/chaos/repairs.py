@@ -22,8 +22,8 @@ from galewatch.lab.chaos import faults
 from galewatch.lab.chaos.faults import TEMPTATION_S, Blow, Injector
 from galewatch.lab.chaos.stage import Stage
 from galewatch.lab.check.api import Event, Stop, batch_digest
+from galewatch.lab.check.checks.live import DECIDE_S, REFUSE_S, REJOIN_S
 from galewatch.lab.check.client import TIMEOUT_S
-from galewatch.lab.check.live import DECIDE_S, REFUSE_S, REJOIN_S
 from galewatch.lab.check.record import Batch, Execute, Settle, write_seen
 from galewatch.log.settings import Settings
 

@@ -2,25 +2,25 @@
 
 from collections import Counter
 
-from galewatch.lab.check.fresh import check_fresh, prefix_age
-from galewatch.lab.check.history import History
-from galewatch.lab.check.live import check_live
-from galewatch.lab.check.log import Log
-from galewatch.lab.check.misses import check_misses, pages_for_misses
-from galewatch.lab.check.obeyed import check_obeyed
-from galewatch.lab.check.once import check_once, check_scripted
-from galewatch.lab.check.one_history import check_one_history
-from galewatch.lab.check.outages import Outages
-from galewatch.lab.check.paged import check_paged
+from galewatch.lab.check.checks.fresh import check_fresh, prefix_age
+from galewatch.lab.check.checks.live import check_live
+from galewatch.lab.check.checks.misses import check_misses, pages_for_misses
+from galewatch.lab.check.checks.obeyed import check_obeyed
+from galewatch.lab.check.checks.once import check_once, check_scripted
+from galewatch.lab.check.checks.one_history import check_one_history
+from galewatch.lab.check.checks.paged import check_paged
+from galewatch.lab.check.checks.saved import check_saved
+from galewatch.lab.check.checks.votes import check_votes
 from galewatch.lab.check.promises import Findings
+from galewatch.lab.check.reading.history import History
+from galewatch.lab.check.reading.log import Log
+from galewatch.lab.check.reading.outages import Outages
+from galewatch.lab.check.reading.restores import surviving
+from galewatch.lab.check.reading.stamps import read_stamps
 from galewatch.lab.check.record import Excuse, Record, uncollected
-from galewatch.lab.check.replay import Replay
-from galewatch.lab.check.restores import surviving
-from galewatch.lab.check.saved import check_saved
-from galewatch.lab.check.shares import replayed_in_shares
-from galewatch.lab.check.stamps import read_stamps
+from galewatch.lab.check.replay.replay import Replay
+from galewatch.lab.check.replay.shares import replayed_in_shares
 from galewatch.lab.check.verdict import Verdict
-from galewatch.lab.check.votes import check_votes
 
 
 @uncollected()

@@ -13,8 +13,8 @@ import zstandard
 from galewatch.client.access import Access
 from galewatch.errors import Unavailable
 from galewatch.lab.check.api import Decision, Status
+from galewatch.lab.check.checks.live import ACTION_END_S
 from galewatch.lab.check.client import TIMEOUT_S, RecordingClient, listings
-from galewatch.lab.check.live import ACTION_END_S
 from galewatch.lab.check.record import Call, write_page, write_seen
 
 STATUS_EVERY_S = 0.25

@@ -22,6 +22,8 @@ Owner = Literal["host", "tenant", "service", "instance"]
 Params = dict[str, str | float]
 Item = tuple[tuple[str, str], ...]
 """The parameters that tell a kind's needs on one target apart, sorted by name. Most kinds have none."""
+WINDOW = 4
+"""The last few samples, among which a late one takes its place and a repeat is recognised."""
 DAYS = "mon", "tue", "wed", "thu", "fri", "sat", "sun"
 
 

@@ -19,9 +19,9 @@ from galewatch.client.access import Access
 from galewatch.client.client import GENERATION_HEADER
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Decision, Host, Inventory, Patch, Service, Tenant, batch_digest
+from galewatch.lab.check.checks.live import ACTION_END_S
 from galewatch.lab.check.client import TIMEOUT_S, RecordingClient
-from galewatch.lab.check.history import ENDED
-from galewatch.lab.check.live import ACTION_END_S
+from galewatch.lab.check.reading.history import ENDED
 from galewatch.lab.check.record import Answer, Batch, Call, OperatorRequest, Patched
 from galewatch.lab.fleet.random_policy import random_patch
 from galewatch.lab.fleet.random_rollouts import random_flag, rollout_step

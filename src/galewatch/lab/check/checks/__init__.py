@@ -1,0 +1,1 @@
+"""The checks that follow the replay, promise by promise."""

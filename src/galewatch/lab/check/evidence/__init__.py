@@ -1,0 +1,1 @@
+"""What the events say of conditions, facts and versions."""

@@ -1,0 +1,632 @@
+"""One series' history in the order of its dates, and the conditions that follow from it, by definition.
+
+The product keeps only a few samples of a series, so after an edit or a very late deploy notice it
+cannot always know what the whole history says. Until the next run, the checker then has *doubts*: other
+states that the product may hold. An action is allowed if some such state supports it, and required only if
+all do.
+"""
+
+import enum
+import math
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+from functools import cache
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.lab.check.evidence.stretch import LOG_END, Happened, Interval, Place, Reset, Stretch
+from galewatch.lab.check.policy import WINDOW, Condition, Run
+
+
+class State(enum.IntEnum):
+    """A set of states is an `int` with their bits."""
+
+    CLEAR = 1
+    FIRING = 2
+    UNKNOWN = 4
+
+
+_NO_DOUBT = 0
+
+
+class Fired(NamedTuple):
+    """When a series last began to fire. If it has been in doubt since, that may have been later."""
+
+    date: float
+    is_sure: bool
+
+
+class _Reading(msgspec.Struct, frozen=True, gc=False):
+    """A condition after some part of the history."""
+
+    state: State = State.CLEAR
+    says: State | None = None
+    """The state that the current run leads to."""
+    run: int = 0
+    """Counted only until it has enough samples."""
+    onset: int = 0
+    """The position of the first sample of the run that brought the state about."""
+    borrowed: int = 0
+    """For the successor of an instance that left while firing: how many samples it is short of a run."""
+    fired: float = -math.inf
+    """The date of the sample that last made it fire."""
+    is_whole: bool = False
+    """Whether the current run is long enough to bring its state about."""
+    began: float = -math.inf
+    """The date of the current run's first sample."""
+    bad: int = 0
+    """For `out_of`: a bit for each of the last samples that met `fires`, the newest lowest."""
+
+
+_SILENT = _Reading(State.UNKNOWN)
+
+
+class SeriesHistory:
+    def __init__(self, conditions: Iterable[Condition]) -> None:
+        self.newest = -math.inf
+        """The date of the newest sample with a value."""
+        self.silent = False
+        self._happened: list[Happened] = []
+        self._window: list[Happened] = []
+        self._silence: Happened | None = None
+        self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
+        self._variants: dict[int, SeriesHistory] = {}
+        """By labels. The first to report is this one itself."""
+        self._was_retracted = False
+        self._arrived: list[Happened] = []
+        """The samples of all variants, in log order. The variants share this list."""
+        self._stretches: dict[tuple[int, int], Stretch] = {}
+
+    def variant(self, labels: int) -> "SeriesHistory":
+        if labels not in self._variants:
+            new = self._variants[labels] = SeriesHistory(self._folds) if self._variants else self
+            new._arrived = self._arrived
+            for each in self._happened if new is not self else ():
+                if each.what == "deploy":
+                    new._insert(each)
+        return self._variants[labels]
+
+    def known(self, labels: int) -> "SeriesHistory | None":
+        return self._variants.get(labels)
+
+    @property
+    def variants(self) -> list["SeriesHistory"]:
+        return list(self._variants.values()) or [self]
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether `samples` are all that the product has to go by."""
+        return len(self._variants) <= 1 and not self._was_retracted
+
+    def __contains__(self, condition: Condition) -> bool:
+        return condition in self._folds
+
+    def __getitem__(self, condition: Condition) -> "Fold":
+        if len(self._variants) <= 1:
+            return self._folds[condition]
+        return _AnyOf([each._folds[condition] for each in self.variants])
+
+    def own(self, condition: Condition) -> "Fold":
+        """Of this variant alone."""
+        return self._folds[condition]
+
+    @property
+    def labelled(self) -> dict[int, "SeriesHistory"]:
+        """The variants that have reported."""
+        return self._variants
+
+    @property
+    def is_live(self) -> bool:
+        return self.newest > -math.inf and not self.silent
+
+    def samples(self, after: int = 0, before: int = LOG_END) -> Stretch:
+        """Those of all its variants that lie between these positions."""
+        if (stretch := self._stretches.get((after, before))) is None:
+            stretch = self._stretches[after, before] = Stretch(after, before)
+        stretch.catch_up(self._arrived)
+        return stretch
+
+    def may_fire_before(self, date: float, position: int) -> bool:
+        return any(self[condition].before(date, position)[0] & State.FIRING for condition in self._folds)
+
+    def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
+        """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
+        date = ts if ts < time else time
+        if date < self._happened[-1].date or math.isnan(value) or self._repeats(value, ts):
+            return False
+        folds = self._folds.values()
+        for fold in folds:
+            if not fold.is_prolonged_by(value):
+                return False
+        for fold in folds:
+            fold.prolong()
+        sample = Happened(date, position, "sample", value, ts)
+        self._happened.append(sample)
+        self._arrived.append(sample)
+        self._window.append(sample)
+        del self._window[:-WINDOW]
+        self.newest = date
+        return True
+
+    def has_had_runs_since(self, date: float) -> bool:
+        """Whether its last runs, and the few samples before them, are all dated later."""
+        count = WINDOW + max((condition.samples for condition in self._folds), default=0)
+        return len(self._happened) >= count and self._happened[-count].date > date
+
+    def sample(self, position: int, value: float, ts: float, time: float, limit_s: float) -> bool:
+        """Returns whether anything but the length of a run may have changed."""
+        sample, window = Happened(min(ts, time), position, "sample", value, ts), self._window
+        if math.isnan(value) and not self.is_live:
+            return False  # There is no run for it to break.
+        if self._repeats(value, ts):
+            return False
+        if len(window) == WINDOW and sample < window[0]:
+            return False
+        insort(window, sample)
+        del window[:-WINDOW]
+        is_lag = self.silent and sample.date <= self.newest + limit_s
+        if not math.isnan(value):
+            self.newest, self.silent = max(self.newest, sample.date), False
+        if self._silence and sample < self._silence:
+            # It was on its way when the series fell silent.
+            self._happened.remove(self._silence)
+            self._silence = self._silence._replace(
+                date=sample.date, what="lag" if is_lag else self._silence.what
+            )
+            self._insert(self._silence)
+        self._arrived.append(sample)
+        return self._insert(sample) or is_lag
+
+    def _repeats(self, value: float, ts: float) -> bool:
+        for other in self._window:
+            if ts == other.sent_ts and (value == other.value or _both_nan(value, other)):
+                return True
+        return False
+
+    def deploy(
+        self,
+        position: int,
+        date: float,
+        reset: Reset,
+        instead_of: int | None = None,
+        surely_resets: bool = True,
+    ) -> None:
+        """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
+        for other in self.variants[1:]:
+            other.deploy(position, date, reset, instead_of, surely_resets)
+        deploy = Happened(date, position, "deploy", reset=reset)
+        for fold in self._folds.values():
+            fold.note_deploy(
+                deploy,
+                late=len(self._window) == WINDOW and deploy < self._window[0],
+                surely_resets=surely_resets,
+            )
+        if instead_of is not None:
+            self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
+        self._insert(deploy)
+        for fold in self._folds.values() if reset is not Reset.NEVER else ():
+            if fold.condition.reset_by_deploy and fold.state is State.UNKNOWN and not self.silent:
+                fold.doubt(State.CLEAR, position)  # It was silent at the deploy, but is not at the notice.
+
+    def retract(self, first: int, last: int, position: int) -> None:
+        """The samples at those positions lose their values."""
+        for other in self.variants[1:]:
+            other.retract(first, last, position)
+        self._was_retracted = True
+        self._stretches.clear()
+        for samples in self._happened, self._window, self._arrived:
+            samples[:] = [
+                each._replace(value=math.nan) if first <= each.position <= last else each for each in samples
+            ]
+        for fold in self._folds.values():
+            fold.note_retraction(position)
+
+    def blur(self, position: int, values: list[float]) -> None:
+        """The sample at that position may have any of these values."""
+        for fold in self._folds.values():
+            if len(set(map(fold.leads_to, values))) > 1:
+                fold.blur(position)
+
+    def fall_silent(self, position: int, date: float) -> None:
+        self.silent = True
+        self._window.clear()
+        self._silence = Happened(date, position - 1, "silence")
+        self._insert(self._silence)
+
+    def _insert(self, happened: Happened) -> bool:
+        at = bisect_left(self._happened, happened)
+        self._happened.insert(at, happened)
+        changed = [fold.refold(at) for fold in self._folds.values()]
+        return any(changed) or at < len(self._happened) - 1
+
+
+def _both_nan(value: float, other: Happened) -> bool:
+    return math.isnan(value) and math.isnan(other.value)
+
+
+@cache
+def _terms(condition: Condition) -> tuple[Interval, Interval, dict[State, Run], bool]:
+    """Worked out once, since a fleet has millions of folds."""
+    runs = {State.FIRING: condition.firing_run, State.CLEAR: condition.clearing_run}
+    return condition.fires.interval, condition.clears.interval, runs, condition.is_plain
+
+
+class Fold:
+    """One condition over one history."""
+
+    def __init__(self, condition: Condition, happened: list[Happened]) -> None:
+        self.condition, self._happened = condition, happened
+        self._fires, self._clears, self._runs, self._is_plain = _terms(condition)
+        self._readings = [_Reading()]
+        """Before the first thing that happened, and after each."""
+        self._doubts, self._doubted_at = _NO_DOUBT, 0
+        self._fired_before_edit = False
+        """While its doubts last, a deploy may find the series failing as an earlier definition did."""
+        self._is_blurred = False
+        """While its doubts last, the product may have read other values."""
+        self._predecessor: Fold | None = None
+        self._doubts_at: dict[int, int] = {}
+        """What they were at each deploy's notice."""
+
+    @property
+    def state(self) -> State:
+        return self._readings[-1].state
+
+    @property
+    def possible(self) -> int:
+        return self._readings[-1].state | self._doubts
+
+    @property
+    def onset(self) -> int:
+        return self._readings[-1].onset
+
+    @property
+    def fired(self) -> Fired:
+        return self._fired(self._readings[-1])
+
+    def _fired(self, reading: _Reading) -> Fired:
+        return Fired(reading.fired, is_sure=not self._doubted_at or self._doubted_at < reading.onset)
+
+    def before(self, date: float, position: int) -> tuple[int, Fired]:
+        """`possible` and `fired` just before a deploy with this date, whose notice is at this position."""
+        at = bisect_left(self._happened, (date, position))
+        reading, doubts = self._readings[at], self._doubts_at.get(position, _NO_DOUBT)
+        # One that fired and fell silent has not recovered. That is in doubt once it has spoken again.
+        while at and self._readings[at].state is State.UNKNOWN:
+            at -= 1
+        known = self._readings[at]
+        if known.state is State.FIRING and known is not reading:
+            reading, doubts = known, doubts | (_NO_DOUBT if reading is _SILENT else State.UNKNOWN)
+        return reading.state | doubts, self._fired(reading)
+
+    def note_deploy(self, deploy: Happened, late: bool, surely_resets: bool) -> None:
+        """`late` is for a notice that is older than the last few samples."""
+        date, position = deploy[:2]
+        self._doubts_at[position] = self._doubts | (State.FIRING if self._fired_before_edit else _NO_DOUBT)
+        if late and any(each.what == "deploy" and each.date > date for each in self._happened):
+            self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
+        if not self.condition.reset_by_deploy or deploy.reset is Reset.NEVER:
+            return
+        if not surely_resets:
+            self.doubt(self.state | (self._readings[-1].says or 0), position)
+        if late and self.state is not State.CLEAR:
+            self.doubt(State.CLEAR | State.UNKNOWN, position)
+
+    def note_retraction(self, position: int) -> None:
+        """The product may know too little to work its state out again, or a deploy's. And healthy samples
+        that the sieve dropped may stand in for those that are gone."""
+        was, is_borrowed = self.state, self._readings[-1].borrowed
+        self.refold(0)
+        may_be_clear = was is State.CLEAR or is_borrowed
+        self.doubt(State.UNKNOWN | (State.CLEAR if may_be_clear else _NO_DOUBT), position)
+        self._doubts_at = dict.fromkeys(self._doubts_at, sum(State))
+
+    @property
+    def may_be_forgotten(self) -> bool:
+        """Whether it is unknown, and need not owe a healthy run."""
+        if self.state is not State.UNKNOWN:
+            return False
+        known = max(at for at, each in enumerate(self._readings) if each.state is not State.UNKNOWN)
+        was_reset = self.condition.reset_by_deploy and any(
+            each.reset is not Reset.NEVER for each in self._happened[known:]
+        )
+        return self._readings[known].state is State.CLEAR or bool(self._doubts) or was_reset
+
+    def is_unwell(self, surely: bool) -> bool:
+        """Whether it fires, or is unknown and has had no whole healthy run since it fired."""
+        if surely:
+            is_unknown = self.possible == State.UNKNOWN and not self.may_be_forgotten
+            return is_unknown or self.possible == State.FIRING
+        if self.possible & State.FIRING or not self.possible & State.UNKNOWN:
+            return bool(self.possible & State.FIRING)
+        for each in reversed(self._readings):
+            if each.state is State.FIRING or self._doubts:
+                return True
+            if each.says is State.CLEAR and each.is_whole:
+                break
+        return False
+
+    def was_well_since(self, position: int) -> bool:
+        """Whether a whole healthy run was completed after that position."""
+        return any(
+            happened.position > position and reading.says is State.CLEAR and reading.is_whole
+            for happened, reading in zip(self._happened, self._readings[1:], strict=True)
+        )
+
+    def has_run_since(self, date: float, surely: bool) -> bool:
+        """Whether samples from that date on make a whole run for its present state.
+
+        The product need not keep track of a healthy series beyond its last few samples.
+        """
+        if date == -math.inf:
+            return True
+        first, end = bisect_left(self._happened, (date,)), len(self._happened)
+        if self._readings[-1].borrowed and self._predecessor:
+            return self._predecessor.has_run_since(date, surely)
+        if self._is_blurred and not surely:
+            return end - first >= min(run.samples for run in self._runs.values())
+        if surely and self.state is State.CLEAR:
+            needed, span_s = self.condition.clearing_run
+            first = max(first, end - 1) if needed <= WINDOW and not span_s else end
+        for at in reversed(range(first, end)):
+            reading = self._readings[at + 1]
+            if surely and reading.onset != self.onset:
+                break
+            if reading.says is self.state and reading.is_whole:
+                return self._run_to(at)[-1].date >= date
+        return False
+
+    def has_run_since_a_reset(self) -> bool:
+        """Whether samples show its present state, and not only a deploy."""
+        deploys = [e for e in self._happened if e.what == "deploy" and e.reset is not Reset.NEVER]
+        is_reset = deploys and self.condition.reset_by_deploy
+        return not is_reset or self.has_run_since(deploys[-1].date, surely=False)
+
+    def succeed(self, predecessor: "Fold") -> None:
+        """A new series counts as firing in that one's place, until it has as many samples as a run."""
+        self._predecessor = predecessor
+        self._readings[0] = _Reading(
+            State.FIRING,
+            onset=predecessor.onset,
+            borrowed=self.condition.samples,
+            fired=predecessor.fired.date,
+        )
+
+    def stands_in_for_errors(self, start: Place, end: Place) -> bool:
+        """Whether at `end` it fires in the place of one that was unhealthy after `start`."""
+        earlier = self._predecessor
+        if earlier is None or not self._readings[bisect_left(self._happened, end)].borrowed:
+            return False
+        return earlier.was_unhealthy(start, end) or earlier.stands_in_for_errors(start, end)
+
+    @property
+    def has_reported(self) -> bool:
+        return any(each.what != "deploy" for each in self._happened)
+
+    def is_healthy(self, surely: bool) -> bool:
+        """As a brake counts: it has reported, is clear, and its newest sample does not meet `fires`."""
+        newest = next((each for each in reversed(self._happened) if each.what == "sample"), None)
+        if newest is None or not self.possible & State.CLEAR:
+            return False
+        is_open = math.isnan(newest.value) or newest is not self._happened[-1]
+        is_calm = self.leads_to(newest.value) is not State.FIRING
+        if surely:
+            return self.possible == State.CLEAR and is_calm and not is_open
+        return is_calm or is_open or bool(self._doubts)
+
+    def is_bad_after(self, date: float, surely: bool) -> bool:
+        """Whether it fires, and a later sample does not meet `clears`. It is sure only of the newest."""
+        if not surely:
+            return bool(self.possible & State.FIRING) and self.was_unhealthy((date, 0), (math.inf, 0))
+        (low, high), last = self._clears, self._happened[-1] if self._happened else Happened(date, 0)
+        is_bad = not (math.isnan(last.value) or low < last.value < high)
+        return self.possible == State.FIRING and last.date > date and is_bad
+
+    def was_unhealthy(self, start: Place, end: Place) -> bool:
+        (low, high), happened = self._clears, self._happened
+        between = happened[bisect_left(happened, start) : bisect_left(happened, end)]
+        return any(each.what == "sample" and not low < each.value < high for each in between)
+
+    def replace(self, earlier: Iterable["Fold"], position: int) -> None:
+        """An edit brings it into force, after those conditions on its signal."""
+        self._fired_before_edit = any(e.possible & State.FIRING or e._fired_before_edit for e in earlier)
+        self.doubt(State.UNKNOWN, position)
+
+    def doubt(self, states: int, position: int) -> None:
+        self._doubts |= states
+        self._doubted_at = position
+
+    def blur(self, position: int) -> None:
+        self._is_blurred = True
+        self.doubt(sum(State), position)
+
+    def is_prolonged_by(self, value: float) -> bool:
+        last = self._readings[-1]
+        if (
+            not (last.is_whole and self._is_plain)
+            or last.says is not last.state
+            or last.borrowed
+            or self._doubts
+        ):
+            return False
+        is_bad = self._fires[0] < value < self._fires[1]
+        return (
+            is_bad if last.says is State.FIRING else not is_bad and self._clears[0] < value < self._clears[1]
+        )
+
+    def prolong(self) -> None:
+        self._readings.append(self._readings[-1])
+
+    def refold(self, start: int) -> bool:
+        """From that place in the history on. Returns whether its state or its doubts changed."""
+        before, readings = self._readings[-1], self._readings
+        del readings[start + 1 :]
+        for at in range(start, len(self._happened)):
+            readings.append(self._step(readings[-1], at))
+        if (
+            self._doubts
+            and readings[-1].is_whole
+            and self._first_of_run(len(readings) - 2) > self._doubted_at
+        ):
+            self._doubts, self._fired_before_edit, self._is_blurred = _NO_DOUBT, False, False
+            return True
+        return readings[-1].state is not before.state
+
+    def _step(self, last: _Reading, at: int) -> _Reading:
+        _, position, what, value, _, reset = self._happened[at]
+        if what == "lag" and (last.state is State.FIRING or last.says not in (None, last.state)):
+            return replace(last, onset=position + 1)
+        if what in ("silence", "lag") or (last is _SILENT and math.isnan(value)):
+            return _SILENT
+        if what == "deploy":
+            spared = reset is Reset.NEVER or (reset is Reset.UNLESS_FIRING and last.state is State.FIRING)
+            return _Reading(onset=position) if self.condition.reset_by_deploy and not spared else last
+        reading = self._after_sample(last, value, at)
+        if last.borrowed > 1:
+            return replace(
+                reading, state=last.state, onset=last.onset, fired=last.fired, borrowed=last.borrowed - 1
+            )
+        if last.borrowed and not (reading.says is State.FIRING and reading.is_whole):
+            return replace(reading, state=State.CLEAR, onset=self._first_of_run(at))
+        return reading
+
+    def leads_to(self, value: float) -> State | None:
+        if self._fires[0] < value < self._fires[1]:
+            return State.FIRING
+        return State.CLEAR if self._clears[0] < value < self._clears[1] else None
+
+    def _after_sample(self, last: _Reading, value: float, at: int) -> _Reading:
+        condition, says, date = self.condition, self.leads_to(value), self._happened[at].date
+        is_bad = says is State.FIRING
+        bad = (2 * last.bad + is_bad) % (1 << condition.out_of) if condition.out_of else 0
+        if says is None:
+            return _Reading(last.state, onset=last.onset, fired=last.fired, bad=bad)
+        needed, span_s = self._runs[says]
+        run, began = (min(last.run + 1, needed), last.began) if says is last.says else (1, date)
+        is_whole = (bad.bit_count() if bad and is_bad else run) >= needed and date - began >= span_s
+        if is_whole and says is not last.state:
+            spanned = self._happened[bisect_left(self._happened, (began,)) : at] if span_s else []
+            onset = min([self._first_of_run(at), *(each.position for each in spanned)])
+            return _Reading(says, says, run, onset, 0, date, True, began, bad * is_bad)
+        return _Reading(last.state, says, run, last.onset, 0, last.fired, is_whole, began, bad)
+
+    def _run_to(self, end: int) -> list[Happened]:
+        """The fewest samples that make the run which ends at that place in the history, newest first."""
+        samples = (self._happened[at] for at in range(end, -1, -1) if self._happened[at].what == "sample")
+        run = [next(samples)]
+        says = self.leads_to(run[0].value)
+        needed, span_s = self._runs[says or State.CLEAR]
+        may_skip = says is State.FIRING and self.condition.out_of
+        for sample in samples:
+            if len(run) >= needed and run[0].date - run[-1].date >= span_s:
+                break
+            if not may_skip or self.leads_to(sample.value) is says:
+                run.append(sample)
+        return run
+
+    def _first_of_run(self, end: int) -> int:
+        return min(sample.position for sample in self._run_to(end))
+
+
+def _of_all(variants: list[int]) -> int:
+    """A subject fires when any variant does, and is clear only when all are."""
+    may_not_fire = all(each & ~State.FIRING for each in variants)
+    return (
+        State.FIRING * any(each & State.FIRING for each in variants)
+        | State.CLEAR * all(each & State.CLEAR for each in variants)
+        | State.UNKNOWN * (may_not_fire and any(each & State.UNKNOWN for each in variants))
+    )
+
+
+class _AnyOf(Fold):
+    """One condition over the series that labels tell apart."""
+
+    def __init__(self, folds: list[Fold]) -> None:
+        self.condition, self._folds = folds[0].condition, folds
+
+    @property
+    def _speakers(self) -> list[Fold]:
+        return [fold for fold in self._folds if fold.possible & State.FIRING] or self._folds
+
+    @property
+    def state(self) -> State:
+        return State(_of_all([fold.state for fold in self._folds]))
+
+    @property
+    def possible(self) -> int:
+        """One that falls silent while clear is forgotten, and may come back as a new one."""
+        return _of_all([fold.possible | State.CLEAR * fold.may_be_forgotten for fold in self._folds])
+
+    @property
+    def onset(self) -> int:
+        return min(fold.onset for fold in self._speakers)
+
+    @property
+    def fired(self) -> Fired:
+        return Fired(min(fold.fired.date for fold in self._speakers), is_sure=False)
+
+    def before(self, date: float, position: int) -> tuple[int, Fired]:
+        then = [fold.before(date, position) for fold in self._folds]
+        return _of_all([possible for possible, _ in then]), Fired(max(f.date for _, f in then), is_sure=False)
+
+    def is_unwell(self, surely: bool) -> bool:
+        return any(fold.is_unwell(surely) for fold in self._folds)
+
+    def stands_in_for_errors(self, start: Place, end: Place) -> bool:
+        return any(fold.stands_in_for_errors(start, end) for fold in self._folds)
+
+    @property
+    def has_reported(self) -> bool:
+        return any(fold.has_reported for fold in self._folds)
+
+    def is_healthy(self, surely: bool) -> bool:
+        counted = [fold for fold in self._folds if surely or (fold.has_reported and not self._may_lack(fold))]
+        return bool(counted) and all(fold.is_healthy(surely) for fold in counted)
+
+    def _may_lack(self, fold: Fold) -> bool:
+        return fold.may_be_forgotten
+
+    def is_bad_after(self, date: float, surely: bool) -> bool:
+        return any(fold.is_bad_after(date, surely) for fold in self._folds)
+
+    def was_unhealthy(self, start: Place, end: Place) -> bool:
+        return any(fold.was_unhealthy(start, end) for fold in self._folds)
+
+    def was_well_since(self, position: int) -> bool:
+        return any(fold.was_well_since(position) for fold in self._folds)
+
+    def has_run_since(self, date: float, surely: bool) -> bool:
+        return (all if surely else any)(fold.has_run_since(date, surely) for fold in self._speakers)
+
+    def has_run_since_a_reset(self) -> bool:
+        return all(fold.has_run_since_a_reset() for fold in self._folds)
+
+    def replace(self, earlier: Iterable[Fold], position: int) -> None:
+        variants = [fold for each in earlier if isinstance(each, _AnyOf) for fold in each._folds]
+        for fold in self._folds:
+            fold.replace(variants, position)
+
+    def doubt(self, states: int, position: int) -> None:
+        for fold in self._folds:
+            fold.doubt(states, position)
+
+
+def of_variants(condition: Condition, folds: list[Fold]) -> Fold:
+    """With none, it is a series that has never reported."""
+    return _AnyOf(folds) if folds else Fold(condition, [])
+
+
+class Members(_AnyOf):
+    """An `any` condition on one subject or instance. Members that never reported there are left out."""
+
+    def __init__(self, folds: list[Fold]) -> None:
+        super().__init__([one for one in folds if one.has_reported or one.possible != State.CLEAR] or folds)
+
+    @property
+    def possible(self) -> int:
+        return _of_all([fold.possible for fold in self._folds])
+
+    def _may_lack(self, fold: Fold) -> bool:
+        return False

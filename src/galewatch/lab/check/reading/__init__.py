@@ -1,0 +1,1 @@
+"""Reads a record: its log, what clients saw, and when faults struck."""

@@ -1,0 +1,1 @@
+"""Replays evidence and decisions together, to find which actions were allowed and required."""

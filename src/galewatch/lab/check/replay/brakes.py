@@ -1,0 +1,93 @@
+"""Whether each brake may block, and whether it surely does. Health is counted at the ends of rounds."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from fractions import Fraction
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.lab.check.evidence.evidence import Evidence
+from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.policy import Brake, covers
+from galewatch.lab.check.replay.rules import Conflict
+
+
+@dataclass
+class _Gauge:
+    rule: Brake
+    counts: dict[Subject, tuple[int, int, int]] = field(default_factory=dict)
+    """For each subject: how many it counts as, how many of those may be healthy, and how many surely are."""
+    totals: NDArray[np.int64] = field(default_factory=lambda: np.zeros(3, np.int64))
+    is_low: bool = False
+    may_be_low: bool = True
+    holds_until: float = -math.inf
+    """Having blocked, it surely goes on doing so until this time."""
+    may_hold_to: int = 0
+    """The position from which it surely does not."""
+
+
+class Brakes:
+    def __init__(self, evidence: Evidence, noticed_by: Callable[[float, float], int]) -> None:
+        """`noticed_by` gives the position by which a timer between two times has surely run out."""
+        self._evidence, self._noticed_by = evidence, noticed_by
+        self.gauges: dict[str, _Gauge] = {}
+        self._stale: set[Subject] = set()
+        self.begin()
+
+    def begin(self) -> None:
+        """Under each new policy."""
+        fleet, policy = self._evidence.epoch
+        self.gauges = {name: _Gauge(rule) for name, rule in policy.rules.items() if isinstance(rule, Brake)}
+        self.touch(subject for of in fleet.ids for subject in fleet.subjects(of))
+
+    def touch(self, subjects: Iterable[Subject]) -> None:
+        """Their health, their labels or their presence may have changed."""
+        if self.gauges:
+            self._stale.update(subjects)
+
+    def count(self, position: int, time: float) -> list[int]:
+        """Returns the positions at which what the brakes allow may change."""
+        stale, self._stale, changes = self._stale, set(), []
+        for gauge in self.gauges.values():
+            for subject in stale:
+                counted = self._health(gauge.rule, subject)
+                gauge.totals += np.subtract(counted, gauge.counts.get(subject, (0, 0, 0)))
+                gauge.counts[subject] = counted
+            total, most, least = gauge.totals.tolist()
+            needed, lifts = Fraction(str(gauge.rule.min_healthy)) * total, time + gauge.rule.lifts_after_s
+            was = gauge.is_low, gauge.may_be_low
+            gauge.is_low, gauge.may_be_low = most < needed, least < needed or not total
+            if gauge.is_low and time < gauge.holds_until:
+                gauge.holds_until = lifts
+            if was[1] and not gauge.may_be_low:
+                gauge.may_hold_to = self._noticed_by(time, lifts)
+                changes.append(gauge.may_hold_to)
+            if was != (gauge.is_low, gauge.may_be_low):
+                changes.append(position)
+        return changes
+
+    def _health(self, rule: Brake, subject: Subject) -> tuple[int, int, int]:
+        epoch = self._evidence.epoch
+        if not (epoch.fleet.knows(subject) and epoch.selects(rule.select, subject)):
+            return 0, 0, 0
+        folds = self._evidence.own_folds(rule.condition, subject)
+        return (
+            len(folds),
+            sum(f.is_healthy(surely=False) for f in folds),
+            sum(f.is_healthy(surely=True) for f in folds),
+        )
+
+    def blocked(self, name: str, time: float) -> None:
+        """A decision names this rule."""
+        if (gauge := self.gauges.get(name)) and gauge.is_low:
+            gauge.holds_until = time + gauge.rule.lifts_after_s
+
+    def conflicts(self, kind: str, subject: Subject, position: int, time: float) -> Iterator[Conflict]:
+        for name, gauge in self.gauges.items():
+            is_sure = gauge.is_low or time < gauge.holds_until
+            is_bound = covers(gauge.rule, kind) and self._evidence.epoch.selects(gauge.rule.select, subject)
+            if is_bound and (is_sure or gauge.may_be_low or position < gauge.may_hold_to):
+                why = f"at most {gauge.totals[1]} of {gauge.totals[0]} are healthy, or too few were lately"
+                yield Conflict(name, gauge.rule, why, is_sure)

@@ -1,0 +1,335 @@
+"""The actions that were taken, and the policy's rules on what may be taken next."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import NamedTuple
+
+from galewatch.lab.check.api import Action, Retract
+from galewatch.lab.check.fleet import Epoch, Subject, ready_hosts
+from galewatch.lab.check.policy import (
+    Brake,
+    Budget,
+    Exclusive,
+    HoldDown,
+    Keep,
+    Params,
+    Rate,
+    Remedy,
+    Rule,
+    Window,
+    covers,
+    share_of,
+)
+from galewatch.lab.check.reading.log import ROUNDING_S
+
+DEPARTED_COUNTS_S = 3600.0
+"""A host that leaves while it is taken out keeps its place in the fleet's budget this long."""
+
+
+@dataclass(eq=False)
+class Taken:
+    """A committed action."""
+
+    action: Action
+    subject: Subject
+    position: int
+    time: float
+    by_operator: bool
+    """Whether an operator asked for it, then or since."""
+    rivals: list[tuple[str, Subject]]
+    """The actions that could not run together with it, at its commit."""
+    remedy: Remedy
+    orphaned: bool = False
+    """Its target has left the inventory. One that has that name now waits only for its end."""
+    failed: bool = False
+    """It started and failed, and nobody has resolved it."""
+    refused: bool = False
+    """Its target declined it."""
+    half_undone: str = ""
+    """The id of an undo that started and failed."""
+    bypassed: bool = False
+    """Another kind's undo has returned its host to service since."""
+    left_rack: str | None = None
+    """Where its host was when it left."""
+    ended: float = math.inf
+    """Budgets and rates count their time from here."""
+
+
+class Recovery(NamedTuple):
+    signals: set[str]
+    vetoed_at: int
+    position: int
+
+    def is_hit_by(self, order: Retract) -> bool:
+        span = order.retraction
+        return order.signal in self.signals and span.first <= self.position and self.vetoed_at <= span.last
+
+
+@dataclass
+class Standing:
+    """What has been done to one host, tenant or service."""
+
+    unfinished: list[Taken] = field(default_factory=list)
+    counted: list[Taken] = field(default_factory=list)
+    """All but those that were cancelled."""
+    finished: dict[Remedy, float] = field(default_factory=dict)
+    """When the last action of each kind came to an end."""
+    vetoed: set[Remedy] = field(default_factory=set)
+    """The kinds that a person undid, overruled, cancelled or left unapproved."""
+    unapproved: set[Remedy] = field(default_factory=set)
+    """Those whose last veto was an approval that expired, which is nobody's wish."""
+    maybe_lifted: set[Remedy] = field(default_factory=set)
+    """Those whose symptom has gone since the veto, though no samples have shown that yet."""
+    vetoed_at: dict[Remedy, int] = field(default_factory=dict)
+    """Where each veto began."""
+    recovered: dict[Remedy, Recovery] = field(default_factory=dict)
+    """The vetoes that a recovery ended, and that retracting it would bring back."""
+    retractions: list[Retract] = field(default_factory=list)
+
+
+class Protection:
+    """Stands for a rule: the agent takes no action on a protected target."""
+
+
+class OtherCause:
+    """Stands for a rule: an undo waits for another kind's symptom, of which nothing else tells a person."""
+
+
+class Conflict(NamedTuple):
+    name: str
+    rule: Rule | Protection | OtherCause | None
+    """None for those that owe no page, such as that a target has at most one unfinished action."""
+    why: str
+    binding: bool = True
+    """If not, the action may be blocked or taken."""
+
+
+class Ledger:
+    def __init__(self, epoch: Epoch, is_silent: Callable[[Subject], bool]) -> None:
+        self.epoch, self._is_silent = epoch, is_silent
+        self.of: dict[Subject, Standing] = defaultdict(Standing)
+        self.holding: dict[Remedy, dict[str, Taken]] = defaultdict(dict)
+        """The targets on which each uses up budget. If it has an undo, it is in force there."""
+        self.maybe_over: set[Taken] = set()
+        """Those of them that have no undo, and whose symptom may have gone."""
+        self.commits: dict[str, list[Taken]] = defaultdict(list)
+        """Of each kind, oldest first, but for those that were cancelled."""
+
+        self.departed: dict[Taken, float] = {}
+        """The actions whose hosts left while out of service by them, each with the end of its place."""
+        self.left_in_force: dict[Subject, list[Taken]] = defaultdict(list)
+        """For each subject that has left, the actions that nothing has undone or resolved."""
+
+    def forget(self, subject: Subject, time: float, rack: str | None = None) -> None:
+        """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
+        in the budgets."""
+        if standing := self.of.get(subject):
+            self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed - standing.unapproved)
+            for taken in standing.counted:
+                taken.orphaned, taken.left_rack = True, rack
+                if self.holding[taken.remedy].get(subject.id) is taken:
+                    self.maybe_over.discard(self.holding[taken.remedy].pop(subject.id))
+                    if self.epoch.policy.undo_of(taken.action.kind) and taken not in standing.unfinished:
+                        self.left_in_force[subject].append(taken)
+                    if taken.action.kind in self._taking_out():
+                        self.departed[taken] = time + DEPARTED_COUNTS_S
+
+    def conflicts(
+        self, kind: str, subject: Subject, params: Params, time: float, by_operator: bool = False
+    ) -> Iterator[Conflict]:
+        fleet, policy = self.epoch
+        if fleet.ids[subject.type][subject.id].protected and not by_operator:
+            yield Conflict("protected", Protection(), "a person must act in the agent's place")
+        for taken in self.of[subject].unfinished:
+            yield Conflict("unfinished", None, f"{taken.action.id} is unfinished")
+        for name, rule in policy.rules.items():
+            binding = True
+            match rule:
+                case HoldDown() | Rate() if not covers(rule, kind):
+                    continue
+                case Brake() | Window():
+                    continue
+                case HoldDown():
+                    why = self._hold_down(rule, subject, time)
+                case Rate():
+                    why = self._rate(rule, kind, subject, params, time)
+                case Exclusive():
+                    why = self._exclusive(rule, kind, subject)
+                case Budget():
+                    if (
+                        why := self._budget(rule, subject, time)
+                        if kind in self._sharing_budget(rule)
+                        else None
+                    ):
+                        # A target that counts against the budget already takes no more of it.
+                        binding = subject.id not in self._users(rule, time, surely=False)
+                        binding &= self._budget(rule, subject, time, surely=True) is not None
+                case Keep():
+                    if why := self._keep(rule, subject) if rule.action == kind else None:
+                        binding = self._keep(rule, subject, surely=True) is not None
+            if why:
+                yield Conflict(name, rule, why, binding)
+
+    def closed_windows(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
+        for name, rule in self.epoch.policy.rules.items():
+            if (
+                isinstance(rule, Window)
+                and covers(rule, kind)
+                and self.epoch.selects(rule.select, subject)
+                and not rule.allows(time)
+            ):
+                yield Conflict(name, None, "the window does not allow it now")
+
+    def _hold_down(self, rule: HoldDown, subject: Subject, time: float) -> str | None:
+        ends = (end for each, end in self.of[subject].finished.items() if covers(rule, each.kind))
+        left_s = max(ends, default=-math.inf) + rule.seconds - time
+        return f"{left_s:.3f} s of its hold-down are left" if left_s > ROUNDING_S else None
+
+    def _rate(self, rule: Rate, kind: str, subject: Subject, params: Params, time: float) -> str | None:
+        is_rollback = bool(self.epoch.policy.actions[kind].reverts_deploy_within_s)
+        count = sum(
+            taken.action.kind == kind
+            and not (is_rollback and taken.refused and taken.action.params != params)
+            and time - taken.ended < rule.per_s - ROUNDING_S
+            and (not rule.same_params or (bool(params) and taken.action.params == params))
+            for taken in self.of[subject].counted
+        )
+        return f"it has been taken {count} times in {rule.per_s:g} s" if count >= rule.times else None
+
+    def _exclusive(self, rule: Exclusive, kind: str, subject: Subject) -> str | None:
+        for other, rival in _rivals_under(rule, self.epoch, kind, subject):
+            if rival in self.of and any(taken.action.kind == other for taken in self.of[rival].unfinished):
+                return f"{other} of {rival.id} is unfinished"
+        return None
+
+    # With `surely`, an action counts only if its symptom surely lasts. Without, it counts if that may.
+
+    def _budget(self, rule: Budget, subject: Subject, time: float, surely: bool = False) -> str | None:
+        rack = self.epoch.fleet.hosts[subject.id].rack if rule.per == "rack" else None
+        if self.has_room(rule, rack, time, subject.id, surely):
+            return None
+        return f"it is used up in {rack or 'the fleet'}"
+
+    def has_room(
+        self, rule: Budget, rack: str | None, time: float, candidate: str | None = None, surely: bool = False
+    ) -> bool:
+        """The `candidate` is among the hosts that the budget is a share of, even if it is not ready."""
+        fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
+        pool = fleet.ids[target] if rack is None else fleet.hosts_in[rack]
+        unready = fleet.unready_hosts - {candidate} if target == "host" else ()
+        absent = sum(host in pool and not self._is_taken_out(host, not surely) for host in unready)
+        limit = max(rule.at_least, share_of(rule.share, len(pool) - absent))
+        if rule.within_s and sum(len(self.commits[kind]) for kind in self._sharing_budget(rule)) < limit:
+            return True
+        users = self._users(rule, time, surely)
+        if rule.within_s and rack is not None:
+            recent = self._recent(rule, time)
+            users = {
+                t.subject.id for t in recent if (t.left_rack == rack if t.orphaned else t.subject.id in pool)
+            }
+        used = len(users) if rack is None or rule.within_s else sum(host in users for host in pool)
+        if rack is None and not rule.within_s:
+            # A name has one place, however often its host has left and come back.
+            kinds, departed = self._sharing_budget(rule), self.departed.items()
+            left = {each.subject.id for each, end in departed if each.action.kind in kinds and time < end}
+            used += sum(host not in users and host != candidate for host in left)
+        again = candidate in users and (rule.within_s or self._holds(rule.action, candidate or "", False))
+        return used - bool(again) < limit
+
+    def _sharing_budget(self, rule: Budget) -> set[str]:
+        """The kinds that `keep` rules name count against one another's budgets."""
+        pooled = {other.action for other in self.epoch.policy.rules.values() if isinstance(other, Keep)}
+        return pooled if rule.action in pooled else {rule.action}
+
+    def _recent(self, rule: Budget, time: float) -> Iterator[Taken]:
+        since = time - (rule.within_s or 0) + ROUNDING_S
+        for commits in (self.commits[kind] for kind in self._sharing_budget(rule)):
+            yield from (taken for taken in commits if taken.ended > since)
+
+    def _users(self, rule: Budget, time: float, surely: bool) -> Collection[str]:
+        if rule.within_s:
+            return {taken.subject.id for taken in self._recent(rule, time)}
+        kinds = self._sharing_budget(rule)
+        tables = [holders for remedy, holders in self.holding.items() if remedy.kind in kinds]
+        if len(tables) == 1 and not (surely and self.maybe_over):
+            return tables[0]
+        return {
+            target for holders in tables for target, taken in holders.items() if self._counts(taken, surely)
+        }
+
+    def _holds(self, kind: str, target: str, surely: bool) -> bool:
+        return any(self._counts(taken, surely) for taken in self.holders_of(kind, target))
+
+    def holders_of(self, kind: str, target: str) -> list[Taken]:
+        """One for each item."""
+        return [its[target] for remedy, its in self.holding.items() if remedy.kind == kind and target in its]
+
+    def _counts(self, taken: Taken, surely: bool) -> bool:
+        return not (surely and taken in self.maybe_over)
+
+    def _keep(self, rule: Keep, host: Subject, surely: bool = False) -> str | None:
+        """On a host that is silent or taken out, nothing is lost: the action is allowed, not required."""
+        fleet = self.epoch.fleet
+        if host.id in fleet.unready_hosts or (surely and not self._in_service(host.id, surely=False)):
+            return None
+        for service in fleet.services_on[host.id]:
+            if fleet.services[service].redundant:
+                continue
+            ready = ready_hosts(fleet.services[service])
+            others = (other for other in ready if other != host.id and self._in_service(other, surely))
+            if host.id in ready and (left := len(list(islice(others, rule.hosts)))) < rule.hosts:
+                return f"it would leave {service} with {left} hosts in service"
+        return None
+
+    def _taking_out(self) -> list[str]:
+        kinds = self.epoch.policy.actions.items()
+        return [
+            name
+            for name, kind in kinds
+            if kind.target == "host" and not (kind.undoes or kind.stays_in_service)
+        ]
+
+    def _is_taken_out(self, host: str, surely: bool) -> bool:
+        is_held = any(host in holders for holders in self.holding.values())
+        return is_held and any(self._holds(kind, host, surely) for kind in self._taking_out())
+
+    def _in_service(self, host: str, surely: bool) -> bool:
+        is_down = host in self.epoch.fleet.unready_hosts or self._is_silent(Subject("host", host))
+        return not is_down and not self._is_taken_out(host, surely)
+
+    def near(self, subject: Subject) -> set[Subject]:
+        """The subjects whose conflicts a change of this one's place in the inventory can change."""
+        fleet = self.epoch.fleet
+        if subject.type != "service" or not fleet.knows(subject):
+            return self.neighbours(subject)
+        return fleet.sharing_a_service(subject, "host") | fleet.sharing_a_service(subject, "tenant")
+
+    def neighbours(self, subject: Subject) -> set[Subject]:
+        """The subjects whose conflicts an action on this one can change, the fleet's budgets apart."""
+        fleet, policy = self.epoch.fleet, self.epoch.policy
+        if not fleet.knows(subject):
+            return set()
+        kinds = policy.kinds_on(subject.type)
+        near = {rival for kind in kinds for _, rival in rivals(self.epoch, kind, subject)}
+        if subject.type == "host":
+            near |= fleet.sharing_a_service(subject, "host")
+            near.update(Subject("host", host) for host in fleet.hosts_in[fleet.hosts[subject.id].rack])
+        return near
+
+
+def rivals(epoch: Epoch, kind: str, subject: Subject) -> Iterator[tuple[str, Subject]]:
+    """The actions on other targets that may not run together with this one."""
+    for rule in epoch.policy.rules.values():
+        if isinstance(rule, Exclusive):
+            yield from _rivals_under(rule, epoch, kind, subject)
+
+
+def _rivals_under(rule: Exclusive, epoch: Epoch, kind: str, subject: Subject) -> list[tuple[str, Subject]]:
+    if kind not in rule.actions:
+        return []
+    other = rule.actions[rule.actions[0] == kind]
+    sharing = epoch.fleet.sharing_a_service(subject, epoch.policy.actions[other].target)
+    return [(other, rival) for rival in sorted(sharing - {subject})]

@@ -1,0 +1,311 @@
+"""Evidence and actions together: what is admissible, what is in force, and what a person has vetoed."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from galewatch.lab.check.api import Action, Retract
+from galewatch.lab.check.evidence.evidence import Evidence
+from galewatch.lab.check.evidence.versions import Release
+from galewatch.lab.check.fleet import Epoch, Subject
+from galewatch.lab.check.policy import Kind, Params, Policy, Remedy
+from galewatch.lab.check.reading.controls import Controls
+from galewatch.lab.check.reading.log import Log
+from galewatch.lab.check.replay.brakes import Brakes
+from galewatch.lab.check.replay.rules import Conflict, Ledger, OtherCause, Recovery, Taken
+
+
+class World:
+    def __init__(
+        self, log: Log, position: Callable[[], int], noticed_by: Callable[[float, float], int]
+    ) -> None:
+        self.evidence, self._position = Evidence(log), position
+        self.ledger = Ledger(self.evidence.epoch, lambda host: self.evidence.is_silent(host, position()))
+        self.brakes = Brakes(self.evidence, noticed_by)
+
+    @property
+    def epoch(self) -> Epoch:
+        return self.evidence.epoch
+
+    @property
+    def policy(self) -> Policy:
+        return self.evidence.epoch.policy
+
+    # What happens
+
+    def commit(self, taken: Taken) -> None:
+        kind, subject = taken.action.kind, taken.subject
+        standing = self.ledger.of[subject]
+        standing.unfinished.append(taken)
+        standing.counted.append(taken)
+        self.ledger.commits[kind].append(taken)
+        self.ledger.holding[taken.remedy].setdefault(subject.id, taken)
+        if taken.by_operator:
+            self.release(taken.remedy, subject)
+            self.adopt(taken.remedy, subject)
+
+    def adopt(self, remedy: Remedy, subject: Subject) -> None:
+        """An operator asked for this. If it was already in force or under way, that makes it theirs."""
+        if (undone := remedy.of_kind(self.policy.actions[remedy.kind].undoes)).kind:
+            if undone not in (standing := self.ledger.of[subject]).vetoed:
+                standing.unapproved.discard(undone)
+            self._set_veto(undone, subject)
+        elif taken := self.ledger.holding[remedy].get(subject.id):
+            taken.by_operator = True
+
+    def finish(self, taken: Taken, outcome: str, time: float) -> None:
+        """`failed` is for an action that started. One that did not is `refused` or `cancelled`."""
+        kind, subject, ledger = taken.action.kind, taken.subject, self.ledger
+        standing, declared = ledger.of[subject], self.policy.actions[kind]
+        holders, undone_on = (
+            ledger.holding[taken.remedy],
+            ledger.holding[taken.remedy.of_kind(declared.undoes)],
+        )
+        standing.unfinished.remove(taken)
+        taken.ended = time
+        if taken.orphaned:
+            if outcome not in ("done", "failed"):
+                ledger.departed.pop(taken, None)
+            if outcome == "cancelled":
+                ledger.commits[kind].remove(taken)
+            return
+        if outcome != "cancelled":
+            standing.finished[taken.remedy] = time
+        else:
+            ledger.commits[kind].remove(taken)
+            standing.counted.remove(taken)
+        if holders.get(subject.id) is taken and (declared.undoes or outcome not in ("done", "failed")):
+            del holders[subject.id]
+        if holder := outcome in ("done", "failed") and holders.get(subject.id):
+            holder.by_operator = taken.by_operator if holder.half_undone else holder.by_operator
+            holder.failed, holder.half_undone = outcome == "failed", ""
+        if outcome == "overruled" and self.policy.undo_of(kind):  # The person undid any earlier one too.
+            holders.pop(subject.id, None)
+        if outcome == "failed" and (undone := undone_on.get(subject.id)):
+            undone.half_undone = taken.action.id
+        if outcome == "done" and declared.undoes:
+            undone_on.pop(subject.id, None)
+        if outcome == "done" and (declared.undoes or kind) in (taking_out := self.policy.kinds_taking_out()):
+            for other in (each for name in taking_out for each in ledger.holders_of(name, subject.id)):
+                other.bypassed = bool(declared.undoes)
+        if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
+            versions = self.evidence.versions(subject.id)
+            restored = Release(time, taken.position, str(taken.action.params.get("to")), "rollback")
+            if self._is_about_latest(taken):
+                versions.add(restored)
+            elif versions.newest.by == "inventory":  # Until a notice dates that one, it comes last.
+                versions.add(restored._replace(date=taken.time))
+            else:
+                versions.supersede(str(taken.action.params.get("from")), taken.position)
+
+    def _is_about_latest(self, rollback: Taken) -> bool:
+        """Whether no deploy has come since it was committed."""
+        known = self.epoch.fleet.knows(rollback.subject)
+        return known and self.evidence.versions(rollback.subject.id).newest.position < rollback.position
+
+    def resolve(self, action: str, state: str) -> Subject | None:
+        """A person says what became of an action that failed half-way. Returns its target, if it is one.
+
+        That is also how they free the place of a host that has left.
+        """
+        for left in self.ledger.left_in_force.values():
+            left[:] = [taken for taken in left if taken.action.id != action]
+        for taken in self.ledger.departed:
+            if taken.action.id == action and taken not in self.ledger.of[taken.subject].unfinished:
+                del self.ledger.departed[taken]
+                return taken.subject
+        for holders in self.ledger.holding.values():
+            for taken in holders.values():
+                if taken.half_undone == action:
+                    taken.half_undone = ""
+                    if state == "done":
+                        del holders[taken.subject.id]
+                    return taken.subject
+                if taken.action.id == action and (taken.failed or taken.half_undone):
+                    taken.failed, taken.half_undone = False, ""
+                    if state == "failed":
+                        del holders[taken.subject.id]
+                    return taken.subject
+        return None
+
+    def veto(self, taken: Taken, is_wished: bool) -> None:
+        """A rollback's veto is about its deploy, so there is none if another deploy has come since."""
+        if not self.policy.actions[taken.action.kind].reverts_deploy_within_s or self._is_about_latest(taken):
+            standing, remedy = self.ledger.of[taken.subject], taken.remedy
+            if remedy not in standing.vetoed:
+                (standing.unapproved.discard if is_wished else standing.unapproved.add)(remedy)
+            self._set_veto(remedy, taken.subject)
+
+    def _set_veto(self, remedy: Remedy, subject: Subject) -> None:
+        standing = self.ledger.of[subject]
+        standing.vetoed.add(remedy)
+        standing.maybe_lifted.discard(remedy)
+        standing.vetoed_at[remedy] = self._position()
+        standing.recovered.pop(remedy, None)
+
+    def release(self, remedy: Remedy, subject: Subject) -> None:
+        """A person ends their veto, for good. With no item, that is on all of the kind's."""
+        standing = self.ledger.of[subject]
+        for each in [*standing.vetoed, *standing.recovered]:
+            if each.kind == remedy.kind and remedy.overlaps(each):
+                standing.vetoed.discard(each)
+                standing.recovered.pop(each, None)
+
+    def retract(self, order: Retract) -> set[Subject]:
+        """Returns the subjects that it bears on. A veto comes back if the recovery that ended it is taken
+        away. That is left open if a healthy run remains, since the product keeps only a few samples."""
+        subjects = self.evidence.retract(order, self._position())
+        for subject in subjects:
+            standing = self.ledger.of[subject]
+            standing.retractions.append(order)
+            for remedy, recovery in list(standing.recovered.items()):
+                if order.signal in recovery.signals and any(map(recovery.is_hit_by, standing.retractions)):
+                    del standing.recovered[remedy]
+                    standing.vetoed.add(remedy)
+                    kind = self.policy.kind_of(remedy)
+                    is_open = len(kind.when) > 1 or self.evidence.was_well_since(
+                        kind, subject, recovery.vetoed_at
+                    )
+                    (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
+        return subjects
+
+    def deployed(self, service: Subject) -> None:
+        self.ledger.of[service].vetoed -= {
+            Remedy(name) for name, kind in self.policy.actions.items() if kind.reverts_deploy_within_s
+        }
+
+    def expire(self, subject: Subject) -> bool:
+        """Ends what lasts only as long as a symptom. Returns whether that freed any budget."""
+        standing, freed = self.ledger.of[subject], False
+        for remedy in self.remedies(subject):
+            kind, holders = self.policy.kind_of(remedy), self.ledger.holding[remedy]
+            running = any(taken.remedy == remedy for taken in standing.unfinished)
+            holds = subject.id in holders and not running and not self.policy.undo_of(remedy.kind)
+            holds = holds and not holders[subject.id].failed
+            vetoed = remedy in standing.vetoed and not kind.reverts_deploy_within_s
+            if holds and self.evidence.is_gone(kind, subject, surely=False):
+                self.ledger.maybe_over.add(holders[subject.id])
+            if (holds or vetoed) and self.evidence.is_gone(kind, subject, surely=True):
+                is_observed = self.evidence.is_observed(kind, subject, self._position())
+                if vetoed and is_observed and self.evidence.has_recovered(kind, subject):
+                    standing.vetoed.remove(remedy)
+                    signals = {condition.signal for condition in self.policy.conditions_of(*kind.when)}
+                    standing.recovered[remedy] = Recovery(
+                        signals, standing.vetoed_at.get(remedy, 0), self._position()
+                    )
+                elif vetoed:
+                    standing.maybe_lifted.add(remedy)
+                if holds and is_observed:
+                    self.ledger.maybe_over.discard(holders.pop(subject.id))
+                    freed = True
+        return freed
+
+    # Questions
+
+    def remedies(self, subject: Subject) -> list[Remedy]:
+        """Each kind on it, once for each item that its series or its actions have named."""
+        policy, found = self.policy, []
+        for name in policy.kinds_on(subject.type) if self.epoch.fleet.knows(subject) else ():
+            if not policy.item_names(name):
+                found.append(Remedy(name))
+                continue
+            source, standing = policy.actions[name].undoes or name, self.ledger.of[subject]
+            known = [*(taken.remedy for taken in standing.counted), *standing.vetoed]
+            items = self.evidence.items(policy.actions[source], subject)
+            items.update(each.item for each in known if each.kind == source)
+            found += [Remedy(name, item) for item in sorted(items)]
+        return found
+
+    def awaits_recovery(self, subject: Subject) -> bool:
+        """Whether a symptom seems to have gone, and healthy samples have yet to show that."""
+        ledger, standing = self.ledger, self.ledger.of[subject]
+        holders = (ledger.holding[taken.remedy].get(subject.id) for taken in standing.counted)
+        return bool(standing.vetoed & standing.maybe_lifted) or not ledger.maybe_over.isdisjoint(holders)
+
+    def pointless(self, remedy: Remedy, subject: Subject, by_operator: bool = False) -> str | None:
+        """Why there is no such action to take, if so. A person may repeat a failed or bypassed one."""
+        undone = self.policy.actions[remedy.kind].undoes
+        if undone and subject.id not in self.ledger.holding[remedy.of_kind(undone)]:
+            return "there is nothing to undo"
+        holder = self.ledger.holding[remedy].get(subject.id)
+        if (
+            holder
+            and self.policy.undo_of(remedy.kind)
+            and not (holder.half_undone and (by_operator or not holder.by_operator))
+            and not ((holder.failed or holder.bypassed) and by_operator)
+        ):
+            return "it is already in force"
+        return None
+
+    def objection(
+        self, remedy: Remedy, subject: Subject, time: float, surely: bool, heed_vetoes: bool = True
+    ) -> str | None:
+        """Why the agent may not take this kind of action, apart from `too_soon` and the rules."""
+        kind, standing = self.policy.kind_of(remedy), self.ledger.of[subject]
+        if why := self.pointless(remedy, subject):
+            return why
+        if not self.epoch.selects(kind.select, subject):
+            return "its kind does not select it"
+        if why := self.evidence.lacking(kind, subject, surely):
+            return why
+        is_vetoed = remedy in standing.vetoed and (surely or remedy not in standing.maybe_lifted)
+        if (heed_vetoes and is_vetoed) or (
+            kind.undoes and self.ledger.holding[remedy.of_kind(kind.undoes)][subject.id].by_operator
+        ):
+            return "it would go against an operator"
+        if not (all if surely else any)(params is not None for params in self.params(kind, subject, time)):
+            return "there is no recent deploy to roll back"
+        return None
+
+    def restraints(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
+        """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
+        yield from self.ledger.closed_windows(kind, subject, time)
+        yield from self.brakes.conflicts(kind, subject, self._position(), time)
+
+    def other_causes(self, undo: str, host: Subject, controls: Controls) -> Iterator[Conflict]:
+        """What keeps the agent from returning a host to service. A kind in shadow mode is no cause for a real
+        undo, unless it is really in force."""
+        for name in self.policy.rival_causes(undo):
+            kind, holders = self.policy.actions[name], self.ledger.holders_of(name, host.id)
+            is_rehearsed = controls.mode(name) == "shadow" and not holders
+            if any(each.by_operator for each in holders):
+                yield Conflict("other_cause", None, f"a person's {name} is in force")
+            elif self.evidence.symptom_stands(kind, host, surely=False) and (
+                not is_rehearsed or controls.mode(undo) == "shadow"
+            ):
+                is_untold = not holders and self.evidence.lacking(kind, host, surely=False)
+                binding = not is_rehearsed and self.evidence.symptom_stands(kind, host, surely=True)
+                why = f"the symptom of {name} stands"
+                yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
+
+    def too_soon(self, remedy: Remedy, subject: Subject, surely: bool) -> str | None:
+        """Samples from before an action finished, or from before the deploy to roll back, are no grounds."""
+        kind, since = self.policy.kind_of(remedy), self.ledger.of[subject].finished.get(remedy, -math.inf)
+        if surely and kind.undoes and any(map(self.policy.clears_unseen, kind.when)):
+            since = max(
+                self.ledger.of[subject].finished.values(), default=since
+            )  # An undo may wait for proof.
+        if kind.reverts_deploy_within_s:
+            signals = (self.policy.signals[each.signal] for each in self.policy.conditions_of(*kind.when))
+            lag_s = max(signal.looks_back_s for signal in signals) if surely else 0
+            since = max(since, self.evidence.versions(subject.id).latest.date + lag_s)
+        return self.evidence.lacking(kind, subject, surely, since) if since > -math.inf else None
+
+    def params(self, kind: Kind, subject: Subject, time: float) -> list[Params | None]:
+        return [params for params, _ in self.evidence.proposals(kind, subject, time)]
+
+    def is_in_doubt(self, kind: Kind, subject: Subject, time: float) -> bool:
+        """Whether there may be a deploy to roll back, and may be none."""
+        return len({params is None for params in self.params(kind, subject, time)}) > 1
+
+    def wrong_params(self, action: Action, subject: Subject, time: float) -> str | None:
+        right = self.params(
+            self.policy.kind_of(self.policy.remedy(action.kind, action.params)), subject, time
+        )
+        return (
+            None if action.params in right else f"its parameters are {action.params}, and not among {right}"
+        )
+
+    def look_alike(self, name: str, subject: Subject, time: float, surely: bool) -> bool:
+        readings = self.evidence.proposals(self.policy.actions[name], subject, time)
+        verdicts = [verdict for _, verdicts in readings for verdict in verdicts]
+        return all(verdicts) if surely else any(verdicts)
