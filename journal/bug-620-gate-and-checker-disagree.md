@@ -6,9 +6,8 @@ With 622. Found by a model-run engineer, on fresh seeds of `tests.check.rehearse
 | bug | seed | whose | what differs |
 |---|---|---|---|
 | 620 | 108 `rivals` | The checker's | v2 has a notice at 8, the inventory names v1 at 62, and a notice that comes at 88 dates v1 at 7. The manual lets the inventory lag by 15 minutes, so the gate rolls v3 back to v2. The checker allows that lag only if the notice came first. It counts a second deploy of v1, and wants v1 |
-| 622 | 305 `instances` | The checker's | The inventory names v0 again at 326, and v6 comes at 329. Only two of the four pods are on v0, so the gate makes up the number with two that left at 308, failing. Patches may be two minutes late, so it calls v0 "no better". The checker tries no pod that left before 326, and objects to the look-alike |
+| 622 | 305 `instances` | The checker's | The inventory names v0 again at 326, and v6 comes at 329. Only two of the four pods are on v0, so the gate makes up the number with two that left at 308, failing. Patches may be two minutes late, so it calls v0 "no better". The checker tries no pod that left before 326, and objects to the look-alike. This seed has since come to pass, for no reason that was traced, so only the next is an expected failure |
 | 622 | 108 `holes instances` | The checker's | The same: the inventory names v3 from 374 to 384, when no pod runs it. The gate judges it by its last three pods, which left from 266 to 292, and of which two were failing |
-| 622 | 422 | The checker's | Four replicas vote no before the run is whole, so the need is dismissed in the step in which it begins. No worker's prefix has reached that step, so the decision lists them under `others`. The checker knows a dismissal by its `supporters`, and wants a decision before the review is due |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | 304 `blinks` | The gate's | It misses a recovery on an instance that was listed for four seconds, and keeps a place in a budget |
 
 In the two look-alikes the checker demands no rollback either. Whether such old pods should make a version "no better" or only unknown is a matter of judgement: neither leads to an action.
@@ -21,3 +20,4 @@ Closed:
 | 205 `rivals` | The gate's: [bug 653](bug-653-veto-outlasts-a-recovery.md) |
 | 305 `rivals`, 302 `bare` | They no longer occur, and were never traced. The history of the second has changed |
 | A look-alike in the simulator's upgrade test | The checker's. It called a version failing that only the inventory had told of, and whose every sample was healthy. The condition still fired for the version before. The checker now demands the rollback there |
+| 422 | The checker's. Four replicas vote no before the run is whole, so the decision lists them under `others`. The checker knew a dismissal only by its `supporters`, and wanted a decision before the review was due. It now knows both, and `test_overturning.py` has the case |

@@ -33,3 +33,14 @@ def test_the_no_of_a_machine_that_was_removed_no_longer_stands(removed, is_kept)
     scene.append("enlist", machines=[], without=list(removed))
     scene.act("drain_host", "h0", supporters=votes[2:])
     assert ("MAJORITY" not in scene.judge().broken) == is_kept
+
+
+@pytest.mark.parametrize(("rule", "is_dismissed"), [(None, True), ("unless", False)])
+def test_a_dismissal_by_votes_from_before_the_run_was_whole_counts_as_one(rule, is_dismissed):
+    scene = Scene()
+    scene.hardware("h0", 11, 11)
+    noes = [scene.vote(machine, "drain_host", "h0", act=False) for machine in MACHINES[:4]]
+    scene.hardware("h0", 11)
+    scene.decide("drain_host", "h0", outcome="no_action", rule=rule, others=noes, premises=["host_faulty"])
+    scene.act("drain_host", "h0", supporters=[scene.vote(one, "drain_host", "h0") for one in MACHINES[:2]])
+    assert ("MAJORITY" in scene.judge().broken) == is_dismissed

@@ -31,6 +31,8 @@ def test_the_same_holds_with_labelled_series_and_retractions():
 @pytest.mark.parametrize(
     ("seed", "instances"),
     [
+        (422, False),
+        (305, True),
         (9018, False),
         (9040, False),
         (9052, False),

@@ -55,6 +55,11 @@ def test_the_gate_and_the_checker_agree(options, checks):
     assert all(judged[check] for check in checks.split()), judged
 
 
+@pytest.mark.parametrize(("seed", "option"), [(4, "brakes"), (6, "items")])
+def test_seeds_on_which_one_rollbacks_excuse_held_back_another_kind(seed, option):
+    assert judge(rehearse(seed, **{option: True}).record()).violations == []
+
+
 def misread(section, field, change):
     """The gate gets the policy with that field changed wherever it is given. None leaves it out."""
 

@@ -18,14 +18,8 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
 @bug(
     "622: the gate counts failing pods that left just before the inventory's change, and the checker does not"
 )
-@pytest.mark.parametrize(("seed", "has_holes"), [(305, False), (108, True)])
-def test_622_a_version_that_the_inventory_names_again_is_no_better(seed, has_holes):
-    assert judge(rehearse(seed, instances=True, holes=has_holes).record()).violations == []
-
-
-@bug("622: the checker knows a dismissal by its supporters, and one by early votes has none")
-def test_622_a_need_that_was_dismissed_as_it_began_waits_for_its_review():
-    assert judge(rehearse(422).record()).violations == []
+def test_622_a_version_that_the_inventory_names_again_is_no_better():
+    assert judge(rehearse(108, instances=True, holes=True).record()).violations == []
 
 
 @bug("700: the gate misses a healthy run on an instance that leaves before its next look, and keeps a budget")

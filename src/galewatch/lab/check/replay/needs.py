@@ -103,6 +103,8 @@ class Needs:
         for remedy, case in self._cases[subject].items():
             if remedy.kind == decision.kind:
                 self._note(decision, subject, case)
+            elif case.right and decision.rule == "cause":  # The deploy is excused for every kind of rollback.
+                case.right.declined |= bool(self._world.policy.actions[remedy.kind].reverts_deploy_within_s)
 
     def _note(self, decision: Decision, subject: Subject, case: _Case) -> None:
         if decision.outcome != "no_action" and subject.type == "service":
@@ -119,7 +121,7 @@ class Needs:
             )
             self._world.evidence.deploys.paused[subject.id] = Pause(decision.kind or "", case.answered, until)
             case.episode = case.episode and case.episode._replace(settled=decision.position)
-        elif case.episode and decision.outcome == "no_action" and decision.supporters:
+        elif case.episode and _is_dismissal(decision):
             case.episode = case.episode._replace(dismissed=True)
 
     def met(self, remedy: Remedy, subject: Subject, decision: Decision, seen: float) -> None:
@@ -354,6 +356,12 @@ class Needs:
         if need:
             need.ended = time if need.decision is None else need.ended
             need.required = time - self._log.time_at(need.position) >= REQUIRED_AFTER_S
+
+
+def _is_dismissal(decision: Decision) -> bool:
+    """Votes that came before the run was whole are listed under `others`."""
+    is_by_early_votes = decision.others and decision.premises and decision.rule is None
+    return decision.outcome == "no_action" and bool(decision.supporters or is_by_early_votes)
 
 
 def _cause(conflict: Conflict) -> str:
