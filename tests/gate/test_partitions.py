@@ -27,7 +27,7 @@ def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
     rig.wait(31)
     assert list(rig.gate.arbiter.state.cases) == [Need("undrain_host", "h1")]
     rig.do("undrain_host", "h1")
-    for _ in range(2):
+    for _ in range(11):  # A need that has recovered is watched until any action on it must have been judged.
         rig.wait(61)
         rig.heal("h1")
         rig.heal("h2")
