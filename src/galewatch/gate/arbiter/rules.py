@@ -6,7 +6,7 @@ The rules about its own target are here, and come first. For the others it asks 
 import math
 
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.cases import Cases, Idle
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
@@ -126,7 +126,10 @@ class Rules:
             if is_shadow or kind in others or self._controls.mode(kind) != "shadow":
                 reason = f"the symptom of {kind} on {host} {_PERSISTS[persistence]}"
                 # In every other case that kind's own action or pages account for the host.
-                is_unexplained = persistence is Persistence.OWES_A_RUN and kind not in others
+                is_unneeded = (
+                    persistence is Persistence.FIRES and self._cases[Need(kind, host)].state == Idle()
+                )
+                is_unexplained = kind not in others and (is_unneeded or persistence is Persistence.OWES_A_RUN)
                 page_key = f"{OTHER_CAUSE} {need.kind}" if is_unexplained else ""
                 return Block(OTHER_CAUSE, reason, page_key=page_key, page_after_s=PAGE_AFTER_S)
         return None

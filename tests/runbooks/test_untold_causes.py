@@ -1,6 +1,5 @@
 """An undo that waits for another cause should page, unless that cause has an action or a page of its own."""
 
-import pytest
 from msgspec.structs import replace
 
 from galewatch.lab.check import api
@@ -8,8 +7,7 @@ from galewatch.lab.check.policy import REFERENCE, Kind, Premise, Signal
 from tests.check.test_stories import Story
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 829: nobody is paged")
-def test_829_a_host_that_is_kept_drained_by_a_kind_which_is_not_needed_pages():
+def test_a_host_that_is_kept_drained_by_a_kind_which_is_not_needed_pages():
     faulty = REFERENCE.conditions["host_faulty"]
     cooling = {
         "cool": Kind("host", [Premise("hot", "firing"), Premise("busy", "clear")]),
