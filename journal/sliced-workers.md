@@ -37,6 +37,7 @@ A whole worker is not paced.
 |---|---|---|
 | No rows of an instance's signal that no action rests on | At ten times, 176 MB/s to the workers became 117, and an eighth's memory 472 MB became 384 | A policy that begins to read one must fetch its past. **The feeder's CPU did not move** (858 and 872 on one core), though that was the reason for trying it |
 | Standings routed by the cutter's table | 8% of the feeder became 4%, by a sampling profile | None |
+| No second survey of a need while its witnesses are still to be asked for | None: three workers took 1,066 ms/s without it, and 1,072 with it | It was left out |
 
 On the same storm tiled ten times, before passes were paced, at load averages of 16 to 30:
 

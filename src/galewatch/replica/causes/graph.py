@@ -1,7 +1,6 @@
 """All that a survey asks of the inventory, for the whole fleet and by the fleet's slots.
 
-It takes about a tenth of a `World`'s memory, and follows a patch at a fiftieth of the cost. Only subjects
-that are in the inventory are in it.
+It follows a patch at about a tenth of a `World`'s cost. Only subjects that are in the inventory are in it.
 """
 
 from dataclasses import dataclass, field
