@@ -1,0 +1,34 @@
+"""What `why TARGET` shows of each sort of condition."""
+
+from galewatch.evidence.portrait import portray
+from tests.runbooks.site import Site
+
+POLICY = """
+signals: {heat: {of: host}, beat: {of: host}}
+conditions:
+  hot: {signal: heat, fires: {above: 90}, clears: {below: 70},
+        overrides: [{select: [role=db], fires: {above: 80}}]}
+  quiet: {signal: beat, silent_for_s: 60}
+  bad: {any: [hot, quiet]}
+actions:
+  cool: {target: host, select: [role=db], when: [{condition: hot, is: firing}]}
+"""
+
+
+def test_pending_goes_by_a_subjects_own_threshold_or_half_a_silence_and_asking_changes_nothing():
+    site = Site(POLICY)
+    site.report("beat", 20, h0=1, h2=1, h3=1)
+    site.report("beat", 45, h0=1, h2=1)
+    site.report("heat", 1, h0=85, h2=85)
+    site.wait(1)
+    gate = site._gate
+    before = gate.checkpoint()
+    found = {host: portray(gate.shards[0].seen, "host", host) for host in ("h0", "h2", "h3", "h4")}
+    assert {host: [one.state for one in its.conditions.values()] for host, its in found.items()} == {
+        "h0": ["pending", "clear", "pending"],
+        "h2": ["clear", "clear", "clear"],
+        "h3": ["never", "pending", "pending"],
+        "h4": ["never", "never", "never"],
+    }
+    assert [host for host, its in found.items() if its.needs["cool"].is_selected] == ["h0"]
+    assert gate.checkpoint() == before
