@@ -155,7 +155,10 @@ def test_damage_that_nobody_reads_is_found_and_repaired(cluster, made):
 
 
 def test_a_chunk_that_is_damaged_on_all_five_is_a_trouble_until_the_archive_supplies_it(cluster, made):
-    first = files(cluster, "n1", "decisions")[0].name
+    first, sound = (
+        files(cluster, "n1", "decisions")[0].name,
+        files(cluster, "n1", "decisions")[0].read_bytes(),
+    )
     eventually(lambda: list((cluster.plants / "archive").rglob(first)), "the chunk to be archived")
     with archive_down(cluster):
         with stopped(cluster, *ALL):
@@ -168,6 +171,8 @@ def test_a_chunk_that_is_damaged_on_all_five_is_a_trouble_until_the_archive_supp
         cluster.wait_ready()
     assert_whole(cluster, made)
     eventually(lambda: not gate_of(cluster, "n1")["troubles"], "the trouble to end")
+    for name in ALL:
+        eventually(lambda on=name: files(cluster, on, "decisions")[0].read_bytes() == sound, "a sound copy")
 
 
 def test_a_restart_with_no_room_for_seals_deletes_nothing_and_goes_on_deciding(cluster, made):
