@@ -7,7 +7,6 @@ from contextlib import contextmanager
 
 import pytest
 
-from galewatch.log.storage.disk import PARTIAL
 from tests.cluster import Cluster
 from tests.formats import checks
 from tests.formats.fixtures import at_its_ports, expected, later_target, started, target_port
@@ -125,22 +124,33 @@ def a_converter_that_fails(cluster, monkeypatch):
     yield
 
 
+FULL_DISK = """
+import errno
+from galewatch.gate.history import files
+
+class Full(files.Folder):
+    def write(self, *_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+files.Folder = Full
+"""
+
+
 @contextmanager
-def three_disks_that_take_no_snapshot(cluster, _monkeypatch):
+def three_disks_that_take_no_snapshot(cluster, monkeypatch):
     """The other two convert, and vote."""
-    names = "n1", "n3", "n5"
-    obstacles = [cluster.folder / "data" / name / "seals" / f"next{PARTIAL}" for name in names]
-    for obstacle in obstacles:
-        obstacle.unlink(missing_ok=True)
-        obstacle.mkdir()
+    names, planted = ("n1", "n3", "n5"), cluster.folder.parent / "full"
+    planted.mkdir()
+    (planted / "sitecustomize.py").write_text(FULL_DISK)
     before = set(cluster.folder.glob("data/*/seals/snapshot-*"))
     for name in cluster.names:
-        cluster.start(name)
-    said(cluster, names, "Is a directory")
-    eventually(lambda: len(set(cluster.folder.glob("data/n[24]/seals/snapshot-*")) - before) >= 2, "two")
+        with monkeypatch.context() as patch:
+            if name in names:
+                patch.setenv("PYTHONPATH", str(planted), prepend=os.pathsep)
+            cluster.start(name)
+    said(cluster, names, "No space left")
+    eventually(lambda: len(set(cluster.folder.glob("data/n[24]/seals/snapshot-*.zst")) - before) >= 2, "two")
     yield
-    for obstacle in obstacles:
-        obstacle.rmdir()
 
 
 @pytest.mark.parametrize(
