@@ -96,6 +96,18 @@ services, and the *reference world* is that fleet under the default policy.
 | [A harness for ten times](harness-at-ten-times.md) | A harder storm, and a load that builds the fleet once | 0.25 GB a load process, not 0.9 | The burst takes 6.8 cores to send |
 | [A faster checker](a-faster-checker.md) | Reread no samples, and share the replay among processes | The load of ten times is judged in 222 s on four cores | A record with orders or edits still uses one process |
 | [Rounds in the gate](rounds-in-the-gate.md) | Decide only where a tick or an order ends a round | A few points a second at which shards can meet the arbiter | One more epoch before a bad entry is set aside |
+| [The cut](the-cut.md) | A gate is a dealer, shards, an arbiter and a history, which meet only in messages | A gate can use several cores | One process costs more than before |
+| [Slices](slices.md) | A slice is an ordinary `World` with numbers of its own | Dealing at ten times takes half a core | An action on hosts that reads instances gets one shard |
+| [An outline for the arbiter](an-outline-for-the-arbiter.md) | Feed the arbiter only the facts that rules ask about | 10 MB in place of 33 | A second form of the inventory |
+| [The history's view](the-historys-view.md) | Answer reads from the marks' own rows | Reads never reach into the arbiter | Up to 5% in one process |
+| [The arbiter alone](the-arbiter-alone.md) | Skip the levels that can move nothing | 435 to 469 µs a decision | One core does not hold a hard storm at ten times |
+| [Seals without a pause](seals-without-a-pause.md) | Parts under a manifest, read while the fold goes on | A pause of 20 ms, from 300 | No less CPU |
+| [Workers with slices](sliced-workers.md) | A feeder cuts slices, and workers publish what fails | The busiest of 8 costs 0.28 of a whole worker | Eight cost twice what one does |
+| [A gateway's names at ten times](names-at-ten-times.md) | Send a catalog's growth as a change | 0.2 s, from 2.6 | An edit of signals still sends it whole |
+| [Cold code](cold-code.md) | A short path for plain requests, and rounds of 40 ms | Gateways take a fifth less | Acknowledgements take longer |
+| [Intake at ten times](intake-at-ten-times.md) | Several gateways on one port, and limits that follow the fleet | Intake can use several cores | Bounds are for each gateway |
+| [Ten times, live](ten-times-live.md) | Run larger fleets on one host, and then on separate machines | What gives out next is known | Single runs |
+| [Rows that hold less](rows-that-hold-less.md) | A row has a trace only if a rollback reads it | 360 bytes, from 520 | Nothing under the default policy |
 | [Rivals to free shards](rivals-to-free-shards.md) | Shards run ahead of one arbiter | No round waits for its slowest shard | One arbiter is the next limit |
 | [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
 
@@ -115,6 +127,13 @@ services, and the *reference world* is that fleet under the default policy.
 | [Trying a policy](policy-replay.md) | Replay both policies through the real gate and replicas | 348 days of a fault trace in 4 to 8 CPU-seconds | Twice the time of one replay, and blind to facts from before the window |
 | [The console](console.md) | Build elements under Trusted Types, and poll | A sender's text can only become a text node | Half a second slower than a stream |
 | [What the console may claim](what-the-console-claims.md) | Lift only the order that was shown, and paint green only what is done | A dialog cannot lift a newer stop | 15 small calls a poll |
+| [Labels of a series](labels-of-a-series.md) | Every series keeps its labels | `where`, parameters from labels, and trying a new signal | Intake costs more |
+| [Rates, patterns and queries](meters-and-queries.md) | A rate is a table in the fold, and Prometheus answers queries | No recording rules | Only the leader sends queries |
+| [Conditions of runbooks](conditions-of-runbooks.md) | Keep them in the row's machine, in C | A quiet series runs no Python | A slower fold |
+| [Outcomes and ladders](outcomes-and-ladders.md) | Judge each action once, in the arbiter | A cured host is not restarted again | About 100 µs an action |
+| [Items](items.md) | Label parameters and instances are items within one need | Slots and votes stay as they were | One dismissal covers a target's items |
+| [Windows](windows.md) | The zone's data goes in the log | Members cannot disagree on local time | A zone's new rules need a new policy |
+| [Explaining a target](why-a-target.md) | Ask its shard and the history | `why TARGET` | Its history may read all decisions |
 | [Receivers](receivers.md) | The arbiter routes each message, and the log says who has taken it | Teams get only their own pages | Over 20,000 waiting notices, the oldest are dropped |
 | [A runner for commands](a-runner-for-commands.md) | A separate webhook server, which syncs an attempt before it starts the command | Nobody has to write a correct webhook | An attempt whose runner was killed is `unknown` |
 | [An actuator for each kind](an-actuator-for-each-kind.md) | Name actuators in the settings, and let a kind name one | Scripts beside Kubernetes | A kind is in shadow while its actuator is unset |
@@ -560,7 +579,9 @@ Redesigns and checks that came of them:
 | [540](bug-540-ollama-ignores-the-token-limit.md) | `output_tokens_max` did nothing on Ollama |
 | [540](bug-540-slow-bodies-and-exponents.md) | a slow body got 408, and OTLP's times with an exponent got 400 |
 | [541](bug-541-simulator-on-newer-pythons.md) | the simulator crashed on Python 3.13 and 3.14 |
+| [542](bug-542-edits-make-workers-unready.md) | regrouping a service, or declaring a signal, makes a zone's workers unready |
 | [543](bug-543-gates-silent-while-listing.md) | from about eight times Northgale the cluster never starts |
+| [544](bug-544-a-worker-s-opening-is-too-large.md) | from about 320,000 services, a restarted worker does not come back |
 | [545](bug-545-impure-partitions.md) | several shards decide otherwise than one |
 | [546](bug-546-memory-after-turnover.md) | a freshly started machine takes 18% more memory once its instances have been replaced |
 | [620](bug-620-gate-and-checker-disagree.md) | the gate and the checker read some random histories differently |
@@ -596,7 +617,15 @@ Redesigns and checks that came of them:
 | [697](bug-697-returned-target-keeps-its-dismissal.md) | a target that leaves and returns within a round keeps its dismissal |
 | [698](bug-698-new-policy-drops-a-rounds-results.md) | a new policy drops the claims and results of the round that it ends |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |
+| [730](bug-730-stale-census-after-a-restore.md) | after a restore, a wide target's count of failing instances never changes |
 | [786](bug-786-up-at-one-gateway.md) | a machine's gateways read one series differently |
 | [820](bug-820-a-failure-counted-twice.md) | a version's verdict counts a failing instance twice, if the service has just grown |
 | [821](bug-821-an-heir-on-an-undated-version.md) | a host's errors on one version count against the next, if that is undated and the host is replaced |
 | [822](bug-822-checker-forgets-a-predecessor.md) | the checker clears an undated version of the errors of a host that has left |
+| [823](bug-823-helped-though-silent.md) | a target that recovered and then fell silent was judged as helped |
+| [824](bug-824-one-instance-and-a-repeated-notice.md) | a repeated deploy notice crashed the gate while one instance fired |
+| [825](bug-825-an-items-failed-undo.md) | an undo with a label parameter was never tried again after it failed |
+| [826](bug-826-a-counter-dated-ahead.md) | one counter's sample that is dated ahead hides those after it |
+| [827](bug-827-an-unreported-premise.md) | a recovery was judged as unknown because a `clear` premise had no reports |
+| [828](bug-828-clear-items.md) | one unit's healthy samples speak for another |
+| [829](bug-829-an-untold-cause.md) | a host stayed drained for another kind's symptom, and nobody was paged |

@@ -6,10 +6,10 @@ import sys
 
 import pytest
 
-from galewatch.log.storage.disk import PARTIAL
 from tests.cluster import Cluster, samples
 from tests.formats.fixtures import at_its_ports, expected, later_target, rewrite, started
 from tests.formats.freeze_0_4_0_killed import errors
+from tests.formats.full_disk import start_with_no_room_for_seals
 from tests.programs import eventually
 
 
@@ -133,21 +133,17 @@ def test_files_that_disagree_start_it_stopped_and_no_claim_is_settled(folder):
 def test_any_three_finish_a_conversion_that_was_cut_short_and_lose_no_stop(folder):
     told, cluster = expected(folder), Cluster(folder)
     rewrite(folder, actuator=None)
-    obstacles = [folder / "data" / name / "seals" / f"next{PARTIAL}" for name in cluster.names]
     try:
-        for name, obstacle in zip(cluster.names, obstacles, strict=True):
-            obstacle.mkdir(parents=True)  # No snapshot can be written.
-            cluster.start(name)
+        for name in cluster.names:
+            start_with_no_room_for_seals(cluster, name)
         output = folder.with_name("n1.log")
-        eventually(lambda: "Is a directory" in output.read_text(), "a failure")
+        eventually(lambda: "No space left" in output.read_text(), "a failure")
         words = "stop", "--local", "-c", folder
         subprocess.run([sys.executable, "-m", "galewatch", *words], check=True, capture_output=True)
     finally:
         for name in cluster.running:
             cluster.kill(name)
     assert len(list(folder.glob("data/*/gate/checkpoint"))) == 5
-    for obstacle in obstacles:
-        obstacle.rmdir()
     with started(folder, dict.fromkeys(["n1", "n4", "n5"])) as cluster:
         assert cluster.json("GET", "/v1/controls")["stop"]
         cluster.start("n2")  # It finds the seal there, and only copies it.

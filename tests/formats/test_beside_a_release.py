@@ -11,6 +11,7 @@ from tests.cluster import Cluster
 from tests.formats import checks
 from tests.formats.fixtures import at_its_ports, expected, later_target, started, target_port
 from tests.formats.freeze_source import COMMIT, PACKAGE
+from tests.formats.full_disk import start_with_no_room_for_seals
 from tests.programs import eventually, released
 from tests.system.repairs import drain, galewatch, is_stopped, kill_all
 
@@ -124,30 +125,13 @@ def a_converter_that_fails(cluster, monkeypatch):
     yield
 
 
-FULL_DISK = """
-import errno
-from galewatch.gate.history import files
-
-class Full(files.Folder):
-    def write(self, *_):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-files.Folder = Full
-"""
-
-
 @contextmanager
-def three_disks_that_take_no_snapshot(cluster, monkeypatch):
+def three_disks_that_take_no_snapshot(cluster, _monkeypatch):
     """The other two convert, and vote."""
-    names, planted = ("n1", "n3", "n5"), cluster.folder.parent / "full"
-    planted.mkdir()
-    (planted / "sitecustomize.py").write_text(FULL_DISK)
+    names = "n1", "n3", "n5"
     before = set(cluster.folder.glob("data/*/seals/snapshot-*"))
     for name in cluster.names:
-        with monkeypatch.context() as patch:
-            if name in names:
-                patch.setenv("PYTHONPATH", str(planted), prepend=os.pathsep)
-            cluster.start(name)
+        start_with_no_room_for_seals(cluster, name) if name in names else cluster.start(name)
     said(cluster, names, "No space left")
     eventually(lambda: len(set(cluster.folder.glob("data/n[24]/seals/snapshot-*.zst")) - before) >= 2, "two")
     yield

@@ -1,0 +1,26 @@
+"""A machine whose disk has no room for seals."""
+
+import os
+
+import pytest
+
+PLANTED = """
+import errno
+from galewatch.gate.history import files
+
+class Full(files.Folder):
+    def write(self, *_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+files.Folder = Full
+"""
+
+
+def start_with_no_room_for_seals(cluster, name):
+    planted = cluster.folder.with_name("full")
+    planted.mkdir(exist_ok=True)
+    if not (planted / "sitecustomize.py").exists():
+        (planted / "sitecustomize.py").write_text(PLANTED)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(planted), prepend=os.pathsep)
+        cluster.start(name)
