@@ -41,7 +41,8 @@ took its date from the first of its instances in a slice's own order. Reading th
 to an instance's hands its debts to other shards. The dealer now makes such an edit on one shard.
 
 Another 230 seeds, with more sorts of condition, found two more. Pages after a halt came in another order. And a shard that was opened again just after
-a machine had joined was given an outdated attendance, and raised. `test_rare_orders.py` keeps four of the five, since the usual 8 seeds seldom meet them.
+a machine had joined was given an outdated attendance, and raised. The next 250 found one: a verdict that an edit hurried named a series
+that the slice had just dropped. So more may remain. `test_rare_orders.py` keeps five of the six, since the usual 8 seeds seldom meet them.
 
 ## Figures
 

@@ -257,13 +257,18 @@ class Observations(Readings):
                 self.note(series, position)
         self.deploys.retract(retraction, position)
 
+    def finish_verdicts(self) -> None:
+        """Before a new policy, so that versions are judged by the conditions under which they ran. A slice
+        must not have followed it yet, since a signal that it drops has no numbers there."""
+        for series in list(self.histories.ledgers):
+            backlog.hurry(series, self)
+        self.deploys.review(self.time, None)
+
     def follow_policy(self, world: World, position: int) -> None:
         """Takes the policy that an edit at this position brings. The watcher is not told of what it changes:
         every reading should be taken afresh."""
         old, histories = self.world, self.histories
-        for series in list(histories.ledgers):
-            backlog.hurry(series, self)
-        self.deploys.review(self.time, None)  # By the conditions under which the versions ran.
+        self.finish_verdicts()
         doubts = forerunners.facts_in_doubt(self.facts, old, world, self.time)
         forerunners.carry_unlisted(self._waiting, self._absent, old.policy, world.policy, self.time)
         if old.deploy_signal and world.deploy_signal and old.deploy_signal != world.deploy_signal:

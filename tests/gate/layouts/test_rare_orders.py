@@ -55,3 +55,13 @@ def test_several_vetoes_went_unwatched_in_a_halt():
     rig.record(records.Stop(False))
     assert sum(key.startswith("unwatched") for key in rig.gate.memory.pages.listed) == 2
     check(rig)
+
+
+def test_a_signal_is_dropped_while_a_verdict_on_it_awaits_its_turn(monkeypatch):
+    for ration in "verdicts", "failing", "deployed", "reviews":
+        limit(monkeypatch, ration, 0, per_s=0.1)
+    rig = started()
+    rig.errors("s0")
+    rig.send("deploy", None, service="s0", text="v2")
+    rig.configure(POLICY.replace(b"error_rate", b"errors"))
+    check(rig)

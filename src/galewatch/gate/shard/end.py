@@ -50,6 +50,7 @@ class ShardEnd:
             case cues.Examine(needs):
                 shard.examine(needs)
             case cues.NewPolicy(cut):
+                shard.seen.finish_verdicts()
                 shard.follow_policy(part.follow_policy(cut, clock.time))
             case cues.Retell(needs):
                 shard.retell(needs)

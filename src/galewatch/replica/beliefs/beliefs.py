@@ -262,6 +262,7 @@ class Beliefs:
         elif step.rewiring:
             self.surroundings.rewire(step.rewiring)
         elif step.policy:
+            self.seen.finish_verdicts()
             self.part.follow_policy(step.policy, step.time)
             yield self._follow_policy(step.position)
         elif step.retracted:
