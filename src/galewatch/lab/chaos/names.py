@@ -44,8 +44,9 @@ class _Probe:
     async def report(self, owner: str) -> None:
         """A healthy reading from the address. Stored as another host's, it is an event that nobody sent."""
         sent = time.time()
-        event = Event(float(int(sent)), "hw_errors", host=owner, value=len(self.seen) / 128)
-        label = {"key": "instance", "value": {"stringValue": f"{ADDRESS}:9100"}}
+        labels = {"instance": f"{ADDRESS}:9100"}
+        event = Event(float(int(sent)), "hw_errors", host=owner, value=len(self.seen) / 128, labels=labels)
+        label = {"key": "instance", "value": {"stringValue": labels["instance"]}}
         point = {"timeUnixNano": f"{int(sent)}000000000", "asDouble": event.value, "attributes": [label]}
         metric = {"name": event.signal, "gauge": {"dataPoints": [point]}}
         # OTLP's answer names no position, so to the checker the outcome is unknown.
