@@ -20,7 +20,7 @@ CPU time and stored bytes for a sample of remote write, at a load of 20 to 70 on
 | A later one, healthy | 0.50 µs, 12.6 B | 0.63 µs, 12.9 B |
 | A later one, bad | 0.52 µs | 23.2 µs, 16.7 B |
 
-A bad sample is costly because the gateway reads its labels afresh. Caching them for failing series was not tried.
+A bad sample was costly because the gateway read its labels afresh. It now [keeps them](bug-796-cost-of-bad-samples.md).
 A line of JSON takes 0.06 µs as before, but 2.6 with labels or through `metric`, and 5.0 with both.
 
 **Where the contract was not met.** JSON Lines, and telemetry that names no subject, still store labels with each sample.

@@ -1,25 +1,31 @@
 """Stores a placed series' labels with few of its samples, and points the others at those.
 
-A sample carries its labels when the gateway has just read them afresh, which `SeriesReader.look_up` does:
+A sample carries its labels:
 
-- for a series that is new to it, and then every quarter of an hour or sooner. So a reader of the log never
-  has to look far back, and a position that could not be confirmed is not relied on.
-- for a sample that meets some condition's `fires`. So the fold has the labels of a series when it fires, and
-  needs to keep none of a healthy one.
+- when `SeriesReader.look_up` has just read them, as it does for a new series, and then every quarter of an
+  hour or sooner. So a reader of the log never has to look far back, and a position that could not be
+  confirmed is not relied on.
+- when it meets some condition's `fires`. So the fold has the labels of a series when it fires, and needs to
+  keep none of a healthy one. These come from `Series.packed`, since a whole fleet may turn bad at once.
 
 No gateway can tell when a rate will fire. So the fold keeps a counter's labels all along, and gets them again
 within the silence limit, in case it has forgotten the series.
 """
 
 from collections.abc import Sequence
+from itertools import compress, repeat
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.ingest import limits
-from galewatch.ingest.series import COUNTED, PLACED, Series, Traits, is_bad
+from galewatch.ingest.series import COUNTED, PLACED, Series, Traits, is_bad, packed_labels
+from galewatch.native.library import Integers
+
+_unpack_labels = msgspec.msgpack.Decoder(dict[str, str]).decode
 
 
 class Labelling:
@@ -46,14 +52,27 @@ class Labelling:
                     own = own_rows[id(series)] = row
                     self._announced.append((series, row, rows.ts.item(row)))
             labelled_at[row] = 0 if own is None else -1 - (own - row)
+        bad, theirs = self._kept_labels(np.flatnonzero(is_wanted), room)
         has_labels = np.zeros(len(traits), np.bool_)
-        has_labels[list(labels)] = True
+        has_labels[list(labels)] = has_labels[bad] = True
+        labelled_at[bad] = -1
+        labels.update(zip(bad.tolist(), map(_unpack_labels, theirs), strict=True))
         kinships[has_labels & (is_wanted | (traits["flags"] & COUNTED != 0))] |= provenance.LABELLED
         kinships[~has_labels & (traits["flags"] & PLACED != 0)] &= ~provenance.OF_LABELS
         details = _with_labels(rows.details, labels) if labels else rows.details
         return replace(
             rows, details=details, kinships=kinships, labelled_at=labelled_at if labelled_at.any() else None
         )
+
+    def _kept_labels(self, rows: Integers, room: int) -> tuple[Integers, list[bytes]]:
+        """Those rows whose series have packed labels, and the labels. The last rows are given room first."""
+        packed = packed_labels(self._series, rows)
+        if all(packed) and sum(map(len, packed)) < room:
+            return rows, packed
+        rows, packed = rows[list(map(bool, packed))], list(filter(None, packed))
+        sizes = np.array([self._series[row].sent_bytes for row in rows.tolist()], np.int64)
+        fits = sizes.sum() - sizes.cumsum() < room
+        return rows[fits], list(compress(packed, fits.tolist()))
 
     def confirm(self, first: int) -> None:
         """The rows have been stored, from this position on."""
@@ -62,6 +81,9 @@ class Labelling:
 
 
 def _with_labels(details: list[Detail], labels: dict[int, dict[str, str]]) -> list[Detail]:
+    if not details:
+        rows = sorted(labels)
+        return list(map(Detail, rows, repeat(None), map(labels.get, rows)))
     by_row = {row: Detail(row, None, its) for row, its in labels.items()}
     by_row.update((one.row, replace(one, labels=labels.get(one.row, one.labels))) for one in details)
     return sorted(by_row.values(), key=lambda one: (one.key is not None, one.row))

@@ -4,7 +4,8 @@ Senders repeat the same series at every scrape, and reading labels costs far mor
 A kept meaning is used only while the policy is the same and no name that it rests on has changed in the
 directory, so what a sample means never depends on which meanings a gateway has kept.
 
-A placed series is kept without its labels. It is read afresh whenever `labelling.py` is to store them.
+A placed series keeps its labels packed, because each of its bad samples is stored with them: see
+`labelling.py`. They have room of their own, so that long labels never cost a series its place.
 """
 
 import math
@@ -34,7 +35,11 @@ from galewatch.policy.schema import Policy, Signal
 PLACED_BYTES_MAX = 160 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
+PACKED_BYTES_MAX = 64 << 20
+"""Room for placed series' labels. One that finds none is read afresh for each bad sample."""
 SERIES_BYTES = 470
+PACKED_BYTES = 48
+"""What packed labels take besides their length."""
 NAMES_MAX = 12
 NAME = "__name__"
 LABELLED_FOR_S = 900.0
@@ -117,16 +122,27 @@ class Series(Event, gc=False):
     sent: dict[str, str] | None = None
     """A placed one's labels, if it has just been read. The metric is among them if it is not the signal."""
     sent_bytes: int = 0
+    packed: bytes = b""
+    """Of one that is kept: `sent` as MessagePack, if there was room."""
     labelled_for_s: float = LABELLED_FOR_S
     kept: "Series | None" = None
     """What stands for it in later requests."""
 
-    def for_keeping(self) -> "Series":
+    def for_keeping(self, with_labels: bool) -> "Series":
         if not (self.sent or self.copies):
             return self
-        copies = tuple(one.for_keeping() for one in self.copies)
-        self.kept = msgspec.structs.replace(self, sent=None, sent_bytes=0, copies=copies)
+        if copies := self.copies:
+            # `look_up` asks only the original, so it has labels only if every placed copy has.
+            with_labels = with_labels and all(one.sent for one in copies if one.sent_bytes)
+            copies = tuple(one.for_keeping(with_labels) for one in copies)
+        packed = _pack_labels(self.sent) if with_labels and self.sent else b""
+        self.kept = msgspec.structs.replace(self, sent=None, packed=packed, copies=copies)
         return self.kept
+
+    def packed_bytes(self) -> int:
+        """With its copies'."""
+        own = len(self.packed) + PACKED_BYTES if self.packed else 0
+        return own + sum(map(Series.packed_bytes, self.copies)) if self.copies else own
 
     def note_labelled(self, position: int, ts: float) -> None:
         """Its labels are in the log. Series take turns to be read again, so that no scrape pays for all."""
@@ -153,11 +169,20 @@ _Meaning = tuple[Series, set[int], _Fields]
 """With the buckets of the names that it rests on."""
 
 _UNSEEN = Series(0, "")
-_traits = attrgetter("traits")
+_traits, _packed = attrgetter("traits"), attrgetter("packed")
+
+
+def _pack_labels(labels: dict[str, str]) -> bytes:
+    """Copied, so that none of the encoder's spare room is kept."""
+    return bytes(memoryview(msgspec.msgpack.encode(labels)))
 
 
 def traits_of(series: Sequence[Series]) -> Traits:
     return np.frombuffer(b"".join(map(_traits, series)), TRAITS)
+
+
+def packed_labels(series: Sequence[Series], rows: Integers) -> list[bytes]:
+    return list(map(_packed, map(series.__getitem__, rows.tolist())))
 
 
 def is_bad(traits: Traits, value: Floats) -> NDArray[np.bool_]:
@@ -196,7 +221,7 @@ class SeriesReader:
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
-        self._turned_away = 0
+        self._turned_away = self._packed_bytes = 0
 
     def follow(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float]) -> bool:
         """Takes up a newer policy and intervals. False if only a new reader can."""
@@ -264,9 +289,10 @@ class SeriesReader:
         traits = traits_of(series)
         is_stale = self._directory.changed_at.take(traits["buckets"]).max(axis=1) > traits["version"]
         until = traits["labelled_until"]
-        is_stale |= (
-            (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf)) | is_bad(traits, value)
-        )
+        is_stale |= (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf))
+        bad = np.flatnonzero(is_bad(traits, value))
+        if not all(packed := packed_labels(series, bad)):
+            is_stale[bad] |= [not one for one in packed]
         if not is_stale.any():
             return series, traits
         rows = np.flatnonzero(is_stale)
@@ -408,9 +434,9 @@ class SeriesReader:
 
     def _keep(self, fresh: dict[int, Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
-        kept_before = stale["version"] != _NEVER
+        kept, kept_before = self._kept, stale["version"] != _NEVER
         for key in compress(fresh, kept_before.tolist()):
-            self._kept.pop(key, None)
+            self._packed_bytes -= kept.pop(key, _UNSEEN).packed_bytes()
         for placed, room in (PLACED, PLACED_BYTES_MAX), (0, UNPLACED_BYTES_MAX):
             self._bytes[placed] -= int(
                 _bytes_of(stale)[kept_before & (stale["flags"] & PLACED == placed)].sum()
@@ -418,14 +444,16 @@ class SeriesReader:
             is_wanted = (traits["version"] != _NEVER) & (traits["flags"] & PLACED == placed)
             sizes = _bytes_of(traits) * is_wanted
             fits = is_wanted & (self._bytes[placed] + sizes.cumsum() <= room)
-            self._kept.update((key, one.for_keeping()) for key, one in compress(fresh.items(), fits.tolist()))
+            for key, one in compress(fresh.items(), fits.tolist()):
+                kept[key] = its = one.for_keeping(with_labels=self._packed_bytes < PACKED_BYTES_MAX)
+                self._packed_bytes += its.packed_bytes()
             self._bytes[placed] += int(sizes[fits].sum())
             self._turned_away += int((is_wanted & ~fits).sum())
         if self._turned_away > 20 * max(len(self._kept), 1):  # Many of those that it has may have ended.
             self._forget()
 
     def _forget(self) -> None:
-        self._kept, self._bytes, self._turned_away = {}, [0, 0], 0
+        self._kept, self._bytes, self._turned_away, self._packed_bytes = {}, [0, 0], 0, 0
 
 
 def _bytes_of(traits: Traits) -> Integers:
