@@ -32,6 +32,7 @@ class Host:
         self.checkpoints: Path | None = None
         """The rest of its data folder, which is made of real files."""
         self.programs: dict[str, Program] = {}
+        self._added: set[str] = set()
         self.processes: dict[str, Process] = {}
         self.listeners: dict[int, Listener] = {}
         self.member: Member | None = None
@@ -82,10 +83,19 @@ class Host:
         if not self.powered:
             self.powered, self.boots = True, self.boots + 1
             self.booted_at = self.timeline.now - self.timeline.between(10, 100_000)
-        for role, program in self.programs.items():
-            if role not in self.processes:
-                process = self.processes[role] = Process(self, role)
-                process.call_soon(program, process)
+        for role in self.programs:
+            self._launch(role)
+
+    def add(self, role: str, program: Program) -> None:
+        """Starts a further process for the supervisor. The next supervisor will know nothing of it."""
+        self.programs[role] = program
+        self._added.add(role)
+        self.timeline.after(0, self._launch, role)
+
+    def _launch(self, role: str) -> None:
+        if role in self.programs and not (role in self.processes or self.stays_down or self._stopping):
+            process = self.processes[role] = Process(self, role)
+            process.call_soon(self.programs[role], process)
 
     def kill(self, *roles: str) -> None:
         """The other processes end with their supervisor."""
@@ -97,6 +107,8 @@ class Host:
             self.processes.pop(role).kill()
         if role == "log":
             self.member = None
+        while role == "machine" and self._added:
+            self.programs.pop(self._added.pop(), None)
 
     def terminate(self) -> None:
         """SIGTERM to each process. The supervisor then starts none again."""
@@ -117,9 +129,9 @@ class Host:
         """Ends one process, which its supervisor starts again."""
         if process.alive:
             self.kill(process.role)
-            self.timeline.after(self.timeline.between(0.01, 1.0), self.restart)
+            self.timeline.after(self.timeline.between(0.01, 1.0), self._restart)
 
-    def restart(self) -> None:
+    def _restart(self) -> None:
         if not self._stopping:
             self.start()
 

@@ -55,8 +55,7 @@ async def _oversee(role: str, site: Site) -> None:
     """The host starts processes. A supervisor adds more of a role, and may end one for good."""
     supervisor, program, role = current(), current().host.programs.get(role), label(role, site.number)
     if site.number and program:
-        supervisor.host.programs[role] = program
-        supervisor.timeline.after(0, supervisor.host.restart)
+        supervisor.host.add(role, program)
     try:
         await asyncio.Future[None]()
     finally:

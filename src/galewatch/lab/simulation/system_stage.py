@@ -165,7 +165,6 @@ class SystemStage(Stage):
         def serve(process: Process) -> None:
             if process.role == "machine":
                 host.instance = secrets.token_hex(8)
-                host.programs = {role: run for role, run in host.programs.items() if " #" not in role}
             role, _, number = process.role.partition(" #")
             site = replace(self.site(host, machine), number=int(number or 0))
             site.data.mkdir(parents=True, exist_ok=True)
