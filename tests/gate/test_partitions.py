@@ -27,11 +27,19 @@ def test_an_undo_is_followed_only_while_there_is_something_to_undo(rig):
     rig.wait(31)
     assert list(rig.gate.arbiter.state.cases) == [Need("undrain_host", "h1")]
     rig.do("undrain_host", "h1")
-    for _ in range(11):  # A need that has recovered is watched until any action on it must have been judged.
-        rig.wait(61)
-        rig.heal("h1")
-        rig.heal("h2")
-    rig.wait(0.1)
+
+    def stay_well(minutes):
+        for _ in range(minutes):
+            rig.wait(61)
+            rig.heal("h1")
+            rig.heal("h2")
+        rig.wait(0.1)
+
+    stay_well(2)
+    assert not rig.gate.arbiter.state.cases
+    # A need that has recovered is watched until any action on it must have been judged.
+    assert set(rig.gate.shard.watches) == {Need("drain_host", "h1"), Need("drain_host", "h2")}
+    stay_well(9)
     assert is_idle(rig.gate)
 
 

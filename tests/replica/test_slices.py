@@ -62,13 +62,25 @@ def test_a_graph_that_follows_rewirings_is_the_graph_of_the_inventory(seed, monk
 def known_of(seen, targets):
     chosen = np.zeros(seen.world.catalog.size, np.bool_)
     chosen[split.of_targets(seen.world, targets)] = True
-    saved = seen.save(chosen & seen.world.present)
-    # Each fold judges versions at its own steps, so a verdict's citations may differ.
-    notices = {
-        series: [(replace(one, before=None), one.failing) for one in its]
-        for series, its in saved.notices.items()
-    }
-    return bytes(saved.records), repr(saved.facts), repr(notices)
+    return seen.save(chosen & seen.world.present)
+
+
+def assert_knows_the_same(ours, gates):
+    """One field may differ. A trace keeps only the ends of a calm stretch, so a worker that judges after the
+    stretch has grown past the version's end takes that end for `calm_to`."""
+    assert (bytes(ours.records), repr(ours.facts)) == (bytes(gates.records), repr(gates.facts))
+    assert ours.notices.keys() == gates.notices.keys()
+    for series, history in gates.notices.items():
+        for notice, right in zip(ours.notices[series], history, strict=True):
+            if (verdict := notice.before) and right.before:
+                late = {
+                    name: right.before.calm_to[name]
+                    for name, ts in verdict.calm_to.items()
+                    if ts == verdict.end
+                }
+                assert all(verdict.start <= ts <= verdict.end for ts in late.values())
+                notice = replace(notice, before=replace(verdict, calm_to=verdict.calm_to | late))
+            assert notice == right
 
 
 def shared_out(rig, draw):
@@ -106,7 +118,7 @@ def test_each_knows_what_the_gate_does_while_services_and_groups_move(seed, monk
             moves += bool(stances.beliefs.unseen)
             (zone.start if draw.random() < 0.05 else zone.give_past)(name)
             targets = targets_of(stances.beliefs.part, stances.groups)
-            assert known_of(stances.beliefs.seen, targets) == known_of(rig.gate.seen, targets)
+            assert_knows_the_same(known_of(stances.beliefs.seen, targets), known_of(rig.gate.seen, targets))
             assert {name for name, one in world.topology.items() if one.group in stances.groups} == {
                 *targets["service"]
             }

@@ -68,7 +68,7 @@ class Scene:
 
     def play(self, script):
         async def main():
-            async with asyncio.timeout(300), asyncio.TaskGroup() as tasks:
+            async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
                 running = [tasks.create_task(member.feeder.run(member)) for member in self.members]
                 await asyncio.sleep(0)
                 await script()

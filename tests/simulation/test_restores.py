@@ -1,13 +1,22 @@
+from itertools import product
+
 import pytest
 
 from galewatch.lab.simulation.restores import RESTORES
 from galewatch.lab.simulation.run import Scope, simulate
 
+BRAKED_THROUGHOUT = Scope.SIGNALS, 2
+"""Too little of this fleet is healthy for its brakes to lift. A seventh seed makes up the six that act."""
 
-@pytest.mark.parametrize("seed", range(6))
-@pytest.mark.parametrize("scope", [Scope.RESTORES, Scope.SIGNALS])
+
+@pytest.mark.parametrize(
+    ("scope", "seed"), [*product([Scope.RESTORES, Scope.SIGNALS], range(6)), (Scope.SIGNALS, 6)]
+)
 def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(scope, seed):
     outcome = simulate(scope, seed)
     assert outcome.failure is None
     assert outcome.marks["gate: a restore matched"] == RESTORES
-    assert outcome.marks["decision: act"]
+    if (scope, seed) == BRAKED_THROUGHOUT:
+        assert outcome.marks["decision: blocked"] and "decision: act" not in outcome.marks
+    else:
+        assert outcome.marks["decision: act"]

@@ -83,9 +83,8 @@ class Dress:
 
 
 def _brake(random: Random, kind: str, condition: str) -> Plain:
-    """Half of a random fleet may be unwell throughout, so a brake that asks for more might never lift."""
     rule: Plain = {"type": "brake", "actions": [kind], "condition": condition, "lifts_after_s": 10}
-    return rule | {"min_healthy": random.choice([0.2, 0.3]), "select": random.choice([[], [], *SELECTS])}
+    return rule | {"min_healthy": random.choice([0.2, 0.5]), "select": random.choice([[], [], *SELECTS])}
 
 
 def _dress_condition(random: Random, condition: Plain) -> None:

@@ -184,9 +184,8 @@ def check_partitions(era: Era, timeline: Timeline) -> None:
         split = Gate(shards=shards)
         while (done := split.clock.index) < len(era.entries):
             split.apply(era.entries[done : done + timeline.rng.randint(1, 200)])
-        if split.digest != whole.digest or not (
-            whole.has_waiting or split.checkpoint() == whole.checkpoint()
-        ):
+        ours, theirs = ((one.digest, one.memory.totals, one.memory.pages) for one in (split, whole))
+        if ours != theirs or not (whole.has_waiting or split.checkpoint() == whole.checkpoint()):
             raise Broken(f"partitions differ: {shards} shards decide or keep otherwise than a whole gate")
         timeline.marks["gate: partitions were compared"] += 1
 
