@@ -103,3 +103,19 @@ def test_an_escalation_stands_for_a_decision_only_until_its_review_is_due(escala
     scene.order(Stop(False))
     scene.wait(waits_s)
     assert scene.judge().broken.get("NEED_DECIDED", 0) == is_overdue
+
+
+@pytest.mark.parametrize(("noes", "expected"), [(4, ({}, {"error": 1})), (3, ({"NEED_MET": 1}, {}))])
+def test_four_noes_dismiss_a_need_that_is_blocked_though_no_decision_says_so(noes, expected):
+    scene = Scene()
+    scene.order(Stop(True))
+    scene.fail("h0")
+    for machine in MACHINES[:noes]:
+        scene.vote(machine, "drain_host", "h0", act=False)
+    scene.wait(70)
+    scene.order(Stop(False))
+    scene.decide("drain_host", "h0", outcome="escalated")
+    for number, machine in enumerate(MACHINES):
+        scene.vote(machine, "drain_host", "h0", act=number >= 2)
+    report_for(scene, 20)
+    assert outcome(scene) == expected

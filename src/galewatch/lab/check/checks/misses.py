@@ -19,7 +19,7 @@ from galewatch.lab.check.verdict import Need
 CALL_S_MAX = 8.0
 """The 15 s are promised of a reasoner that answers within this long."""
 COUNTS_WITHIN_S = 3.0
-AYES_THAT_CARRY = 3
+AYES_THAT_CARRY, NOES_THAT_DISMISS = 3, 4
 
 
 class _Answer(NamedTuple):
@@ -41,7 +41,7 @@ class _Answers:
                     self._on[proposal.need].append(_Answer(position, report, proposal))
 
     def excuse(self, need: Need, deadline: float) -> Literal["error", "latency"] | None:
-        if need.declined:
+        if need.declined or self._was_dismissed_while_blocked(need):
             return "error"
         time_at, since = self._log.time_at, self._log.time_at(need.position) - CALL_AGE_S_MAX
         begun = [
@@ -56,6 +56,16 @@ class _Answers:
             return "error"
         awaited = (each for each in begun if each.position > need.position)
         return "latency" if any(self._ran_s(each) > CALL_S_MAX for each in awaited) else None
+
+    def _was_dismissed_while_blocked(self, need: Need) -> bool:
+        """No decision shows that, so it is read off each replica's last answer in the episode."""
+        last = {
+            (machine_of(each.report.worker), each.proposal.second): each.proposal.act
+            for each in self._on[need.kind, need.target]
+            if need.onset <= each.proposal.reasoned_at and each.position < need.position
+        }
+        noes = len(last) - sum(last.values())
+        return need.cause != "event" and noes >= NOES_THAT_DISMISS and 2 * noes > len(last)
 
     def _is_wrong(self, need: Need, answer: _Answer) -> bool:
         """A no, or a yes to other parameters. One from before the episode may be about the deploy before."""

@@ -370,7 +370,9 @@ class Evidence:
         }
 
     def fires_unlabelled(self, kind: Kind, subject: Subject) -> bool:
-        """Whether a series surely fires that lacks a label which the kind needs."""
+        """Whether a series that lacks one of the kind's labels surely makes its premises hold by itself."""
+        if len(kind.when) > 1 or len(self._folds(kind, kind.when[0].condition, subject)) > 1:
+            return False
         variants = self._variants(kind, subject)
         return any(
             fold.possible == State.FIRING and not all(map(its.get, kind.labels)) for its, fold in variants

@@ -217,7 +217,6 @@ class Needs:
             if not (kind.after or controls.forbids(name, subject))
             and world.epoch.selects(kind.select, subject)
             if world.evidence.fires_unlabelled(kind, subject)
-            and not world.evidence.lacking(kind, subject, surely=True)
             and not world.look_alike(name, subject, time, surely=False)
         ]
         self._end_unlabelled(subject, time, lacking)
