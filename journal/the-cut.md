@@ -26,9 +26,11 @@ All figures are model-run, on one 32-core host that was shared with other work. 
 | `bench storm`, 50 s, one run each | layout | load average | missed | p99 | cores at peak, five members: shards, dealers, arbiters, histories |
 |---|---|---|---|---|---|
 | Seed 705 | 4 shards, fixed | 62 | 0 of 1,280 | 4.2 s | 2.3, 0.7, 0.6, 0.4 |
+| Seed 708, twice | 2 shards, chosen | 37 to 69 | 0 of 2,535 | 3.6 s | 4.2, 1.8, 1.2, 0.7 |
 | Seed 706, three times | 2 shards, chosen | 55 | 0 of 3,909 | 9.9 s | 4.5, 2.4, 1.3, 0.7 |
 
 No promise was broken. The busiest threads waited for a core about half of the time, and there was no control, so these times say little of the design.
+Workers took more than any part of the gate, 7.8 to 7.9 cores. Patches were acknowledged late, with p99s of 5.7, 4.3 and 14.5 s, and the cause was not found.
 
 | The dealer, replayed | cores in the storm | in ordinary seconds | busiest second |
 |---|---|---|---|
@@ -50,6 +52,6 @@ The goal was 5%, so it is missed in ordinary traffic. The outline, the view, the
 
 - **The dealer was budgeted at 0.3 of a core at ten times, and to last until 25.** A hard storm fills it at ten, so it is now the gate's first limit. Its profile is flat. The next steps are to gather and send rows on another thread, to make the outline's changes once a round, and to apply a move in C.
 - **A heartbeat was thought enough to tell a paused child.** A starved child that was still importing its modules was ended as frozen, which could have repeated for ever. CPU time now counts as life too.
-- **The history was thought to be small.** It held 620 MB at three times, because it had folded the first inventory as one process before it chose to divide.
+- **The history was thought to be small.** It held 620 MB at three times, because it had folded the first inventory as one process before it chose to divide. Collecting at once freed nothing, and it stayed at 415 MB at twice the size. Collecting 2 s later leaves 215 to 250.
 - **Captures were thought safe once samples announced their writes.** The hand-over from 0.6.0 wrote rows in place too. The rig's check found it as soon as the gate used lazy captures.
 - **Checkpoints by partition made the gate's tests three times slower,** since the rig took two at every entry. It now compares the same captures in one part.

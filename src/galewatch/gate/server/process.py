@@ -61,6 +61,8 @@ UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
 FALLS_TO_PAGE, FALLS_WITHIN_S = 3, 120.0
+LET_GO_AFTER_S = 2.0
+"""By then no request still refers to a gate that was dropped."""
 
 
 async def serve(site: Site) -> NoReturn:
@@ -105,7 +107,7 @@ class GateProcess:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
-                _give_back_memory()
+                asyncio.get_running_loop().call_later(LET_GO_AFTER_S, _give_back_memory)
 
     async def _fold_once(self) -> None:
         started, restart = await self._load(), None
