@@ -9,6 +9,7 @@ from galewatch.gate import records
 from galewatch.gate.arbiter import notices
 from galewatch.gate.state import pages
 from tests.gate.rig import Rig, refolded, small_inventory
+from tests.runbooks import test_outcomes
 
 TEAMS = {"h0": "db", "h1": "web", "h2": "db"}
 KEY = "protected drain_host"
@@ -123,6 +124,29 @@ def test_an_incident_is_owed_its_resolve_unless_the_page_comes_back_for_it():
     assert listed[KEY].unresolved == ()
 
 
+@pytest.mark.parametrize("leaves", [False, True])
+def test_a_teams_incident_ends_with_its_own_last_target(leaves):
+    rig = rig_with(protected=True)
+    for team in "db", "web":
+        put(rig, team, f"team={team}", type="pagerduty")
+    rig.patch(hosts=[{"id": "x", "rack": "r0", "protected": True, "labels": {"team": "db"}}])
+    for host in "h0", "h1", "x":
+        rig.fail(host)
+    for team in "db", "web":
+        take(rig, team, [rig.pages[KEY].number])
+    rig.heal("h0")
+    assert rig.pages[KEY].unresolved == ()
+    if leaves:
+        rig.patch(remove={"hosts": ["x"]})
+        rig.wait(0)
+    else:
+        rig.heal("x")
+    assert (short(rig.pages[KEY].receivers), short(rig.pages[KEY].unresolved)) == (["web"], ["db"])
+    rig.fail("h2")
+    assert "db" in short(rig.pages[KEY].owed) and rig.pages[KEY].unresolved == ()
+    assert refolded(rig.entries, lambda: 1) == rig.gate.checkpoint()
+
+
 def test_a_resolved_page_is_kept_until_each_receiver_has_it():
     rig = rig_with(protected=True)
     put(rig, "slow")
@@ -175,6 +199,17 @@ def test_a_notice_waits_for_each_receiver_that_matches_its_end():
     assert short(waiting[number].owed) == ["db"]
     rig.record(records.Setting("receiver.db", None))
     assert not waiting
+
+
+def test_a_notice_says_what_the_action_was_given():
+    rig = test_outcomes.rig_with(
+        f"restart: {{{test_outcomes.WHEN}, params: {{unit: {{value: web}}, by: {{value: 2}}}}}}"
+    )
+    put(rig, "chat", gets="notices")
+    rig.vote("restart", "h1", params={"unit": "web", "by": 2.0})
+    rig.finish()
+    (notice,) = rig.gate.memory.pages.notices.values()
+    assert notice.summary == "restart of h1: done (by=2, unit=web)"
 
 
 def test_too_many_waiting_notices_drop_the_oldest_and_page(monkeypatch):

@@ -11,6 +11,16 @@ from galewatch.gate.state.pages import Cause, Notice, Pages, without
 WAITING_MAX = 20_000
 
 
+def _summary(act: Act) -> str:
+    """Only its parameters tell an action on one unit or instance from that on another."""
+    given = ", ".join(
+        f"{name}={value if isinstance(value, str) else f'{value:.15g}'}"
+        for name, value in sorted(act.params.items())
+    )
+    summary = f"{act.kind} of {act.target}: {act.state}" + (f" ({given})" if given else "")
+    return f"{summary}. {act.note}" if act.note else summary
+
+
 class Notices:
     def __init__(
         self, waiting: dict[int, Notice], controls: Controls, routing: Routing, pages: Pages
@@ -23,8 +33,7 @@ class Notices:
         labels = self._routing.of_target(act.of, act.target) | {"kind": act.kind, "state": act.state}
         if not (owed := self._routing.matching("notices", [labels])):
             return
-        summary = f"{act.kind} of {act.target}: {act.state}" + (f". {act.note}" if act.note else "")
-        self._waiting[act.number] = Notice(act.id, summary, labels, tuple(sorted(owed)))
+        self._waiting[act.number] = Notice(act.id, _summary(act), labels, tuple(sorted(owed)))
         self._pages.changed = True
         if len(self._waiting) > WAITING_MAX:
             for name in self._waiting.pop(next(iter(self._waiting))).owed:

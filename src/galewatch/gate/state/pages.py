@@ -16,6 +16,7 @@ import heapq
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import reduce
+from itertools import chain
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -143,6 +144,8 @@ class Pages:
         """The sources of each key."""
         self._overflowed = defaultdict[str, set[str]](set)
         """For each overflow page, the keys that have a source and no page of their own."""
+        self._matched = defaultdict[str, dict[str, str]](dict)
+        """By key and receiver, the source that last matched. It is tried first, which only saves time."""
         for source, keys in state.sources.items():
             for key in keys:
                 self._givers[key].add(source)
@@ -197,6 +200,21 @@ class Pages:
                 del self._givers[key]
                 self._resolve(key)
                 self._leave_overflow(key)
+            elif key in self._standing:
+                self._withdraw_from_unmatched(key)
+
+    def _withdraw_from_unmatched(self, key: str) -> None:
+        """For each receiver, a page is over once the sources that it matches have gone."""
+        if not (names := self._state.listed[key].receivers):
+            return
+        receivers, sources, matched = self._router.receivers("pages"), self._givers[key], self._matched[key]
+        for name in names:
+            for source in chain(sources & {matched.get(name, "")}, sources):
+                if receivers[name].matches(self._router.of_page(key, source)):
+                    matched[name] = source
+                    break
+            else:
+                self._withdraw(key, name, receivers[name].keeps_incidents)
 
     def gives(self, source: str, key: str) -> bool:
         return key in self._state.sources.get(source, ())
@@ -336,6 +354,7 @@ class Pages:
         if key in self._standing:
             page = self._state.listed[key]
             self._standing.remove(key)
+            self._matched.pop(key, None)
             self._state.news.pop(key, None)
             unresolved = tuple(sorted({*page.unresolved, *self._with_incidents(page)}))
             self._put(replace(page, resolved=True, steady=self._clock.steady, unresolved=unresolved))
