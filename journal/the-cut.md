@@ -55,3 +55,9 @@ The goal was 5%, so it is missed in ordinary traffic. The outline, the view, the
 - **The history was thought to be small.** It held 620 MB at three times, because it had folded the first inventory as one process before it chose to divide. Collecting at once freed nothing, and it stayed at 415 MB at twice the size. Collecting 2 s later leaves 215 to 250.
 - **Captures were thought safe once samples announced their writes.** The hand-over from 0.6.0 wrote rows in place too. The rig's check found it as soon as the gate used lazy captures.
 - **Checkpoints by partition made the gate's tests three times slower,** since the rig took two at every entry. It now compares the same captures in one part.
+
+## An open failure
+
+`galewatch chaos --seed 710 --duration 60` with two shards a member broke P6 `REJOINS` on four cores that a benchmark was also using. After bits were flipped on n5, its gate stayed behind, started over
+at each of three seals, and was never ready. The same seed on all 32 cores kept every promise through eight faults. That points to starvation and does not prove it, since one process was not tried on the four cores.
+A start took 8 to 11 s there, so starting over at each seal may itself have kept the gate behind. It is bug 707.
