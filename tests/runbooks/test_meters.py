@@ -163,3 +163,35 @@ def test_matches_that_found_no_room_make_no_recovery_under_a_higher_threshold():
     assert (gateway.value(), gateway.states()) == (None, {"bad": "unknown"})
     gateway.log("lines", *[KILL] * 110)
     assert gateway.states() == {"bad": "firing"}
+
+
+@pytest.mark.parametrize("edit", [("(ory)?", "|OOM"), ("300", "290"), ("kills", "deaths")])
+def test_an_edit_of_a_pattern_is_no_recovery_until_a_whole_window_has_been_counted(edit):
+    gateway = Gateway(PATTERN)
+    gateway.log("lines", *[KILL] * 5)
+    gateway.edit(policy_of(PATTERN.replace(*edit)))
+    for _ in range(7):
+        gateway.log("lines", "all is well", gap_s=40)
+        assert gateway.states() == {"bad": "unknown"}
+        gateway.restart()
+    gateway.log("lines", "all is well", gap_s=40)
+    assert gateway.states() == {"bad": "clear"}
+
+
+@pytest.mark.parametrize(("text", "state"), [(KILL, "firing"), ("all is well", "clear")])
+def test_after_an_edit_of_a_pattern_a_subject_that_goes_on_as_before_is_known_at_once(text, state):
+    gateway = Gateway(PATTERN)
+    gateway.log("lines", *[text] * 3)
+    gateway.edit(policy_of(PATTERN.replace("(ory)?", "|OOM")))
+    gateway.log("lines", *[text] * 3)
+    assert gateway.states() == {"bad": state}
+
+
+def test_an_edit_of_a_pattern_does_not_fire_a_condition_on_too_few_matches():
+    policy = PATTERN.replace("{above: 2}, clears: {below: 1}", "{below: 1}, clears: {above: 1}")
+    gateway = Gateway(policy)
+    gateway.log("lines", *[KILL] * 3)
+    gateway.edit(policy_of(policy.replace("(ory)?", "|OOM")))
+    for state in "unknown", "unknown", "firing":
+        gateway.log("lines", "something else", gap_s=110)
+        assert gateway.states() == {"bad": state}

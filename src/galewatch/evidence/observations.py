@@ -276,7 +276,7 @@ class Observations(Readings):
         gone = [name for name, one in old.policy.signals.items() if world.policy.signals.get(name) != one]
         for signal in gone:
             self.changed[old.series[signal]] = 0
-        self.tables = edits.carry_tables(self.tables, world, position)
+        self.tables = edits.carry_tables(self.tables, world, position, self.time)
         self.world, self.histories = world, Histories(world, self.rations)
         self._equip(FactBook(world, (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)))
         self.tables.set_time(self.time)

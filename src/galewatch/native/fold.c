@@ -658,6 +658,20 @@ static struct row *meter_row(struct table *const *tables, int64_t slot, const st
     return row;
 }
 
+// An edit of a pattern starts its count afresh, and the meter's `replaced` dates that edit. Until a window has
+// passed, matches may be missing, so the count shows nothing by being below a threshold.
+static bool is_too_low_to_tell(struct table *const *tables, int64_t slot, const struct sample *s) {
+    const double edited = (*tables)->series[slot].replaced;
+    if (!edited || edited <= s->ts - (*tables)->rule.window_s) return false;
+    while (*++tables) {
+        const struct table *t = *tables;
+        const struct rule *rule = t->overrides ? t->overrides + t->choices[slot] : &t->rule;
+        if (rule->silent_for_s) continue;
+        if ((rule->fires_sign < 0 && -s->value > rule->fires) || (rule->clears_sign < 0 && -s->value > rule->clears)) return true;
+    }
+    return false;
+}
+
 // Gives a sample the value that the first of its signal's tables measures. False if it counts for nothing.
 __attribute__((noinline)) static bool measure(struct table *const *tables, int64_t slot, struct sample *s, int mark, int *news) {
     const struct table *t = *tables;
@@ -670,6 +684,10 @@ __attribute__((noinline)) static bool measure(struct table *const *tables, int64
     if (text) s->scrape_ms = 0;
     const bool counts = text ? count_text(t, row, s->ts, text == NO_MATCH ? 0 : s->stamp * 0x9E3779B1u + text, &s->value)
                              : measure_rate(t, row, s->sent_ts, s->ts, &s->value);
+    if (counts && text && is_too_low_to_tell(tables, slot, s)) {
+        if (s->ts < row->heard) return false;
+        s->value = NAN;
+    }
     if (counts && s->ts >= row->heard) row->heard = s->ts, row->position[DEPTH - 1] = s->position;
     return counts;
 }

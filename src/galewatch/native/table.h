@@ -77,7 +77,7 @@ struct moment {
 struct series {
     double heard, sampled;  // Of the rows that have been dropped. The second leaves out alerts.
     int64_t recovered;  // The latest `since` among those.
-    double replaced;  // The newest `ts` among the variants whose place another has taken.
+    double replaced;  // The newest `ts` among the variants whose place another has taken. A meter's: see `is_too_low_to_tell`.
     double overflowed;  // The log time at which a variant last found no room.
     double strangers_from, strangers_to;  // Bad samples that were each the first of a variant, and its last.
     uint32_t strangers;

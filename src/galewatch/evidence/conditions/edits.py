@@ -31,7 +31,7 @@ from galewatch.policy.schema import Target
 from galewatch.policy.world import World
 
 
-def carry_tables(old: Tables, world: World, position: int) -> Tables:
+def carry_tables(old: Tables, world: World, position: int, time: float) -> Tables:
     """The old tables are used up."""
     before, policy = old.world.policy, world.policy
     kept: BySignal = {}
@@ -73,6 +73,11 @@ def carry_tables(old: Tables, world: World, position: int) -> Tables:
                 if other not in carried:
                     table = with_debts(table, name, other, old, world, position)
             kept[signal][name] = table
+        if policy.signals[signal].pattern and not is_same_signal:
+            meter = new_table(world, signal, METER, old.gives_hints)
+            for table in kept[signal].values():
+                _date_fresh_count(meter, table, time)
+            kept[signal][METER] = meter
     tables = Tables(world, old.gives_hints, kept)
     for signal, name, table in tables:
         if (rules := rules_for(policy, signal, name)) != table.rules:
@@ -120,6 +125,15 @@ def _follow_overrides(
             table.choices[slots] = choices
             _work_out(table, table, changed, True, position)
             yield from world.series[signal][changed].tolist()
+
+
+def _date_fresh_count(meter: Table, table: Table, time: float) -> None:
+    """For the slots of a table that a low count could clear or fire. See `is_too_low_to_tell` in `fold.c`."""
+    slots, edited = np.flatnonzero(table.owing), meter.series["replaced"]
+    if any(rule.fires_sign < 0 for rule in table.rules):
+        slots = np.union1d(slots, table.remembered())
+    # `time` is that of the last round, and texts may have come since.
+    edited[slots] = np.maximum(edited[slots], table.series["heard"][slots]).clip(min=time)
 
 
 def _copy(old: Table, new: Table) -> None:
