@@ -48,10 +48,12 @@ honest_verdict_on = cache(verdict_on)
 )
 def test_the_gate_and_the_checker_agree(options, checks):
     judged = Counter()
-    for seed in range(3):
+    for seed in range(25):
         verdict = honest_verdict_on(seed, options)
         assert verdict.violations == [], f"seed {seed}"
         judged.update(verdict.judged)
+        if seed >= 2 and all(judged[check] for check in checks.split()):
+            break
     assert all(judged[check] for check in checks.split()), judged
 
 
@@ -85,12 +87,14 @@ def without_a_run(clears):
     return {name: value for name, value in clears.items() if name in ("above", "below")}
 
 
+BY_STATE = "ADMISSIBLE NEED_MET OUTCOME"
+"""A condition that is in the wrong state may break any of these."""
 BUGS = {
     "for_s is halved": ("runs", "ADMISSIBLE", misread("conditions", "for_s", lambda s: s / 2)),
     "for_s is doubled": ("runs", "NEED_MET", misread("conditions", "for_s", lambda s: 2 * s)),
-    "out_of is ignored": ("runs", "OUTCOME", ignored("conditions", "out_of")),
+    "out_of is ignored": ("runs", BY_STATE, ignored("conditions", "out_of")),
     "out_of looks too far back": ("runs", "ADMISSIBLE", misread("conditions", "out_of", lambda _: 64)),
-    "clearing has no run of its own": ("runs", "OUTCOME", misread("conditions", "clears", without_a_run)),
+    "clearing has no run of its own": ("runs", BY_STATE, misread("conditions", "clears", without_a_run)),
     "overrides are ignored": ("selects", "ADMISSIBLE", ignored("conditions", "overrides")),
     "the last override wins": (
         "selects",
@@ -158,9 +162,10 @@ BUGS = {
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(name):
     """Any change to the gate changes a seed's history, so this seeks one that fails only with the bug."""
-    options, check, bug = BUGS[name]
-    assert any(
-        check in verdict_on(seed, options, bug).broken
-        and check not in honest_verdict_on(seed, options).broken
-        for seed in range(25)
-    )
+    options, checks, bug = BUGS[name]
+
+    def is_caught(seed):
+        broken = verdict_on(seed, options, bug).broken.keys() & checks.split()
+        return broken and broken - honest_verdict_on(seed, options).broken.keys()
+
+    assert any(map(is_caught, range(25)))
