@@ -5,14 +5,14 @@ import random
 import pytest
 
 from galewatch.gate.gate import Gate
-from galewatch.lab.simulation.restores import _DressedLife
+from galewatch.lab.simulation.restores import DressedLife
 from galewatch.log.ledger.rounds import ends_round
 from tests.gate.layouts.test_layouts import sections_of
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_a_random_policy_gives_the_same_marks_and_seals_in_shards(seed):
-    life = _DressedLife(rng := random.Random(seed))
+    life = DressedLife(rng := random.Random(seed))
     life.live()
     ends = [done for done, entry in enumerate(life.entries, 1) if ends_round(entry)]
     whole, sliced, start = Gate(life.founded), Gate(life.founded, shards=3), 0
