@@ -120,3 +120,26 @@ def test_an_edit_listens_for_those_that_had_reported_and_ends_no_silence():
 def test_what_cannot_work_is_refused(text, message):
     with pytest.raises(InvalidInput, match=message):
         policy_of(text)
+
+
+@pytest.mark.parametrize(
+    ("back_for_s", "outcome", "acted"),
+    [(600, "helped", ["cycle h1"]), (30, "did_not_help", ["cycle h1", "scrap h1"])],
+)
+def test_a_host_that_reports_again_is_judged_only_once_it_is_clear_or_silent_again(
+    back_for_s, outcome, acted
+):
+    site = Site("""
+signals: {beat: {of: host}}
+conditions: {mute: {signal: beat, silent_for_s: 200}}
+actions:
+  cycle: {target: host, when: [{condition: mute, is: firing}], settles_s: 60}
+  scrap: {target: host, when: [{condition: mute, is: firing}], after: cycle}
+rules: {storm: {type: brake, actions: [cycle, scrap], condition: mute, min_healthy: 0.6}}
+""")
+    others = dict.fromkeys(("h0", "h2", "h3", "h4", "h5"), 1)
+    site.report("beat", 30, 30, h1=1, **others)
+    site.report("beat", 240, 30, **others)
+    site.report("beat", back_for_s, 30, h1=1, **others)
+    site.report("beat", 600 - back_for_s, 30, **others)
+    assert (site.outcomes[1], list(site.acted())) == (outcome, acted)

@@ -54,8 +54,11 @@ def ailed_ts(found: Premises) -> float:
             return found.time
         members = tables.of_members(census.premise.condition)
         for table in (table for table in members if table.rule.silent_for_s):
-            if table.firing[tables.slots_of(list(census.instances))].any():
-                return found.time  # The silence goes on.
+            # A subject that is back still fires until it has sent a whole run, but its silence is over.
+            slots = tables.slots_of(list(census.instances))
+            rows = table.first[slots[table.firing[slots] != 0]]
+            if (table.rows["value"][rows, -1] > table.rule.fires).any():
+                return found.time
         firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
         cut = max(sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX], default=0)
         for series in {one.series for one in firing if one.since <= cut}:
