@@ -251,6 +251,18 @@ def test_an_instance_that_leaves_is_judged_on_its_successors(successor, outcome)
     assert ({one.target for one in site.actions.values()}, site.judged()[0]) == ({"cart"}, outcome)
 
 
+def test_a_step_that_was_undone_and_did_not_help_pages():
+    site = Fleet(
+        f"restart: {{{DOWN}, settles_s: 10}}",
+        f"drain: {{{DOWN}, settles_s: 120, after: restart}}",
+        f"undrain: {{{DOWN.replace('firing', 'clear')}, undoes: drain}}",
+    )
+    site.units(40, web=1)
+    site.units(20, web=0)
+    site.units(120, web=1)
+    assert (site.did(), site.paged()) == (["restart", "drain", "undrain"], ["no better drain"])
+
+
 def test_a_hold_on_a_host_blocks_only_the_instances_on_it():
     site = Fleet(f"replace: {{{CRASHING}, settles_s: 99}}")
     site.place(a="h0", b="h2", c="h2")

@@ -88,13 +88,21 @@ class Trials:
             summary = f"The agent cannot tell whether {kind} of {target} helped, so it takes no further step"
         elif (
             trial.outcome == "did_not_help"
-            and kind not in self._outline.undos
+            and not self._may_contain_it(trial, target)
             and not self._ladders.goes_on_after(trial, target)
         ):
             summary = f"{kind} of {target} did not help"
         else:
             return None
         return no_better(Need(kind, target), summary)
+
+    def _may_contain_it(self, trial: Trial, target: str) -> bool:
+        """A kind with an undo need not end its symptom. But a step that has been undone is not taken again
+        in its episode, so it leaves the symptom with no remedy."""
+        if trial.kind not in self._outline.undos:
+            return False
+        state = self._targets[self._outline.key_of(Need(trial.kind, target))]
+        return trial.kind not in self._outline.first_steps or trial.kind + trial.item in state.in_force
 
 
 def no_better(need: Need, summary: str) -> Cause:
