@@ -25,8 +25,7 @@ class Watcher(Protocol):
 class Changes:
     def __init__(self, seen: Readings, watcher: Watcher) -> None:
         self._seen, self._watcher, self.censuses = seen, watcher, Censuses(seen)
-        self.labels: dict[int, labels.Kept] = {}
-        """By series. A variant's are kept until a change makes them needless."""
+        self.labels = seen.labels
 
     def note(self, series: int, position: int) -> None:
         """Records a change that has been made, and tells the watcher."""
@@ -76,6 +75,8 @@ class Changes:
             if name not in elsewhere
         ]
         if any(passed_on):
+            if left in self.labels and elsewhere.isdisjoint(self._seen.tables.of_series(left)):
+                self.labels[joined] = labels.inherited(self.labels.get(joined, ()), self.labels[left])
             self.note(joined, position)
         return any(passed_on)
 
@@ -89,5 +90,6 @@ class Changes:
 
     def drop_needless_labels(self, series: int) -> None:
         tables, slot = self._seen.tables.of_series(series).values(), self._seen.tables.slots.item(series)
-        if kept := labels.still_needed(self.labels.pop(series), tables, slot):
+        is_itemised = self._seen.world.signal_of(series) in self._seen.world.itemised_signals
+        if kept := labels.still_needed(self.labels.pop(series), tables, slot, is_itemised):
             self.labels[series] = kept

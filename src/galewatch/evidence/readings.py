@@ -7,6 +7,7 @@ import numpy as np
 
 from galewatch.evidence.conditions import silence, unions
 from galewatch.evidence.conditions.conditions import Reading, reading_of
+from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.histories import Histories
 from galewatch.evidence.deploys.releases import Notice
@@ -27,6 +28,8 @@ class Readings:
         """The log time at which series are read, unless another is given."""
         self.changed = np.zeros(0, np.int64)
         """`changed_at`, by series."""
+        self.labels: dict[int, Kept] = {}
+        """By series. A variant's are kept until a change makes them needless."""
 
     # Conditions
 

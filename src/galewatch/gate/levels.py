@@ -81,10 +81,12 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     ailed_ts: float = -math.inf
     """While those fire: the `ts` of a recent sample that did not meet `clears`. It may lag."""
     items: "dict[Item, Level]" = {}
-    """For a kind that has items, unless all its series are clear: their levels. See `of`."""
+    """For a kind that has items, unless all has been well: their levels. See `of`."""
     born: float = -math.inf
     left_at: float = NEVER
     """For an item that is an instance: the `ts` of its first sample, and the log time at which it left."""
+    blind_since: float = NEVER
+    """For an item that `is_blind`: the log time since which it has been."""
     tally: Tally | None = None
     """Left out while the votes agree and are merely too few."""
 

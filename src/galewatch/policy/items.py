@@ -16,7 +16,7 @@ Item = str
 
 WHOLE: Item = ""
 OTHERS: Item = "{}"
-"""Stands for each item that has no symptom. The evidence keeps no labels of those."""
+"""Stands for each item that is not known to have fired. The evidence keeps no labels of those."""
 UNNAMED: Item = '{"":""}'
 """Stands for the series that have a symptom, and lack a label."""
 INSTANCE, HOST = "=instance", "=host"

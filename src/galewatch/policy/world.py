@@ -100,6 +100,14 @@ class Needs:
         }
         self.sources = {kind: its for kind, its in sources.items() if its}
         """For each kind that has items: the label behind each parameter that an item fills in."""
+        self.itemised_signals = {
+            policy.conditions[name].signal
+            for kind, one in policy.actions.items()
+            if any(param.label for param in policy.actions[one.undoes or kind].params.values())
+            for premise in one.when
+            for name in policy.members(premise.condition)
+        }
+        """Those that are read by a kind with parameters from labels, or by its undo."""
         self.closely_judged = self.patient | self.sources.keys()
         """The kinds whose outcomes lead to pages or further actions, and so must be prompt."""
         self._kinds_on = {of: [k for k, a in policy.actions.items() if a.target == of] for of in targets}

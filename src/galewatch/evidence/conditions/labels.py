@@ -2,24 +2,35 @@
 
 A row has the flag `NAMED` for as long as its labels are needed. `ingest/labelling.py` says which samples
 bring them.
+
+A healthy sample brings none, and yet an item's outcome and undo rest on its own healthy samples. So where a
+kind takes parameters from labels, those of a variant that has fired outlast its recovery, and even its row.
 """
 
 from collections.abc import Iterable
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Reading, reading_of
-from galewatch.evidence.frames.variants import identity_of
-from galewatch.native.layouts import NAMED
+from galewatch.evidence.frames.variants import family_of, identity_of
+from galewatch.native.layouts import NAMED, OWES, Records
 from galewatch.native.table import Table
 
+RECOVERED_MAX = 256
+"""How many variants of a series are remembered after they recover. That is as many as it can have at once."""
 
-class Labelled(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+
+class Labelled(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, order=True, gc=False):
     identity: int
     pod: int
     packed: bytes
     """Its labels, as MessagePack."""
+    owed_ts: float = 0.0
+    """The `ts` of a sample from when it last owed a healthy run. 0 if it never has, or no item needs that."""
+    family: int = 0
+    """As `Variant.family`, if it has an `owed_ts`."""
 
 
 Kept = tuple[Labelled, ...]
@@ -28,16 +39,46 @@ Kept = tuple[Labelled, ...]
 
 def with_labels(kept: Kept, variant: int, pod: int, labels: dict[str, str]) -> Kept:
     new = Labelled(identity_of(variant), pod, msgspec.msgpack.encode(labels))
-    return tuple(sorted([new, *(one for one in kept if (one.identity, one.pod) != (new.identity, pod))]))
+    old = next((one for one in kept if (one.identity, one.pod) == (new.identity, pod)), new)
+    return tuple(sorted([replace(old, packed=new.packed), *(one for one in kept if one is not old)]))
 
 
-def still_needed(kept: Kept, tables: Iterable[Table], slot: int) -> Kept:
-    named = set[tuple[int, int]]()
+def inherited(own: Kept, left: Kept) -> Kept:
+    """For an instance that takes another's place. Only their families tell which variants carry on."""
+    return tuple(sorted({*own, *(replace(one, identity=-1, pod=0) for one in left if one.family)}))
+
+
+def still_needed(kept: Kept, tables: Iterable[Table], slot: int, is_itemised: bool) -> Kept:
+    named, owing = set[tuple[int, int]](), dict[tuple[int, int], tuple[float, int]]()
     for table in tables:
         rows = table.copy_rows(np.array([slot]))
-        rows = rows[rows["flags"] & NAMED != 0]
-        named.update(zip(identity_of(rows["variant"]).tolist(), rows["pod"].tolist(), strict=True))
-    return tuple(one for one in kept if (one.identity, one.pod) in named)
+        named.update(_keys(rows[rows["flags"] & NAMED != 0]))
+        if is_itemised:
+            rows = rows[rows["flags"] & OWES != 0]
+            for key, heard, family in zip(_keys(rows), rows["heard"].tolist(), _families(rows), strict=True):
+                owing[key] = heard, family
+    if not is_itemised:
+        return tuple(one for one in kept if (one.identity, one.pod) in named)
+    needed, recovered = [], []
+    for one in kept:
+        key = one.identity, one.pod
+        if key in owing:
+            needed.append(Labelled(*key, one.packed, *owing[key]))
+        elif key in named:
+            needed.append(one)
+        elif one.owed_ts:
+            recovered.append(one)
+    recovered.sort(key=lambda one: one.owed_ts)
+    return tuple(sorted(needed + recovered[-RECOVERED_MAX:]))
+
+
+def _keys(rows: Records) -> Iterable[tuple[int, int]]:
+    return zip(identity_of(rows["variant"]).tolist(), rows["pod"].tolist(), strict=True)
+
+
+def _families(rows: Records) -> list[int]:
+    pairs = zip(map(family_of, rows["variant"].tolist()), rows["kinship"].tolist(), strict=True)
+    return [family << 16 | kinship if family and kinship else 0 for family, kinship in pairs]
 
 
 class Variant(msgspec.Struct, frozen=True, gc=False):
@@ -45,14 +86,15 @@ class Variant(msgspec.Struct, frozen=True, gc=False):
     reading: Reading
     labels: dict[str, str] | None
     """None if they are not kept. After an edit, one that fires may lack them until its next bad sample."""
+    family: int
+    """Its family and kinship, which stay the same when its exporter moves. 0 if either is not known."""
 
 
 def variants_of(kept: Kept, table: Table, slot: int, time: float) -> list[Variant]:
     by_row, found = {(one.identity, one.pod): one.packed for one in kept}, []
-    numbers = table.copy_rows(np.array([slot]))["variant"].tolist()
-    for variant, reading in zip(numbers, map(reading_of, table.read_variants(slot, time)), strict=False):
+    rows, readings = table.copy_rows(np.array([slot])), map(reading_of, table.read_variants(slot, time))
+    for variant, reading, family in zip(rows["variant"].tolist(), readings, _families(rows), strict=False):
         packed = by_row.get((identity_of(variant), reading.pod))
-        found.append(
-            Variant(variant, reading, msgspec.msgpack.decode(packed) if packed else None if variant else {})
-        )
+        labels = msgspec.msgpack.decode(packed) if packed else None if variant else {}
+        found.append(Variant(variant, reading, labels, family))
     return found

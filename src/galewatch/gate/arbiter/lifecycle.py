@@ -231,6 +231,8 @@ class Lifecycle:
                 self._targets.put_act(adopted)
         elif not act.abort and (reason := self._why_abort(act)):
             self._targets.put_act(replace(act, abort=reason))
+        elif act.abort == SYMPTOM_GONE and (reason := self._objection(act)):
+            self._targets.put_act(replace(act, abort=reason))  # This reason leaves its outcome unknown.
         left = self._targets.live.get(act.id)
         if left is None:
             return [], NEVER
@@ -346,7 +348,7 @@ class Lifecycle:
         self._vetoes.cast(act.need, by, note, act.reverts, act.item)
         if act.state == "pending":
             self.end(act, "cancelled", "none", note)
-        elif not act.abort:
+        elif act.abort in ("", SYMPTOM_GONE):
             self._targets.put_act(replace(act, abort=note))
 
     def doubt(self, act: Act, reason: str) -> None:

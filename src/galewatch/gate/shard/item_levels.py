@@ -15,6 +15,14 @@ from galewatch.policy.items import OTHERS, UNNAMED, Item
 def item_levels(whole: Premises, told: dict[Item, Level], position: int) -> dict[Item, Level]:
     items = Items(whole)
     levels = {item: _level(found, items.born(item)) for item, found in items.each().items()}
+    for item, level in levels.items():
+        was = told.get(item, QUIET)
+        if level.is_blind and item not in (OTHERS, UNNAMED):
+            levels[item] = replace(level, blind_since=min(was.blind_since, whole.time))
+        elif level.has_gone and not was.has_gone:
+            levels[item] = replace(level, went_at=position)
+    if items.needs_own_series():  # The health of the rest undoes nothing for an item whose series is lost.
+        levels[OTHERS] = Level(has_gone=False, is_blind=True)
     if whole.action.undoes or not (levels or told):
         return levels
     others = levels.get(OTHERS) or _level(whole, items.born(OTHERS))
@@ -25,12 +33,13 @@ def item_levels(whole: Premises, told: dict[Item, Level], position: int) -> dict
     for item in sorted(told.keys() - levels.keys() - {OTHERS, UNNAMED}):
         was, left_at = told[item], min(told[item].left_at, whole.time)
         may_be_judged = whole.time < left_at + whole.action.timeout_s + whole.action.settling_s
-        if was.failing_since < NEVER and may_be_judged and items.has_left(item):
+        has_left = items.is_forgotten(item) or (was.failing_since < NEVER and items.has_left(item))
+        if may_be_judged and has_left:
             levels[item] = Level(shows=UNKNOWN, failing_since=was.failing_since, left_at=left_at)
             levels.setdefault(OTHERS, others)
         elif others.shows is not CLEAR and not was.went_at and was.failing_since < NEVER:
             levels[item] = replace(others, symptoms=None, failing_since=was.failing_since)
-        elif not was.went_at:
+        elif not (was.went_at or items.is_forgotten(item)):
             levels[item] = Level(went_at=position)
     return levels
 

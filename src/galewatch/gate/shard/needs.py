@@ -30,6 +30,8 @@ RUN_EVERY_S = 1.0
 RUN_EVERY_S_MAX = 10.0
 BLIND_EVERY_S = 30.0
 """For a silent target. It may report again with values between the thresholds, which change no state."""
+VANISHED_EVERY_S_MAX = 300.0
+"""For an item that has gone silent. If it comes back healthy beside others, that changes no state."""
 TIMELY_S = 1.0
 """A sample that is no older than this when it comes speaks of the present."""
 
@@ -179,6 +181,8 @@ class Needs:
             level = replace(level, tally=tally)
         watch.told = QUIET if level.is_quiet else level
         reads_at = min(watch.looks_at, self._next_reading(found, watch) if found else NEVER)
+        if found and level.items:
+            reads_at = min(reads_at, self._next_search(level))
         is_usual = level.is_quiet if self._usual_level(need) is QUIET else not level.has_gone
         if (
             is_usual
@@ -228,6 +232,12 @@ class Needs:
         if not (level.has_gone or level.symptoms or level.is_blind) and found.awaits_proof():
             return found.time + PROOF_EVERY_S
         return NEVER
+
+    def _next_search(self, level: Level) -> float:
+        """When to look for the items that have gone silent. The longer they are away, the more rarely."""
+        time = self._shard.time
+        away_s = [time - one.blind_since for one in level.items.values() if one.blind_since < NEVER]
+        return time + min(max(RUN_EVERY_S, min(away_s) / 30), VANISHED_EVERY_S_MAX) if away_s else NEVER
 
     def _wake(self, need: Need, watch: Watch, time: float) -> None:
         """A timer that is still to come is early enough. Moving it each time would only fill the heap."""
