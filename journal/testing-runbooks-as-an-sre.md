@@ -23,7 +23,7 @@ with mock receivers and a mock Prometheus. Cases that need minutes ran in the on
 | 858 | A new routing key leaves the old one's incident open | Open |
 | 859 | After `Retry-After: 25`, another machine called every 5 s. The manual said that it is obeyed | The manual now says by whom |
 | [860](bug-860-notices-omit-parameters.md) | Notices did not name the unit | Fixed |
-| 861 | A step was undone while it settled, and its symptom came back. Nothing was done, and nobody was paged | Given to the author of ladders |
+| [861](bug-861-undone-step.md) | A step was undone while it settled, and its symptom came back. Nothing was done, and nobody was paged | Fixed: it pages |
 | [862](bug-862-a-host-that-is-back-is-escalated.md) | A ladder went on though its silent host was back | Fixed |
 | 863 | A later step that cures only its own symptom leaves the first one unpaged | Open |
 
