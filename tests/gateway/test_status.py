@@ -36,7 +36,9 @@ def read(monkeypatch):
             site=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
             configured=True,
             tokens=SimpleNamespace(is_loaded=True),
-            siblings=SimpleNamespace(unmatched=AsyncMock(side_effect=Unmatched().view)),
+            siblings=SimpleNamespace(
+                unmatched=AsyncMock(side_effect=Unmatched().view), is_first_silent=False
+            ),
             settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),

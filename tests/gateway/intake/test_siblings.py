@@ -2,8 +2,10 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 from galewatch.bell import Bell
+from galewatch.gateway.api.status import read_status
 from galewatch.gateway.backend import siblings
 from galewatch.gateway.backend.siblings import Report, Siblings, Tally
 from galewatch.gateway.backend.unmatched import Example, Unmatched, UnmatchedView, joined
@@ -43,6 +45,31 @@ def test_a_silent_gateway_is_restarted_once(tmp_path):
     counts = []
     asyncio.run(scenario())
     assert counts == [3, 2, 3]
+
+
+def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypatch):
+    async def scenario():
+        second, replies = Siblings(make_site(tmp_path), None, Unmatched()), asyncio.Queue()
+        second._first = SimpleNamespace(call=lambda *_: replies.get())
+        well = mock.Mock(waiting_for=None, prefix=0, troubles=[], present=[], **{"committed.position": 0})
+        backend, answer = mock.Mock(siblings=second), mock.AsyncMock(return_value=well)
+        backend.log.status = backend.supervisor.status = backend.gates.ask = answer
+        backend.executor.call = backend.replicas.call = answer
+        backend.settings.controls = None
+        reporting, waits = asyncio.create_task(second.keep_reporting(dict)), []
+        for is_answered in True, False, True:
+            clock.now += 10
+            if is_answered:
+                second.is_informed.clear()
+                replies.put_nowait([])
+                await second.is_informed.wait()
+            waits.append((await read_status(backend)).waiting_for)
+        reporting.cancel()
+        return waits
+
+    monkeypatch.setattr(siblings, "time", clock := SimpleNamespace(now=0, monotonic=lambda: clock.now))
+    monkeypatch.setattr(siblings, "REPORT_EVERY_S", 0)
+    assert asyncio.run(scenario()) == [None, "its first gateway to answer", None]
 
 
 def room_of(pace):

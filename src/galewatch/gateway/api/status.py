@@ -75,6 +75,8 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         waiting_for = log.waiting_for if log else "its log to answer"
     elif gate is None or replicas is None:
         waiting_for = f"its {'replicas' if gate else 'gate'} to answer"
+    elif backend.siblings.is_first_silent:
+        waiting_for = "its first gateway to answer"
     elif not backend.tokens.is_loaded:
         waiting_for = "the tokens"
     elif not backend.configured:

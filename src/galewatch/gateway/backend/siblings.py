@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 REPORT_EVERY_S = 0.5
 MISSED_REPORTS_MAX = 30
 """A gateway that hangs keeps its share of new connections, so it is restarted after so many."""
+FIRST_SILENT_AFTER_S = 5.0
 _UPS_AT_ONCE = 2000
 _PATIENCE_S = 0.5
 _LONG_PATIENCE_S = 10.0
@@ -80,6 +81,12 @@ class Siblings:
         self.tally, self.ups = Tally(self._started_at), Ups()
         self.is_informed = asyncio.Event()
         """Set once another gateway has been told all that the first knows."""
+        self._answered_at: float | None = None
+
+    @property
+    def is_first_silent(self) -> bool:
+        """A first gateway that hangs keeps its share of new connections, and only the others can say so."""
+        return self._answered_at is not None and time.monotonic() - self._answered_at > FIRST_SILENT_AFTER_S
 
     async def unmatched(self, with_examples: bool) -> UnmatchedView:
         """The machine's. While the first gateway is down, it is only this one's."""
@@ -137,6 +144,7 @@ class Siblings:
                 starts_over = True
                 self.ups.start_over(0)
             else:
+                self._answered_at = time.monotonic()
                 self.ups.hear(theirs, 0)
                 if _UPS_AT_ONCE in (len(ours), len(theirs)):
                     continue
