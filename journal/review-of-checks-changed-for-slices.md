@@ -1,7 +1,7 @@
 # A review of the checks that changed for slices and runbooks
 
 A model-run reviewer, who wrote none of them, read the changes to existing tests, simulator checks and checker rules from `8ab0d52a` to `d0848a37`.
-The checker's changes were read, and not run before and after. Its new files were not read.
+The checker's changes were read as far as `6cf3c788`, and not run before and after. Its new files were not read.
 
 ## Failures that nobody had traced
 
@@ -28,6 +28,8 @@ Seeds 1 to 3 and 885000 to 885019 of `system`, `disasters` and `upgrades` were r
 
 - The checker demands no page for a blocked rollback whose deploy is excused, and lets one excuse cover every kind of rollback. The manual excuses a deploy, not a kind.
 - It knows a dismissal by early votes, and lets an ended action gain an outcome once.
+- Four noes while a need was blocked excuse a miss. The gate dismisses by the same count, and a page is still owed. Like any dismissal, this excuses the need however the replicas vote later.
+- Bug 822 changed an answer. It follows the manual: a successor counts as failing until it has three samples.
 - The rig's check of captures leaves out the shard's own state, which is encoded at once.
 - "Gates differ" may catch the planted unheard shard, since simulated gates have shards. It does so at seed 0.
 
@@ -35,3 +37,4 @@ Seeds 1 to 3 and 885000 to 885019 of `system`, `disasters` and `upgrades` were r
 
 - `test_feeder.py` no longer writes events past the update that a worker asks for.
 - Bug 622's seed 305 passes, and nobody has traced why.
+- Bug 885: the checker forbids two rollbacks that the gate takes in random histories. They are expected failures in `test_disputed_rollbacks.py`, and untraced.
