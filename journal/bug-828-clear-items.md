@@ -15,6 +15,7 @@ unit's run for the fresh samples that it needs. A unit that recovered and then v
 **Fix.** That is done only for signals that a kind with label parameters reads. An item is read on the variants that have its labels' hash, or its family and kinship, so
 a moved exporter is recognised from healthy samples, which bring no labels. With no such variant it is unknown. `OTHERS` supports no undo on the action's own signal.
 A listed instance needs no labels: it gets its own level while it is silent and, for an undo, once its state has ever changed.
+Labels leave with their instance, so the first version never undid on a host that had been emptied and refilled. The checker found that (`items`, seed 3). An undo that was watched when they left now recalls their families for 30 days.
 
 **Cost.** Each item that has ever fired is read whenever its need is. A vanished one keeps its need watched, since a healthy return changes no state. The looks slow from one a second to one in 300 s.
 The CPU was not measured.

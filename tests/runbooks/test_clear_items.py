@@ -134,3 +134,21 @@ def test_a_persons_abort_counts_though_the_recovery_had_begun_one():
     Fleet._record(site, results[0])
     site.units(70, web=0, db=0)
     assert site.judged() == ["unknown"]
+
+
+@pytest.mark.parametrize(("name", "undone"), [("mail", ["unmask mail"]), ("sms", [])])
+def test_a_hosts_item_is_known_again_in_an_instance_that_comes_after_it_was_emptied(name, undone):
+    def report(instance, name, value):
+        for _ in range(20):
+            site.wait(1)
+            where = {"service": "cart", "host": "h0", "instance": instance}
+            site.send([Event(site.time, "crashes", value=value, labels={"name": name}, **where)])
+
+    site = Fleet(*(one.replace("down,", "crashing, on_more_than: 0,") for one in MASKS))
+    site.place(a="h0")
+    report("a", "mail", 1)
+    site.place(b="h2")
+    site.wait(50)
+    site.place(c="h0")
+    report("c", name, 0)
+    assert site.did() == ["mask mail", *undone]

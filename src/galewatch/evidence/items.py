@@ -46,7 +46,11 @@ class _Named(NamedTuple):
 
 
 class Items:
-    def __init__(self, whole: Premises) -> None:
+    def __init__(self, whole: Premises, recalled: Mapping[int, Item] | None = None) -> None:
+        """`recalled` is an earlier reading's `families`."""
+        self._recalled = recalled or {}
+        self.families: dict[int, Item] = {}
+        """Those whose labels are kept with an instance's series, and so go when it leaves."""
         self._whole, self._seen, self._world = whole, whole.seen, whole.seen.world
         self._labels = set(self._world.sources[whole.need.kind].values())
         self._wanted = self._labels - {INSTANCE, HOST}
@@ -128,15 +132,20 @@ class Items:
             fired = self._fired(series, condition) if recalls else []
             # An undo's signal may never have fired, and yet have the same labels as the action's.
             alike = self._fired(series, self._first) if recalls and self._is_beside_first(condition) else []
-            if not (fired or alike or any(one.state is not CLEAR for one in its)):
+            if not (fired or alike or self._recalled or any(one.state is not CLEAR for one in its)):
                 continue
             by_labels = {labels_of(one.identity): item for one, item in alike + fired}
             by_family = {one.family: (one, item) for one, item in alike + fired if one.family}
+            if INSTANCE not in self._labels and self._is_of_instances(series):
+                self.families |= {
+                    k: item for k, (one, item) in by_family.items() if self._outlasts_a_move(one)
+                }
             variants = unwell[series] = list[_Named]()
             for one in self._seen.variants(series, condition):
                 name, former = self._name(series, one), by_labels.get(labels_of(one.variant))
                 if not former and (kin := by_family.get(one.family)) and self._outlasts_a_move(kin[0]):
                     former = kin[1]
+                former = former or self._recalled.get(one.family)
                 variants.append(_Named(one, name, former if name is None else None))
             for item in [*(item for _, item in fired), *(one.former for one in variants if one.former)]:
                 self._known.setdefault((item, condition), {})[series] = None

@@ -3,17 +3,31 @@
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
+from galewatch.evidence.conditions.labels import RECOVERED_MAX
 from galewatch.evidence.deploys import redeploys
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises, Symptoms
-from galewatch.gate.levels import QUIET, Level
+from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level
 from galewatch.gate.shard import ailments
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import OTHERS, UNNAMED, Item
 
+Recalled = tuple[tuple[float, int, Item], ...]
+"""Families, each between the log time at which its instances left (or `NEVER`) and its item."""
 
-def item_levels(whole: Premises, told: dict[Item, Level], position: int) -> dict[Item, Level]:
-    items = Items(whole)
+
+def still_recalled(recalled: Recalled, items: Items, time: float) -> Recalled:
+    """An action may empty a host. Its undo must then know the item in the instances that come later."""
+    left = (
+        (min(left_at, time), family, item)
+        for left_at, family, item in recalled
+        if family not in items.families and time < left_at + AWAY_S_MAX
+    )
+    present = ((NEVER, family, item) for family, item in items.families.items())
+    return tuple(sorted([*left, *present])[-RECOVERED_MAX:])
+
+
+def item_levels(whole: Premises, items: Items, told: dict[Item, Level], position: int) -> dict[Item, Level]:
     levels = {item: _level(found, items.born(item)) for item, found in items.each().items()}
     for item, level in levels.items():
         was = told.get(item, QUIET)

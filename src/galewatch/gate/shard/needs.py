@@ -182,7 +182,7 @@ class Needs:
         watch.told = QUIET if level.is_quiet else level
         reads_at = min(watch.looks_at, self._next_reading(found, watch) if found else NEVER)
         if found and level.items:
-            reads_at = min(reads_at, self._next_search(level))
+            reads_at = min(reads_at, self._next_search(level, watch))
         is_usual = level.is_quiet if self._usual_level(need) is QUIET else not level.has_gone
         if (
             is_usual
@@ -233,10 +233,11 @@ class Needs:
             return found.time + PROOF_EVERY_S
         return NEVER
 
-    def _next_search(self, level: Level) -> float:
+    def _next_search(self, level: Level, watch: Watch) -> float:
         """When to look for the items that have gone silent. The longer they are away, the more rarely."""
         time = self._shard.time
         away_s = [time - one.blind_since for one in level.items.values() if one.blind_since < NEVER]
+        away_s += [time - left_at for left_at, _, _ in watch.recalled if left_at < NEVER]
         return time + min(max(RUN_EVERY_S, min(away_s) / 30), VANISHED_EVERY_S_MAX) if away_s else NEVER
 
     def _wake(self, need: Need, watch: Watch, time: float) -> None:

@@ -20,6 +20,7 @@ from galewatch.evidence.conditions.silence import LONG_AGO
 from galewatch.evidence.deploys import newcomers, redeploys, scrapes
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census
 from galewatch.evidence.deploys.releases import without_proofs
+from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.shard import ailments, item_levels
@@ -100,6 +101,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """The log time since which its symptom has fired."""
     looks_at: float = NEVER
     """When it is next read for the sake of an outcome. It is kept until then."""
+    recalled: item_levels.Recalled = ()
+    """For an undo with items, on a signal of instances."""
 
     def read(self, found: Premises, position: int) -> Level:
         """The level, less the votes."""
@@ -118,7 +121,10 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             )
         items = QUIET.items
         if found.need.kind in found.seen.world.sources:
-            items = item_levels.item_levels(found, self.told.items, position)
+            parts = Items(found, {family: item for _, family, item in self.recalled})
+            items = item_levels.item_levels(found, parts, self.told.items, position)
+            if found.action.undoes:
+                self.recalled = item_levels.still_recalled(self.recalled, parts, found.time)
         symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
