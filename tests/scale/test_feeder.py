@@ -11,6 +11,7 @@ import pytest
 from galewatch.errors import Unavailable
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api as gate_api
+from galewatch.gate import records
 from galewatch.gate.dealer import opening
 from galewatch.policy.world import Need
 from galewatch.replica import api
@@ -266,5 +267,36 @@ def test_a_worker_borrows_a_feeder_and_goes_home_with_no_event_lost_or_repeated(
             got += await scene.catch_up(subscriber)
         assert going.done() and home.pulls and away.pulls
         assert rows_in(got) == scene.rows_for("a", start)
+
+    scene.play(script)
+
+
+def test_a_worker_that_would_gain_too_many_services_opens_a_new_share(monkeypatch):
+    monkeypatch.setattr("galewatch.replica.server.feeding.shares.MOVED_SERVICES_MAX", 1)
+    scene = Scene()
+
+    async def script():
+        worker = await scene.subscribe("b")
+        scene.rig.record(records.Enlist(without=["a"]))
+        with pytest.raises(Unavailable, match="closed"):
+            await scene.catch_up(worker)
+        worker = await scene.subscribe("b")
+        scene.chatter()
+        wanted = scene.rows_for("b", worker.reached)
+        assert wanted and rows_in(await scene.catch_up(worker)) == wanted
+
+    scene.play(script)
+
+
+def test_a_feeder_goes_on_feeding_between_two_openings(monkeypatch):
+    monkeypatch.setattr("galewatch.replica.server.feeder.OPENING_GAP_S", 3600)
+    scene = Scene()
+
+    async def script():
+        first = await scene.subscribe("a")
+        second = api.Subscription("b", len(scene.rig.entries))
+        assert await scene.members[0].call(api.SUBSCRIBE, second) is None
+        scene.chatter()
+        assert await scene.catch_up(first)
 
     scene.play(script)

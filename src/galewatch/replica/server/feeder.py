@@ -30,6 +30,8 @@ IDLE_S = 10.0
 RETRY_S = 0.2
 PASS_GAP_S = 0.025
 """A storm has four times as many rounds as usual, and each pass costs the feeder and every worker."""
+OPENING_GAP_S = 0.1
+"""An opening can take a second. Were a zone's made in a row, its workers would give up and ask other zones."""
 RESUME_S = 0.05
 """How long a worker that has another feeder waits for this one to come as far."""
 
@@ -42,6 +44,7 @@ class Feeder:
         self._shares: Shares | None = None
         self._by_token: dict[str, Share] = {}
         self._parcels, self._bell, self._wanted_until = Parcels(), Bell(), 0.0
+        self._is_resting = False
 
     async def run(self, server: Server) -> NoReturn:
         server.on(api.SUBSCRIBE, self._subscribe)
@@ -93,15 +96,23 @@ class Feeder:
         self._bell.ring()
 
         def is_ready() -> bool:
-            return bool(self._shares and self._shares.index >= wanted.index and not self._shares.is_midway)
+            shares = self._shares
+            return bool(
+                shares and shares.index >= wanted.index and not (shares.is_midway or self._is_resting)
+            )
 
         if not await self._bell.wait(is_ready, gate_api.WAIT_S) or not (shares := self._shares):
             return None
         share = shares.add(wanted.worker, wanted.is_far)
         token = self._parcels.offer(shares.opening(share) if wanted.with_opening else iter(()))
-        self._by_token[token] = share
+        self._by_token[token], self._is_resting = share, True
+        asyncio.get_running_loop().call_later(OPENING_GAP_S, self._end_rest)
         self._forget_closed(shares)
         return token
+
+    def _end_rest(self) -> None:
+        self._is_resting = False
+        self._bell.ring()
 
     def _share(self, pull: api.Pull) -> Share:
         if pull.token not in self._by_token:

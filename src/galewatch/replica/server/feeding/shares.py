@@ -35,6 +35,9 @@ QUEUED_S_MAX = 20.0
 LOADING_S_MAX = 120.0
 """In place of the last, until it first takes any: it loads its evidence before that."""
 TAKEN_BYTES_MAX = 2 << 20
+MOVED_SERVICES_MAX = 5000
+"""A worker that gains and loses more at once opens a new share. A move takes Python for each service, during
+which nobody is fed, and an opening does not."""
 
 _NO_SEAT = Seat(None, [])
 
@@ -172,6 +175,7 @@ class Shares:
 
     def deal(self, update: Update, run: Samples, steady: float, is_midway: bool = False) -> None:
         """`run` has the log's events since the last update. `steady` is the steady time at this one."""
+        self.close([share for share in self if self._would_move_too_much(share, update)])
         for table in self._tables:
             table.begin(run)
         are_deciders_new = False
@@ -188,6 +192,12 @@ class Shares:
             self._serve(table, update, steady, are_deciders_new)
         self._has_new_groups &= is_midway
         self.close([share for share in self if share.is_overdue])
+
+    def _would_move_too_much(self, share: Share, update: Update) -> bool:
+        if (seat := update.seats.get(share.worker)) is None:
+            return False
+        moved, world = len(set(seat.groups) ^ set(share.groups)), self._world
+        return moved * len(world.targets["service"]) > MOVED_SERVICES_MAX * len(world.groups)
 
     def _follow(self, edit: Edit | Retracted) -> bool:
         """Returns whether some hosts or tenants may have other deciders."""
