@@ -619,6 +619,7 @@ Redesigns and checks that came of them:
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |
 | [730](bug-730-stale-census-after-a-restore.md) | after a restore, a wide target's count of failing instances never changes |
 | [786](bug-786-up-at-one-gateway.md) | a machine's gateways read one series differently |
+| [796](bug-796-cost-of-bad-samples.md) | a bad scraped sample costs as much as a new series |
 | [820](bug-820-a-failure-counted-twice.md) | a version's verdict counts a failing instance twice, if the service has just grown |
 | [821](bug-821-an-heir-on-an-undated-version.md) | a host's errors on one version count against the next, if that is undated and the host is replaced |
 | [822](bug-822-checker-forgets-a-predecessor.md) | the checker clears an undated version of the errors of a host that has left |
@@ -629,3 +630,10 @@ Redesigns and checks that came of them:
 | [827](bug-827-an-unreported-premise.md) | a recovery was judged as unknown because a `clear` premise had no reports |
 | [828](bug-828-clear-items.md) | one unit's healthy samples speak for another |
 | [829](bug-829-an-untold-cause.md) | a host stayed drained for another kind's symptom, and nobody was paged |
+| [855](bug-855-edit-of-a-pattern.md) | an edit of a pattern passes for a recovery |
+| [857](bug-857-a-teams-incident-outlives-its-targets.md) | a team's incident stays open while another team's target keeps the page standing |
+| [860](bug-860-notices-omit-parameters.md) | a notice does not say which unit or instance was acted on |
+| [861](bug-861-undone-step.md) | a step that is undone before it is judged leaves a fault with no action and no page |
+| [862](bug-862-a-host-that-is-back-is-escalated.md) | a ladder on `silent_for_s` takes its next step on a host that is reporting again |
+| [875](bug-875-probe-without-labels.md) | the fault `stale names` reports events that nobody sent |
+| [880](bug-880-second-abort.md) | an action that a person aborted is judged by its symptom |
