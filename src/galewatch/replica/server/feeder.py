@@ -31,7 +31,7 @@ RETRY_S = 0.2
 PASS_GAP_S = 0.025
 """A storm has four times as many rounds as usual, and each pass costs the feeder and every worker."""
 OPENING_GAP_S = 0.1
-"""An opening can take a second. Were a zone's made in a row, its workers would give up and ask other zones."""
+"""An opening can take a second. Were a zone's made in a row, its workers would turn to other zones."""
 RESUME_S = 0.05
 """How long a worker that has another feeder waits for this one to come as far."""
 
