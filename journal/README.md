@@ -159,6 +159,10 @@ services, and the *reference world* is that fleet under the default policy.
 | [A trial of restarts](trial-of-restarts.md) | Restart, upgrade and repeat as a user would | One wrong action, from a retraction resent across an upgrade | Each scenario ran once or twice |
 | [A trial of stalls](trial-of-stalls.md) | Try to stall a cluster with input under its limits, and review the changed checks | A wrong rollback, a crash and several stalls, fixed | Floods of facts and deploy notices can still delay decisions |
 | [A trial of instances](trial-of-instances.md) | Live a compressed week on a real control plane, with 108 stories side by side | Twenty faults, most of them fixed | No run was clean |
+| [Checking runbooks](checking-runbooks.md) | Judge each construct from the contract, and plant a bug in it | Six of the gate's bugs | Queries and receivers are not judged |
+| [Runbooks, tried as an SRE would](testing-runbooks-as-an-sre.md) | A model-run test on small real clusters | Two wrong actions, fixed | No load, and no real receiver |
+| [Faults across layouts](faults-across-layouts.md) | A model-run test in which each member divides its gate differently | No gate diverged | Late actions on a crowded host |
+| [A review of checks changed for slices](review-of-checks-changed-for-slices.md) | A model-run review of each changed expectation | Five checks are as strict as before | Its own changes were not reviewed |
 | [Scoring outages](scoring-outages.md) | Judge guilt by the checker, on shapes that were held back | Rates of innocent rollbacks and of misses, with each part turned off | Most of it runs in one process, in virtual time |
 
 ## Replaced
@@ -630,6 +634,7 @@ Redesigns and checks that came of them:
 | [827](bug-827-an-unreported-premise.md) | a recovery was judged as unknown because a `clear` premise had no reports |
 | [828](bug-828-clear-items.md) | one unit's healthy samples speak for another |
 | [829](bug-829-an-untold-cause.md) | a host stayed drained for another kind's symptom, and nobody was paged |
+| [835](bug-835-ready-with-a-hung-first-gateway.md) | a machine says it is ready while its first gateway hangs |
 | [855](bug-855-edit-of-a-pattern.md) | an edit of a pattern passes for a recovery |
 | [857](bug-857-a-teams-incident-outlives-its-targets.md) | a team's incident stays open while another team's target keeps the page standing |
 | [860](bug-860-notices-omit-parameters.md) | a notice does not say which unit or instance was acted on |
