@@ -37,4 +37,4 @@ A load with no decisions took 60.3 and 62.5. Each pair raced once on one core, a
 
 Three rules now require less, each as the manual has it. A dismissal is also known by early votes, and by four noes while the need was blocked. A deploy's excuse covers every kind of rollback.
 On the same 24 records (seeds 300 to 305: plain, `instances`, `labels`, `rivals`) the old and the new checker both require 429 actions, and give the same verdicts. On the hard storm both require 2,315.
-Both object to a rollback in `300 instances` and in `302 labels`, as a look-alike. Neither has been traced to its end.
+Both object to a rollback in `300 instances` and in `302 labels`, as a look-alike. The first is the checker's [bug 896](bug-896-a-silent-pod-changes-version.md), and the second was the gate's [bug 895](bug-895-firing-through-a-version.md).

@@ -48,6 +48,10 @@ def test_seeds_on_which_the_gate_and_the_checker_once_disagreed(seed, instances)
     assert judge(rehearse(seed, instances=instances).record()).violations == []
 
 
+def test_no_rollback_goes_to_a_version_through_which_a_silent_series_fired():
+    assert judge(rehearse(302, labels=True).record()).violations == []
+
+
 @pytest.mark.parametrize(("seed", "option"), [(1, "blinks"), (3, "rivals"), (205, "rivals")])
 def test_seeds_on_which_a_deploy_once_ended_a_veto(seed, option):
     assert judge(rehearse(seed, **{option: True}).record()).violations == []

@@ -223,16 +223,27 @@ def word_of(
     before = [one for one in trace.stretches if (one.first, one.position) < end]
     if trace.is_alert:
         word = _word_of_alert(before, end[0])
-    elif not before or (before[-1].last, before[-1].position) < start:
+    elif before and (before[-1].last, before[-1].position) >= start:
+        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
+    elif before and _fires_on(trace, before[-1], rule, end[0]):
+        word = _word_of_samples(trace, before, rule, start, end[0], True, retractions)
+        word = word._replace(last=-math.inf)  # It is no sign that the version ran.
+    else:
         is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
         return Word(Standing.WELL, trace.heard, trace.heard) if is_retracted else Word(Standing.UNHEARD)
-    else:
-        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
     if word.standing is Standing.FAILING and any(
         one.undermines(word.proof, word.dated) for one in retractions
     ):
-        return Word(Standing.WELL, word.last, word.last)
+        is_heard = trace.is_alert or word.last > -math.inf
+        return Word(Standing.WELL if is_heard else Standing.UNHEARD, word.last, word.last)
     return word
+
+
+def _fires_on(trace: Trace, last: Stretch, rule: Rule, end: float) -> bool:
+    """Whether it still fired at `end`, with no sample since this stretch."""
+    is_stale = trace.has_ended and trace.pod != DROPPED and trace.heard < end
+    has_lapsed = end - last.last > rule.unknown_after_s
+    return last.state == FIRING and not (rule.is_reset_by_deploy or is_stale or has_lapsed)
 
 
 def _word_of_samples(
