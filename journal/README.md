@@ -642,3 +642,6 @@ Redesigns and checks that came of them:
 | [862](bug-862-a-host-that-is-back-is-escalated.md) | a ladder on `silent_for_s` takes its next step on a host that is reporting again |
 | [875](bug-875-probe-without-labels.md) | the fault `stale names` reports events that nobody sent |
 | [880](bug-880-second-abort.md) | an action that a person aborted is judged by its symptom |
+| [895](bug-895-firing-through-a-version.md) | a rollback goes to a version through which its condition never stopped firing |
+| [896](bug-896-a-silent-pod-changes-version.md) | the checker blames a pod's new version for its old one's errors, if the pod was silent at the change |
+| [897](bug-897-untraced-histories.md) | the checker objects to three more random histories, and it is not known who is right |
