@@ -22,3 +22,44 @@ Dividing today's fleet takes a third off the storm's p99, for 42% more CPU and 6
 
 One host cannot tell the product's limits at ten times from its own. With 15 machines of 8 cores and TLS, do ordinary traffic and a storm hold, and which thread fills first?
 The replays say that they should, just: the arbiter holds 2,200 decisions a second against the storm's 1,700, and the dealer and the feeder each come near a core only in the hard storm.
+
+## Fifteen machines
+
+**That guess was wrong for the storm.** [Scale](../docs/scale.md#larger-fleets) has the figures. Ordinary traffic holds, at 2.8 s and 67.5 CPU-s a million events, which is about what an event costs at today's size.
+
+| at the storm's peak | processes | cores | busiest thread | its wait for a core | largest, MB |
+|---|---|---|---|---|---|
+| Workers and feeders | 75 | 28.3 | 0.75 | 0.16 | 1,472 |
+| Shards | 30 | 15.6 | 0.53 | 0.22 | 1,441 |
+| Gateways | 30 | 11.1 | 0.38 | 0.04 | 928 |
+| Dealers | 5 | 3.9 | 0.75 | 0.32 | 2,013 |
+| Arbiters | 5 | 2.9 | 0.60 | 0.24 | 358 |
+| Logs | 5 | 1.6 | 0.54 | 0.26 | 308 |
+| Histories | 5 | 1.3 | 0.30 | 0.18 | 871 |
+
+**The storm waited at the gateways (bug 901).** Acknowledgements took 36 s at p99, as decisions did. So most of the delay seems to come before an event is stored.
+The suspect is `gateway/intake/pace.py`, from reading it. Its window is half a second of the rate lately folded, so it shrinks to its floor once a pass through gates and feeders takes over half a second, and that floor is today's fleet's.
+But the burst was spread over several times its length, and dealers and feeders took up to 0.75 of a core even so. A wider window would probably fill them next.
+
+**Ordinary traffic already takes 40 cores,** and the dealer 0.69 of one. So the fixed cost of passes and patches matters more than events. Sixty workers are probably too many for it.
+
+**Memory does not divide as the replays said.** A shard of six takes 1.1 to 1.4 GB, a gateway 0.9 and the history 0.9. A zone takes 23 GB, against a goal of 8. Members run two gateways that get no traffic.
+
+**One decision is disputed (bug 902).** With seed 5201 the gate dismissed the rollback of `s-64937` from `v50` as a look-alike, and the checker objects. The service lists only `hosts`, and a patch had changed it 20 s before. The record was too large to keep.
+
+The checker took over three minutes for the storm, on 8 cores.
+
+## The first start (bug 903)
+
+The first cluster was not ready after three minutes. Its feeders did not answer, and workers went from one to the next. Two more starts without the changes below took 109 and 85 s, so it depends on timing.
+
+From the logs and the code, each machine begins with one worker, which opens half of the fleet. The machine then grows to six, and the feeder hands the services over one by one, in Python, while it answers nobody.
+Now a worker whose share would change by over 5,000 services opens a new one, and a feeder rests between openings. With that, 15 machines on one host were ready in 90 s. I could not make that host fail without it, so the cause is not proved.
+
+Most of a first start is the inventory. Each gate folds it in one process, finds that it needs shards, and folds it again.
+
+## Today's fleet got slower in a storm (bug 900)
+
+The hard storm's three seeds took 4.2, 4.9 and 4.4 s at p99 before the cut, and 7.3, 6.8 and 5.6 s after it, on another host of the same type. Another seed took 4.8 s at `78963ea`.
+The gate's thread was already full, so a little more cost makes much more delay. Races put the cut at 5% more in a storm, the new conditions at 7 to 26% of the fold, and outcomes at 2 to 7% of a decision. Nothing was bisected.
+The checker also requires 6% fewer actions of those seeds. Whether that comes from the delay or from its changed rules is not known.
