@@ -5,6 +5,7 @@ import json
 import pytest
 
 from galewatch.cluster.config import load_cluster
+from galewatch.policy.parse import starter_policy_text
 from tests.cluster import small_inventory
 from tests.discovery.scene import galewatch
 
@@ -29,3 +30,23 @@ def test_it_warns_of_services_that_list_only_hosts(tmp_path, lists_instances):
 
     assert done.returncode == 0, done.stderr
     assert ("1 of the services list only `hosts`" in done.stderr) != lists_instances
+
+
+def init_with(folder, *options):
+    (folder / "fleet.json").write_text(json.dumps(small_inventory()))
+    return galewatch("init", folder / "cluster", "--nodes", 5, "--inventory", folder / "fleet.json", *options)
+
+
+def test_a_prometheus_brings_the_starter_policy_in_shadow_and_its_password_is_kept_apart(tmp_path):
+    done = init_with(tmp_path, "--prometheus", "http://me:hunter2@prometheus.invalid/base")
+
+    cluster = load_cluster(tmp_path / "cluster")
+    assert cluster.shadow and cluster.prometheus.startswith("http://prometheus.invalid/base#credentials=")
+    assert "hunter2" not in (tmp_path / "cluster/cluster.json").read_text() + done.stdout + done.stderr
+    assert (tmp_path / "cluster/policy.yaml").read_bytes() == starter_policy_text()
+
+
+def test_it_warns_of_queries_that_have_no_prometheus(tmp_path):
+    (tmp_path / "policy.yaml").write_bytes(starter_policy_text())
+    assert "settings set prometheus" in init_with(tmp_path, "--policy", tmp_path / "policy.yaml").stderr
+    assert not json.loads((tmp_path / "cluster/cluster.json").read_text()).keys() & {"prometheus", "shadow"}

@@ -9,6 +9,7 @@ import msgspec
 import typer
 from typer import Option
 
+from galewatch.actuators.http import parse_http_url
 from galewatch.cli.machines import Folder
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,
@@ -17,12 +18,13 @@ from galewatch.cluster.config import (
     ReasonerSettings,
 )
 from galewatch.cluster.folder import check_machines, parse_machines, write_cluster, write_file
+from galewatch.discovery import targets
 from galewatch.discovery.open import read_once
 from galewatch.errors import InvalidInput
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gateway.backend import settings
 from galewatch.policy.inventory import Inventory, parse_inventory
-from galewatch.policy.parse import default_policy_text, parse_policy
+from galewatch.policy.parse import default_policy_text, parse_policy, starter_policy_text
 from galewatch.policy.schema import Policy
 from galewatch.replica.models import setting
 
@@ -40,7 +42,16 @@ def init(
             "--from", help="Follow these: kubernetes:///KUBECONFIG, a file, a URL or Prometheus's targets."
         ),
     ] = None,
+    prometheus: Annotated[
+        str | None,
+        Option(
+            metavar="URL",
+            help="The server that answers queries. By default its targets are then the inventory, and the"
+            " policy is one for node_exporter and kube-state-metrics, in shadow mode.",
+        ),
+    ] = None,
     policy: Annotated[Path | None, Option(exists=True, dir_okay=False, help="YAML or JSON.")] = None,
+    shadow: Annotated[bool, Option("--shadow", help="Start every kind of action in shadow mode.")] = False,
     actuator: Annotated[str | None, Option(metavar="URL", help="Without one, nothing is executed.")] = None,
     pager: Annotated[
         str | None, Option(metavar="URL", help="A webhook, or Alertmanager's /api/v2/alerts.")
@@ -72,16 +83,21 @@ def init(
         raise InvalidInput(f"{folder} already holds a cluster: choose another folder")
     if (nodes is None) == (not node):
         raise InvalidInput("give either --nodes N, or --node NAME=HOST:PORT once for each machine")
-    if (inventory is None) == (source is None):
-        raise InvalidInput("give either --inventory FILE, or --from SOURCE")
+    if (inventory and source) or not (inventory or source or prometheus):
+        raise InvalidInput("give either --inventory FILE, or --from SOURCE, or just --prometheus URL")
     p99_s = reasoner_median * _USUAL.p99_s / _USUAL.median_s if reasoner_p99 is None else reasoner_p99
     if not 0 < reasoner_median <= p99_s <= 3600:
         raise InvalidInput(
             f"the reasoner's median ({reasoner_median:g} s) must be above 0, and at most its p99"
         )
     archive, source = _absolute(archive), _absolute(source)
-    policy_text = policy.read_bytes() if policy else default_policy_text()
+    if prometheus and not policy:
+        policy_text, shadow = starter_policy_text(), True
+    else:
+        policy_text = policy.read_bytes() if policy else default_policy_text()
     parsed = parse_policy(policy_text)
+    if prometheus and not (inventory or source):
+        source = _targets_of(prometheus, parsed)
     addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
     machines = parse_machines(addresses)
     check_machines(machines)
@@ -102,14 +118,26 @@ def init(
         pager=settings.prepare(folder, "pager", pager, parsed),
         archive=settings.prepare(folder, "archive", archive, parsed),
         inventory=settings.prepare(folder, "inventory", source, parsed),
+        prometheus=settings.prepare(folder, "prometheus", prometheus, parsed) or msgspec.UNSET,
+        shadow=shadow or msgspec.UNSET,
     )
     folder.mkdir(parents=True, exist_ok=True)
     write_file(folder / "policy.yaml", policy_text, mode=0o644)
     write_file(folder / "inventory.json", inventory_text, mode=0o644)
     write_cluster(folder, cluster)
     mode = "" if actuator else " It has no actuator, so it will decide and not act."
+    if shadow:
+        mode = f" Each action in {folder / 'policy.yaml'} is in shadow mode, so it will decide and not act."
     typer.echo(f"Wrote a cluster of {len(machines)} machines to {folder}.{mode}")
     _warn_of_hosts(fleet, parsed)
+    if not prometheus and any(signal.query for signal in parsed.signals.values()):
+        typer.echo("The policy's queries will fail until `galewatch settings set prometheus URL`.", err=True)
+
+
+def _targets_of(prometheus: str, policy: Policy) -> str:
+    settings.check("prometheus", prometheus, policy, "first")
+    base = parse_http_url(prometheus, "prometheus")
+    return str((base / targets.PATH.removeprefix("/")).with_query(base.query))
 
 
 def _warn_of_hosts(fleet: Inventory, policy: Policy) -> None:

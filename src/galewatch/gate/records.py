@@ -228,6 +228,8 @@ class Configure(Order, frozen=True):
     """With no policy and no patch: the version at which the gateway found the same in force already."""
     refusal: tuple[str, str] | None = None
     """Only in logs of 0.7.0 and earlier, in place of `Refused`: a gateway's code and message."""
+    shadow: bool = False
+    """In the first one: its policy's kinds start in shadow mode, as those that an edit adds always do."""
 
 
 class Change(Order, frozen=True):

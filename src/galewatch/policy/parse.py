@@ -42,6 +42,10 @@ def default_policy_text() -> bytes:
     return resources.files("galewatch.policy").joinpath("default.yaml").read_bytes()
 
 
+def starter_policy_text() -> bytes:
+    return resources.files("galewatch.policy").joinpath("starter.yaml").read_bytes()
+
+
 def load_yaml(text: bytes, *, as_text: bool = False) -> object:
     """Raises only `YAMLError`. The reader itself lets almost any other out, as for `!!bool maybe`.
 

@@ -281,6 +281,9 @@ class ArbiterEnd:
         for name, value in order.settings.items():
             memory.controls.settings[name] = records.Setting(name, value, author=order.author)
             memory.controls.founded_with[name] = value
+        for kind in order.policy.actions if order.shadow and order.policy else ():
+            shadow = records.SetMode(kind, "shadow", author=order.author, reason="it is new")
+            memory.controls.set_mode(shadow, position)
         if order.founders:
             Fences(memory).begin()
 

@@ -173,4 +173,5 @@ class Backend:
             patch=records.pack_patch(parse_inventory((site.folder / "inventory.json").read_bytes())),
             founders=site.cluster.machines,
             settings=founding(site),
+            shadow=bool(site.cluster.shadow),
         )

@@ -133,6 +133,7 @@ def _in_file(cluster: Cluster) -> dict[SettingName, str]:
         "reasoner": None if cluster.reasoner == ReasonerSettings() else reasoner.as_text(cluster.reasoner),
         "archive": cluster.archive,
         "inventory": cluster.inventory,
+        "prometheus": cluster.prometheus or None,
     }
     return {name: value for name, value in written.items() if value}
 
