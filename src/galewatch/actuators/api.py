@@ -5,6 +5,8 @@ import msgspec
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method
 
+PROBE_PATIENCE_S = 4.0
+
 
 class Troubles(msgspec.Struct, frozen=True):
     present: list[Trouble]
@@ -21,3 +23,5 @@ class Credentials(msgspec.Struct, frozen=True):
 TROUBLES: Method[None, Troubles] = Method("troubles", None, Troubles)
 CREDENTIALS: Method[str, Credentials] = Method("credentials", str, Credentials)
 KEEP_CREDENTIALS: Method[Credentials, None] = Method("keep_credentials", Credentials, None)
+PROBE: Method[dict[str, str], dict[str, str | None]] = Method("probe", dict[str, str], dict[str, str | None])
+"""Takes settings of actuators and of Prometheus, by name. Gives why the machine cannot use each, or None."""

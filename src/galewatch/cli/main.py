@@ -31,6 +31,7 @@ COMMANDS = {
     },
     "See": {
         "status": ("watch:status", "Show each machine, and whatever waits for a person."),
+        "doctor": ("watch:doctor", "Check that the cluster can see, act and page."),
         "decisions": ("watch:decisions", "List decisions in commit order."),
     },
     "Operate": {

@@ -1,4 +1,4 @@
-"""`status` and `decisions`."""
+"""`status`, `doctor` and `decisions`."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,8 @@ from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.output import OUTCOME_STYLES, clock, fate, plain, say, say_json, say_table
-from galewatch.client.client import Client, HistoryChanged, Json
+from galewatch.client.checks import Check
+from galewatch.client.client import Client, HistoryChanged, Json, Rejected
 from galewatch.errors import Unavailable
 
 UNMATCHED_SHOWN = 5
@@ -28,27 +29,55 @@ HOLD_ENDS = {"release": "released", "recovery": "its symptom has gone", "deploy"
 def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
     """Show each machine, and whatever waits for a person. Exits with 1 if the cluster cannot decide."""
 
-    async def read() -> tuple[list[Json], Json | None]:
+    async def read() -> tuple[list[Json], Json | None, Json | None]:
         async with connect(cluster, token, STATUS_PATIENCE_S) as client:
-            machines = asyncio.gather(*(_machine(client, name) for name in client.access.urls))
-            return await asyncio.gather(machines, _overview(client, ROWS_MAX if json else ROWS_SHOWN))
+            overview = _overview(client, ROWS_MAX if json else ROWS_SHOWN)
+            return await asyncio.gather(client.statuses(), overview, _last_heard(client))
 
-    machines, overview = asyncio.run(read())
+    machines, overview, last_heard = asyncio.run(read())
     can_decide = overview is not None and not overview["cannot_decide"]
     if json:
-        say_json({"machines": machines, "overview": overview})
+        say_json({"machines": machines, "overview": overview, "last_heard": last_heard})
     else:
+        _say_unheard(last_heard or {})
         _say_machines(machines, can_decide)
         if overview:
             _say_overview(overview)
     raise typer.Exit(0 if can_decide else 1)
 
 
-async def _machine(client: Client, name: str) -> Json:
-    try:
-        return await client.status(name)
-    except Unavailable as error:
-        return {"node": name, "ready": False, "error": str(error)}
+def doctor(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonOption = False) -> None:
+    """Check that the cluster can see, act and page. It changes nothing. Exits with 1 unless all is well."""
+
+    async def examine() -> list[Check]:
+        async with connect(cluster, token, STATUS_PATIENCE_S) as client:
+            return await client.doctor()
+
+    checks = asyncio.run(examine())
+    if json:
+        say_json({"checks": checks})
+    for check in () if json else checks:
+        first, *others = check["detail"].split("\n")
+        verdict = plain("ok    ", "green") if check["ok"] else plain("FAIL  ", "bold red")
+        say(verdict, plain(f"{check['name']:<12}", "bold"), first)
+        for line in others:
+            say(f"{'':<18}{line}")
+    raise typer.Exit(0 if all(check["ok"] for check in checks) else 1)
+
+
+async def _last_heard(client: Client) -> Json | None:
+    with contextlib.suppress(Unavailable, Rejected):
+        by_signal: Json = (await client.call("GET", "/v1/signals"))["last_heard"]
+        return by_signal
+    return None
+
+
+def _say_unheard(last_heard: Json) -> None:
+    unheard, advice = [name for name, ts in last_heard.items() if ts is None], "Run `galewatch doctor`."
+    if unheard and len(unheard) == len(last_heard):
+        say(f"No declared signal has ever arrived, so the agent sees nothing. {advice}", style="bold red")
+    elif unheard:
+        say(f"Signals that have never arrived: {', '.join(unheard)}. {advice}", style="yellow")
 
 
 async def _overview(client: Client, limit: int) -> Json | None:

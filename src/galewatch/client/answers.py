@@ -22,6 +22,8 @@ MARKS: dict[str, str | type] = {
     "POST /v1/actions": "outcome",
     f"GET /v1/actions/{_ID}|POST /v1/actions/{_ID}/(approve|cancel|resolve)": "attempt",
     "GET /v1/overview": "decisions",
+    "GET /v1/signals": "last_heard",
+    "GET /v1/doctor": "checks",
     "GET /v1/controls": "holds",
     "POST /v1/(stop|resume)": "stopped",
     "POST /v1/(hold|release)": "held",

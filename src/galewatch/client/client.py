@@ -15,6 +15,7 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
+from galewatch.client import checks
 from galewatch.client.access import Access, AccessFiles
 from galewatch.client.answers import Reader, as_answer_to, as_json, as_lines, is_delimited, whole
 from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Unavailable
@@ -26,6 +27,8 @@ HEDGE_AFTER_S = 0.3
 """Silence for this long brings in the next machine. The first request is left running."""
 PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
+DOCTOR_S = 6.0
+"""A gateway takes up to this long over its checks if something hangs."""
 GENERATION_HEADER = "Galewatch-Generation"
 _IN_DOUBT = "The request may or may not have taken effect"
 _NAME_THE_HEAD = "/v1/resume", "/v1/release", "/v1/mode", "/v1/actions"
@@ -133,6 +136,29 @@ class Client:
         except TimeoutError:
             raise Unavailable(f"{machine}: no answer") from None
         return status
+
+    async def statuses(self) -> list[Json]:
+        """Every machine's own view. One that gives none has only `node`, `ready` and `error`."""
+
+        async def of(machine: str) -> Json:
+            try:
+                return await self.status(machine)
+            except (Unavailable, Rejected) as error:
+                return {"node": machine, "ready": False, "error": str(error)}
+
+        return await asyncio.gather(*map(of, self.access.urls))
+
+    async def doctor(self) -> list[checks.Check]:
+        """The checks of `galewatch doctor`. If the cluster gives none, each says why it could not be made."""
+        try:
+            await self.call("GET", "/v1/head")  # A hung machine is left sooner by a request that is quick.
+            found: list[checks.Check] = (await self.call("GET", "/v1/doctor", expect_s=DOCTOR_S))["checks"]
+            return found
+        except Rejected as error:
+            cause = f"the cluster refused to say ({error}). Use a valid token that may read"
+        except Unavailable as error:
+            cause = f"the cluster gave no answer ({error}). Mend `machines` first"
+        return checks.without_an_answer(await self.statuses(), cause)
 
     async def has_current_tokens(self, machine: str) -> bool:
         """Whether that machine shows in time that it knows of every token granted or revoked so far."""

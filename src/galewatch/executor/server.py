@@ -17,6 +17,7 @@ from galewatch.executor.core import Call, Executor
 from galewatch.executor.forgotten import recognise, report_refusal
 from galewatch.executor.health import Health
 from galewatch.executor.paging import Paging
+from galewatch.executor.probes import probe_all
 from galewatch.executor.settings import Settings
 from galewatch.executor.targets import Targets
 from galewatch.executor.tending import Tending
@@ -62,6 +63,7 @@ class ExecutorServer:
         server.on(executor_api.TROUBLES, self._tell_troubles)
         server.on(executor_api.CREDENTIALS, self._settings.give_credentials)
         server.on(executor_api.KEEP_CREDENTIALS, self._settings.keep_credentials)
+        server.on(executor_api.PROBE, partial(probe_all, self._site.folder))
         async with self._tasks:
             for job in (
                 server.serve(Port.EXECUTOR),

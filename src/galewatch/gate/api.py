@@ -7,6 +7,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import Unavailable
+from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
@@ -423,6 +424,7 @@ WORLD: Method[int, bytes] = Method("world", int, bytes)
 SERIES: Method[About, list[int]] = Method("series", About, list[int])
 EXPLAIN: Method[TargetLookup, list[Explanation]] = Method("explain", TargetLookup, list[Explanation])
 """One for each sort of target that has this id."""
+HEARD: Method[int, LastHeard] = Method("heard", int, LastHeard)
 RETRACTIONS: Method[int, list[Retracted]] = Method("retractions", int, list[Retracted])
 REACH: Method[int, None] = Method("reach", int, None)
 STATUS: Method[None, GateStatus] = Method("status", None, GateStatus)

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.heard import LastHeard, last_heard
 from galewatch.evidence.portrait import Portrait, portray
 from galewatch.gate import api
 from galewatch.gate.dealer import opening
@@ -56,6 +57,7 @@ EVIDENCE: Method[api.EvidenceWanted, api.Parcel] = Method("evidence", api.Eviden
 """The dealer's parcel is empty, and says where the shards stand."""
 PORTRAITS: Method[str, list[Portrait]] = Method("portraits", str, list[Portrait])
 """Of a shard's own targets that have this id."""
+HEARD: Method[None, LastHeard] = Method("heard", None, LastHeard)
 
 
 class DealersDesk:
@@ -118,8 +120,12 @@ class ShardsDesk:
         self.handlers: Handlers = {
             EVIDENCE: self._evidence,
             PORTRAITS: self._portraits,
+            HEARD: self._heard,
             PIECE: self._parcels.piece,
         }
+
+    async def _heard(self, _: None) -> LastHeard:
+        return last_heard(shard.seen.tables) if (shard := self._shard()) else {}
 
     async def _portraits(self, target: str) -> list[Portrait]:
         if not (shard := self._shard()):

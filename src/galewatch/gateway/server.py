@@ -33,6 +33,7 @@ from galewatch.gateway.api import (
     why,
     why_target,
 )
+from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
 from galewatch.gateway.http import bodies, connections
@@ -48,6 +49,7 @@ ROUTES = [
     controls.routes,
     decisions.routes,
     events.routes,
+    examination.routes,
     machines.routes,
     metrics.routes,
     openapi.routes,

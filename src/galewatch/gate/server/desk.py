@@ -6,10 +6,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.heard import LastHeard, merged
 from galewatch.evidence.portrait import Portrait
 from galewatch.gate import api
 from galewatch.gate.crew.crew import Crew
-from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, OPENING, PORTRAITS, DealersDesk, ShardsDesk
+from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, HEARD, OPENING, PORTRAITS, DealersDesk, ShardsDesk
 from galewatch.gate.gate import Gate
 from galewatch.wire.methods import Method, Rep, Req
 from galewatch.wire.parcels import PIECE, Parcels
@@ -40,6 +41,9 @@ class Desk(ABC):
 
     async def portraits(self, target: str) -> list[Portrait]:
         return [one for its in await self._ask(self._all[1:], PORTRAITS, target) for one in its]
+
+    async def last_heard(self) -> LastHeard:
+        return merged(await self._ask(self._all[1:], HEARD, None))
 
     def _joined(self, by_line: list[api.Parcel]) -> api.Parcel:
         async def pieces() -> AsyncIterator[bytes]:

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Unavailable
+from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.gate import api, desks, work
 from galewatch.gate.desks import Drafted
 from galewatch.gate.history.reader import Reader
@@ -220,6 +221,10 @@ class Queries:
         await self._reach(lookup.index)
         return [explain(self._view, lookup.target, one) for one in await self._desk.portraits(lookup.target)]
 
+    async def _heard(self, index: int) -> LastHeard:
+        await self._reach(index)
+        return await self._desk.last_heard()
+
     async def _world(self, index: int) -> msgspec.Raw:
         await self._reach(index)
         return await self._release(await self._desk.ask(desks.WORLD, None))
@@ -249,6 +254,7 @@ HELD: _Table = {
     api.ANSWER: Queries._answer,
     api.OVERVIEW: Queries._overview,
     api.EXPLAIN: Queries._explain,
+    api.HEARD: Queries._heard,
     api.RETRACTIONS: Queries._retractions,
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""

@@ -20,6 +20,7 @@ from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Role
 from galewatch.gateway.api import configuration, controls, decisions, events, machines, retractions
+from galewatch.gateway.api.doctor.examination import Examination, Signals
 from galewatch.gateway.api.overview import LIST_LIMIT_MAX, OverviewView
 from galewatch.gateway.api.status import Status
 from galewatch.gateway.api.telemetry import JSON, PROTOBUF
@@ -141,6 +142,8 @@ OPERATIONS = {
     "GET /v1/overview": _read(
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")
     ),
+    "GET /v1/signals": _read("When each sample signal was last heard, or null", Signals),
+    "GET /v1/doctor": _read("Whether the cluster can see, act and page", Examination),
     "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
     "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
     "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),

@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from galewatch.actuators import credentials
 from galewatch.actuators.http import Caller, NoAnswer
+from galewatch.actuators.prometheus import send_query
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.gateway.api.telemetry import reader_of, store
 from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_beat
@@ -21,7 +22,6 @@ from galewatch.policy.schema import QUERY_EVERY_S, Signal
 
 log = logging.getLogger(__name__)
 
-PATH = "api/v1/query"
 PATIENCE_S = 10.0
 SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
@@ -76,7 +76,7 @@ class Queries:
         """Returns why the query failed, or "" if it did not."""
         backend, ts, failure = self._backend, time.time(), ""
         try:
-            elements = await self._ask(signal.query or "")
+            elements = await ask(backend, self._caller, signal.query or "", PATIENCE_S)
             await backend.catch_up()
             if backend.settings.policy.signals.get(name) != signal:
                 return ""
@@ -89,12 +89,13 @@ class Queries:
         await store(backend, self._intake, SENDER, collected)
         return failure
 
-    async def _ask(self, query: str) -> list[Element]:
-        if (setting := self._backend.settings.controls.setting("prometheus")) is None:
-            raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
-        base = credentials.resolve(self._backend.site.folder, setting)
-        async with asyncio.timeout(PATIENCE_S):
-            answer = await self._caller.call("GET", (base / PATH).with_query({**base.query, "query": query}))
-        if answer.status != 200:
-            raise InvalidInput(f"{base.origin()} answered {answer.quoted}")
-        return await asyncio.to_thread(elements_of, answer.body)
+
+async def ask(backend: Backend, caller: Caller, query: str, patience_s: float) -> list[Element]:
+    if (setting := backend.settings.controls.setting("prometheus")) is None:
+        raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
+    base = credentials.resolve(backend.site.folder, setting)
+    async with asyncio.timeout(patience_s):
+        answer = await send_query(caller, base, query)
+    if answer.status != 200:
+        raise InvalidInput(f"{base.origin()} answered {answer.quoted}")
+    return await asyncio.to_thread(elements_of, answer.body)

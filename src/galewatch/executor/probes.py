@@ -1,0 +1,71 @@
+"""Whether an actuator or Prometheus answers this machine now, for `galewatch doctor`.
+
+A probe changes nothing at its target, and nothing in the executor: it has a connection of its own.
+"""
+
+import asyncio
+from functools import partial
+from pathlib import Path
+
+from yarl import URL
+
+from galewatch.actuators import credentials
+from galewatch.actuators.api import PROBE_PATIENCE_S
+from galewatch.actuators.base import any_action
+from galewatch.actuators.http import Caller, NoAnswer
+from galewatch.actuators.open import kubeconfig_in, open_actuator
+from galewatch.actuators.prometheus import send_query
+from galewatch.errors import InvalidInput
+from galewatch.ingest.queries import elements_of
+
+_WEBHOOK_PROBLEMS = {
+    **dict.fromkeys((401, 407), "so the password in its URL is wrong or missing"),
+    **dict.fromkeys((301, 302, 303, 307, 308), "and a redirect is never followed"),
+    **dict.fromkeys((502, 503, 504), "so it is out of service"),
+}
+"""A webhook need not know the method OPTIONS, so any other status shows that it is there."""
+
+
+async def probe_all(folder: Path, settings: dict[str, str]) -> dict[str, str | None]:
+    problems = await asyncio.gather(*(_probe(folder, *one) for one in settings.items()))
+    return dict(zip(settings, problems, strict=True))
+
+
+async def _probe(folder: Path, name: str, setting: str) -> str | None:
+    url = partial(credentials.resolve, folder, setting)
+    try:
+        async with asyncio.timeout(PROBE_PATIENCE_S):
+            if kubeconfig_in(setting):
+                kubernetes = await asyncio.to_thread(open_actuator, setting, url, any_action, lambda _: None)
+                try:
+                    return await kubernetes.probe()
+                finally:
+                    await kubernetes.close()
+            caller = Caller(status_suffices=name != "prometheus")
+            try:
+                return await (_prometheus if name == "prometheus" else _webhook)(caller, url())
+            finally:
+                await caller.close()
+    except TimeoutError:
+        return f"it gave no answer within {PROBE_PATIENCE_S:g} s"
+    except (NoAnswer, InvalidInput) as error:
+        return str(error)
+    except Exception as error:  # A probe must not end the executor. The error's text could hold a password.
+        return f"calling it raised {type(error).__name__}"
+
+
+async def _webhook(caller: Caller, url: URL) -> str | None:
+    """Settling even a made-up attempt would leave a record at the target, so this posts nothing."""
+    status = (await caller.call("OPTIONS", (url / "settle").with_query(url.query))).status
+    return f"it answered {status}, {_WEBHOOK_PROBLEMS[status]}" if status in _WEBHOOK_PROBLEMS else None
+
+
+async def _prometheus(caller: Caller, base: URL) -> str | None:
+    answer = await send_query(caller, base, "vector(1)")
+    if answer.status != 200:
+        return f"it answered {answer.quoted}"
+    try:
+        elements_of(answer.body)
+    except InvalidInput as error:
+        return answer.redact(str(error))
+    return None

@@ -1,0 +1,1 @@
+"""`galewatch doctor`: whether the cluster can see, act and page. It changes nothing."""

@@ -1,0 +1,131 @@
+"""Gathers what the checks need from every machine at once, so that any number of hung ones cost one wait."""
+
+import asyncio
+import contextlib
+import math
+import time
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from galewatch.actuators.api import PROBE, PROBE_PATIENCE_S
+from galewatch.actuators.http import Caller, NoAnswer
+from galewatch.client.checks import Check, machines
+from galewatch.cluster import roster
+from galewatch.cluster.config import Machine, Port
+from galewatch.cluster.folder import gateway_url
+from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.conditions.heard import LastHeard
+from galewatch.gate import api
+from galewatch.gate.records import role_of
+from galewatch.gateway.api import neighbours, promql
+from galewatch.gateway.api.doctor import checks
+from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.unmatched import UnmatchedView, joined
+from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, takes_turns
+from galewatch.ingest.queries import ANSWER_BYTES_MAX
+from galewatch.wire.rpc import Link
+
+READY_WITHIN_S = 4.0
+ASK_AGAIN_S = 0.25
+QUERIES_TRIED_MAX = 8
+
+routes = web.RouteTableDef()
+
+
+class Signals(msgspec.Struct):
+    last_heard: LastHeard
+
+
+class Examination(msgspec.Struct):
+    checks: list[Check]
+
+
+@routes.get("/v1/signals")
+@takes_turns
+async def get_signals(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    return json_response(Signals(await request.app[BACKEND].gates.ask_any(api.HEARD, head_of(request).index)))
+
+
+@routes.get("/v1/doctor")
+async def get_doctor(request: web.Request) -> web.Response:
+    asker, backend = authorize(request, "read"), request.app[BACKEND]
+    await backend.names.reach_settings(index := head_of(request).index)
+    async with backend.large_answers:
+        heard = await backend.gates.ask_any(api.HEARD, index)
+    policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
+    values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
+    barren = [(name, one.query) for name, one in policy.signals.items() if one.query and not heard.get(name)]
+    statuses, probes, queried = await asyncio.gather(
+        asyncio.gather(*(_status(request, machine) for machine in listed)),
+        asyncio.gather(*(_probe(backend, machine, values) for machine in listed)),
+        _try_queries(backend, dict(barren[:QUERIES_TRIED_MAX])),
+    )
+    probed = {machine.name: its for machine, its in zip(listed, probes, strict=True)}
+    views = [msgspec.convert(one["unmatched"], UnmatchedView) for one in statuses if "unmatched" in one]
+    strays = joined(views or [await backend.siblings.unmatched(True)], 0, with_examples=True)
+    now, may_operate = time.time(), any(one.name == asker and one.may("operate") for one in grants)
+    found = [
+        machines(statuses),
+        checks.signals(policy, heard, strays, queried, now),
+        checks.unmatched(strays, [one["node"] for one in statuses if "unmatched" not in one]),
+        checks.actuators(policy, values, probed),
+        checks.prometheus(policy, values, {one.name: probed[one.name] for one in listed if one.holds_log}),
+        checks.paging(values),
+        checks.tokens(grants, now, with_names=may_operate),
+    ]
+    return json_response(Examination(found))
+
+
+async def _status(request: web.Request, machine: Machine) -> dict[str, Any]:
+    """A machine is not ready for a moment after a new policy or setting, so one that says so is asked again.
+
+    It gives examples of unmatched telemetry only to a token that may read, so the asker's goes along.
+    """
+    site = request.app[BACKEND].site
+    url = gateway_url(site.cluster, roster.locate(site, machine)) + "/v1/status"
+    session, headers = request.app[neighbours.SESSION], {"Authorization": request.headers["Authorization"]}
+    status: dict[str, Any] = {"node": machine.name, "ready": False}
+    with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+        async with asyncio.timeout(READY_WITHIN_S):
+            while True:
+                async with session.get(url, headers=headers, allow_redirects=False) as response:
+                    answer = msgspec.json.decode(await response.read(), type=dict[str, Any])
+                if answer.get("node") == machine.name and (status := answer)["ready"]:
+                    break
+                await asyncio.sleep(ASK_AGAIN_S)
+    return status
+
+
+async def _probe(backend: Backend, machine: Machine, values: checks.Values) -> dict[str, str | None] | None:
+    """Any machine may call an actuator, but only a log member may come to query Prometheus."""
+    roles = ("actuator", "prometheus") if machine.holds_log else ("actuator",)
+    called = {name: value for name, value in values.items() if role_of(name) in roles}
+    link = Link(backend.site, roster.locate(backend.site, machine), Port.EXECUTOR)
+    with contextlib.closing(link), contextlib.suppress(Unavailable, InvalidInput):
+        return await link.call(PROBE, called, PROBE_PATIENCE_S + 1) if called else {}
+    return None
+
+
+async def _try_queries(backend: Backend, queries: dict[str, str]) -> dict[str, str]:
+    """By signal: why its query gives no sample, or "" if it does."""
+    caller = Caller(bytes_max=ANSWER_BYTES_MAX)
+
+    async def problem(query: str) -> str:
+        try:
+            elements = await promql.ask(backend, caller, query, PROBE_PATIENCE_S)
+            if any(not math.isnan(float(one.value[1])) for one in elements):
+                return ""
+        except (InvalidInput, NoAnswer, ValueError) as error:
+            return f"Its query fails: {error}."
+        except TimeoutError:
+            return f"Its query got no answer within {PROBE_PATIENCE_S:g} s: see `prometheus`, or simplify it."
+        return "Its query's answer has no value. Mend the query, or have Prometheus scrape what it reads."
+
+    try:
+        return dict(zip(queries, await asyncio.gather(*map(problem, queries.values())), strict=True))
+    finally:
+        await caller.close()
