@@ -32,3 +32,14 @@ def test_pending_goes_by_a_subjects_own_threshold_or_half_a_silence_and_asking_c
     }
     assert [host for host, its in found.items() if its.needs["cool"].is_selected] == ["h0"]
     assert gate.checkpoint() == before
+
+
+def test_a_series_comes_with_its_own_thresholds_and_its_last_values_as_the_condition_read_them():
+    site = Site(POLICY.replace("heat: {of: host}", "heat: {of: host, rate_s: 1}"))
+    for total in 100, 110, 130, 160:
+        site.report("heat", 1, h0=total, h2=total)
+    site.wait(1)
+    for host, threshold in ("h0", 80), ("h2", 90):
+        (series,) = portray(site._gate.shards[0].seen, "host", host).conditions["bad"].series
+        assert (series.signal, series.fires.above, series.clears.below) == ("heat", threshold, 70)
+        assert [point.value for point in series.recent] == [10, 20, 30]

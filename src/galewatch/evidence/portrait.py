@@ -11,7 +11,8 @@ from galewatch.evidence.deploys.census import Censuses
 from galewatch.evidence.deploys.releases import Notice
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Symptoms, explaining_fact
-from galewatch.policy.schema import Target
+from galewatch.native.layouts import DEPTH, Records
+from galewatch.policy.schema import Clearing, Condition, Target, Threshold
 from galewatch.policy.world import Need
 
 SERIES_SHOWN_MAX = 64
@@ -19,6 +20,12 @@ SERIES_SHOWN_MAX = 64
 Shown = Literal["firing", "unknown", "pending", "clear", "never"]
 _rank = get_args(Shown).index
 """Several series together have the first of their states."""
+
+
+class Point(msgspec.Struct, frozen=True):
+    position: int
+    ts: float
+    value: float
 
 
 class SeriesView(msgspec.Struct):
@@ -31,11 +38,18 @@ class SeriesView(msgspec.Struct):
     """Of its newest sample."""
     service: str | None
     host: str | None
+    signal: str
+    fires: Threshold | None
+    clears: Clearing | None
+    """The thresholds that hold for this series, after any override. A silence has none."""
+    recent: list[Point]
+    """Its last few values, as the condition read them: for a counter, the rates."""
 
 
 class ConditionView(msgspec.Struct, frozen=True):
     state: Shown
     series: list[SeriesView]
+    declared: Condition
 
 
 class NeedView(msgspec.Struct, frozen=True):
@@ -87,7 +101,8 @@ def _condition(seen: Observations, name: str, numbers: list[int]) -> ConditionVi
     is_pending = any(view.state == "pending" for view in views)
     states = sorted((_state(one, is_pending) for one in readings.values()), key=_rank)
     views.sort(key=lambda view: _rank(view.state))
-    return ConditionView(states[0] if states else "never", views[:SERIES_SHOWN_MAX])
+    declared = seen.world.policy.conditions[name]
+    return ConditionView(states[0] if states else "never", views[:SERIES_SHOWN_MAX], declared)
 
 
 def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
@@ -101,8 +116,18 @@ def _variants(seen: Observations, series: int, name: str) -> list[SeriesView]:
         else:
             is_pending = condition.fires.met_by(value := row["value"].item(-1))
         state, position = _state(one.reading, is_pending), row["position"].item(-1)
-        views.append(SeriesView(one.labels, state, value, one.reading.heard, position, service, host))
+        plot = (None, None, []) if value is None else (condition.fires, condition.clears, _recent(row))
+        views.append(
+            SeriesView(
+                one.labels, state, value, one.reading.heard, position, service, host, condition.signal, *plot
+            )
+        )
     return views
+
+
+def _recent(row: Records) -> list[Point]:
+    points = map(Point, *(row[name][-DEPTH:].tolist() for name in Point.__struct_fields__))
+    return [point for point in points if math.isfinite(point.ts) and math.isfinite(point.value)]
 
 
 def _state(reading: Reading, is_pending: bool) -> Shown:

@@ -1,7 +1,7 @@
 """Questions about the whole fleet's silence. None takes a step of Python for a healthy series."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,13 +41,18 @@ def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray
 def silent_series(tables: Tables, time: float) -> dict[str, tuple[int, int]]:
     """For each signal that a condition reads: how many of its series are silent, and how many have ever
     reported. Alerts do not count."""
-    policy, counts = tables.world.policy, {}
+    return {signal: (len(silent), heard) for signal, silent, heard in silent_slots(tables, time)}
+
+
+def silent_slots(tables: Tables, time: float) -> Iterator[tuple[str, Integers, int]]:
+    """As `silent_series`, with the slots of the silent subjects in place of their number."""
+    policy = tables.world.policy
     for signal in dict.fromkeys(condition.signal for condition in policy.conditions.values()):
         table = tables.any_of(signal)
         newest = table.sampled(np.arange(len(table.first)))
-        newest = newest[newest > -math.inf]
-        counts[signal] = int((newest + policy.unknown_after_s < time).sum()), len(newest)
-    return counts
+        is_heard = newest > -math.inf
+        silent = np.flatnonzero(is_heard & (newest + policy.unknown_after_s < time))
+        yield signal, silent, int(np.count_nonzero(is_heard))
 
 
 def lost_firing(tables: Tables, time: float) -> list[int]:

@@ -125,6 +125,17 @@ def _target_in(source: str) -> str:
     return source.partition(":" if source.startswith("target ") else "\n")[2]
 
 
+def targets_of(state: PageState, key: str) -> list[str]:
+    """All that a page now stands for. Its details name only the first few."""
+
+    def page_of(given: str) -> str:
+        own = state.listed.get(given)
+        return given if own and not own.resolved else _overflow_key(given)
+
+    sources = (source for source, keys in state.sources.items() if key in map(page_of, keys))
+    return sorted(set(map(_target_in, sources)) - {""})
+
+
 def _overflow_key(key: str) -> str:
     return f"more {key.partition(' ')[0]}"
 

@@ -59,14 +59,14 @@ class Found(NamedTuple):
 
 
 async def scan(
-    backend: Backend, sought: Sought, start: int, end: int, within_s: float
+    backend: Backend, sought: Sought | list[Sought], start: int, end: int, within_s: float
 ) -> AsyncGenerator[list[Found], None]:
     """From `start` to `end` inclusive, in either direction, a step at a time, for at most `within_s`.
 
     The gateway's names must be as new as those positions.
     """
     way, began = 1 if start <= end else -1, None
-    search = _Search(backend, sought)
+    search = _Search(backend, sought if isinstance(sought, list) else [sought])
     length = min(abs(end - start) + 1, SCAN_POSITIONS_MAX)
 
     def read_step(done: int) -> asyncio.Task[tuple[range, list[Entry]]]:
@@ -116,8 +116,8 @@ async def _read(log: LogClient, positions: range) -> tuple[range, list[Entry]]:
 
 
 class _Search:
-    def __init__(self, backend: Backend, sought: Sought) -> None:
-        self._names, self._sought = backend.names, sought
+    def __init__(self, backend: Backend, sought: list[Sought]) -> None:
+        self._names, self._sought = backend.names, {one.signal: one for one in sought}
         self._series: dict[int, Numbers] = {}
         """By epoch."""
 
@@ -131,9 +131,10 @@ class _Search:
 
     def _in_epoch(self, catalog: Catalog, frames: list[Frame]) -> Iterator[Found]:
         """All frames are decoded together: most are small, and would cost more in calls than in rows."""
-        sought, columns = self._sought, Frame.columns_of(frames)
+        columns = Frame.columns_of(frames)
         if (wanted := self._series.get(catalog.epoch_start)) is None:
-            wanted = self._series[catalog.epoch_start] = np.append(catalog.series_among(*sought), STRAY)
+            each = [catalog.series_among(*one) for one in self._sought.values()]
+            wanted = self._series[catalog.epoch_start] = np.concatenate([*each, [STRAY]])
         rows = np.flatnonzero(np.isin(columns[1], wanted))
         firsts = [frame.entry.first for frame in frames]
         variants = functools.cache(lambda at: frames[at].variants())
@@ -143,8 +144,9 @@ class _Search:
         ):
             frame = frames[at := bisect_right(firsts, position) - 1]
             detail = frame.details.get(row := position - frame.entry.first)
-            if key is None and detail and detail.key and not detail.is_unread and sought.includes(detail.key):
-                key = needed_names(detail.key, sought.of)
+            if key is None and detail and detail.key and not detail.is_unread:
+                sought = self._sought.get(detail.key[0])
+                key = needed_names(detail.key, sought.of) if sought and sought.includes(detail.key) else None
             if key:
                 source = next(source for start, source in reversed(frame.sources()) if start <= row)
                 variant = PLAIN if (column := variants(at)) is None else column.item(row) & ~MARKS
