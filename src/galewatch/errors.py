@@ -16,6 +16,13 @@ class Unavailable(Exception):
     """No quorum, not caught up, or overloaded. The outcome is unknown: send the same request again."""
 
 
+class Expired(Unavailable):
+    """Those entries of the log were deleted under `retention_s`, so asking again is of no use.
+
+    A reader that can do without entries that are out of reach need not tell the two apart.
+    """
+
+
 class Malformed(Exception):
     """Bytes from a peer or a disk do not decode. That connection or file is abandoned, nothing more."""
 

@@ -26,6 +26,34 @@ RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost somethin
 
 BUGS = [
     Bug(
+        "expire by wall clocks alone",
+        "retention",
+        "too much expired",
+        "log/ledger/retention.py",
+        {"min(time - end.time, steady - end.steady)": "time - end.time"},
+    ),
+    Bug(
+        "obey a late word of an earlier retention",
+        "retention",
+        "too much expired",
+        "log/ledger/retention.py",
+        {"retention.changed_at <= position < entry.first": "position < entry.first"},
+    ),
+    Bug(
+        "expire what the seal before last needs",
+        "retention",
+        "too much expired",
+        "log/ledger/retention.py",
+        {"<= attested.needed_after": "<= attested.sealed"},
+    ),
+    Bug(
+        "miss expired segments",
+        "retention",
+        "expired entries were taken for lost",
+        "log/raft/census.py",
+        {"ranges.span(expired + 1, max(": "ranges.span(1, max("},
+    ),
+    Bug(
         "start outside a window",
         "runbooks",
         "a window was broken",

@@ -37,6 +37,13 @@ def test_the_log_keeps_its_promises_and_the_rare_branches_run():
     assert [branch for branch in RARE_IN_THE_LOG if not marks[branch]] == []
 
 
+def test_retention_deletes_what_is_old_and_no_more():
+    outcomes = [simulate(Scope.RETENTION, seed) for seed in range(15)]
+    assert {outcome.seed: outcome.failure for outcome in outcomes if outcome.failure} == {}
+    marks = sum((Counter(outcome.marks) for outcome in outcomes), Counter())
+    assert marks["retention: a member was wiped after deletions"] and marks["fault: most clocks ahead"]
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_the_system_keeps_its_promises(seed):
     outcome = simulate(Scope.SYSTEM, seed)

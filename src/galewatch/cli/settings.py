@@ -1,4 +1,4 @@
-"""`settings`: the actuators, pager, receivers, reasoner, archive and inventory source of a cluster."""
+"""`settings`: the actuators, pager, receivers, reasoner, archive, retention and inventory source."""
 
 import re
 import sys
@@ -11,6 +11,7 @@ from typer import Argument, Option
 
 from galewatch.actuators import credentials
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, folder_of
+from galewatch.cli.durations import seconds_in
 from galewatch.cli.orders import Reason, ask
 from galewatch.cli.output import say, say_json, say_table
 from galewatch.errors import InvalidInput
@@ -31,7 +32,7 @@ def _known(name: str) -> str:
 Name = Annotated[str, Argument(help=f"One of {_NAMES}.", callback=_known)]
 Value = Annotated[
     str,
-    Argument(help="A URL, a path, or JSON. With -, it is read from standard input."),
+    Argument(help="A URL, a path, a duration, or JSON. With -, it is read from standard input."),
 ]
 
 app = typer.Typer(help="Show and change the settings of a running cluster.", no_args_is_help=True)
@@ -66,6 +67,8 @@ def set_(
     value = sys.stdin.read().strip() if value == "-" else value
     if name in ("archive", "inventory") and value and "://" not in value:
         value = str(Path(value).absolute())
+    if name == "retention_s":
+        value = f"{seconds_in(value):.12g}"
     if model:
         if name != "reasoner":
             raise InvalidInput("--model goes only with the reasoner")

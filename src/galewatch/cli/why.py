@@ -69,6 +69,12 @@ def _explain(found: Json) -> Tree:
     tree.add(_text(f"By {decision['by']}: {decision['reason']}"))
     if found["action"]:
         tree.add(_text(f"Action {found['action']['id']}: ", "bold") + fate(found["action"]))
+    if found.get("expired"):
+        tree.add(
+            _text(
+                "Some or all of its samples and votes are gone: they were older than retention_s.", "yellow"
+            )
+        )
     for evidence in found["evidence"]:
         _add_evidence(tree, evidence)
     caveat = "  (worded by today's policy: that of its time is not known)" * (
@@ -119,6 +125,8 @@ def _add_evidence(tree: Tree, evidence: Json) -> None:
             f"Premise: {premise['condition']} is {premise['state']} since position {premise['since']}", "bold"
         )
     )
+    if evidence.get("expired"):
+        branch.add(_text("Its samples are gone.", "yellow"))
     for series in shown:
         before = [sample for sample in series["samples"] if sample["position"] <= premise["since"]]
         samples = before[-VALUES_SHOWN:]

@@ -95,6 +95,8 @@ class Settings:
             with contextlib.suppress(Unavailable):
                 if self._position is not None and self._site.machine.holds_log:
                     await self._log.set_archive(self._values.get("archive"), self._position)
+                    kept = self._values.get("retention_s")
+                    await self._log.set_retention(int(kept) if kept else None, self._position)
             with contextlib.suppress(Unavailable):
                 if self._position is not None and (wanted := self.discovers) != told:
                     told = None  # A call that gets no answer may have had its effect.

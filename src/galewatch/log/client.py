@@ -9,13 +9,14 @@ from typing import TypeVar
 import msgspec
 
 from galewatch.cluster.config import ZONES, Machine, Site
-from galewatch.errors import Unavailable
+from galewatch.errors import Expired, Unavailable
 from galewatch.log import api
 from galewatch.log.archive_setting import ArchiveChange
 from galewatch.log.entries import Appended, Batch, Entry, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.ledger import Members
+from galewatch.log.ledger.retention import Keep
 from galewatch.log.ledger.tokens import Tokens, pack_restatement
 from galewatch.log.routing import Router
 from galewatch.log.segment import Span
@@ -36,7 +37,7 @@ _RETRY_GAP_S = 0.05
 
 
 class LogClient:
-    """Every method raises `Unavailable` if it gets no answer.
+    """Every method raises `Unavailable` if it gets no answer. A read of deleted entries raises `Expired`.
 
     Construct it anywhere; use it on one event loop.
     """
@@ -141,6 +142,12 @@ class LogClient:
             change = ArchiveChange("set", address, position)
             await self.append(Kind.ARCHIVE, msgspec.msgpack.encode(change), resend=True)
 
+    async def set_retention(self, seconds: int | None, position: int) -> None:
+        """`seconds` was the cluster's setting at `position`. It appends nothing if the log knows better."""
+        retention = (await self.status()).retention
+        if seconds != retention.seconds and position >= retention.changed_at:
+            await self.append(Kind.MARK, msgspec.msgpack.encode(Keep(seconds, position)), resend=True)
+
     async def members(self) -> list[Machine]:
         """The voters, as the leader has them."""
         return (await self.membership()).voters
@@ -221,6 +228,8 @@ class LogClient:
         for name in names:
             try:
                 entries = await self._read_from(name, api.Read(span, wait_s))
+            except Expired:
+                raise
             except Unavailable as error:
                 failures.append(str(error))
             else:

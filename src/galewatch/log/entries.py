@@ -109,6 +109,28 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     latest: Latest = Latest()
 
 
+class Horizon(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """The last entry that has expired. It ends a segment."""
+
+    index: int = 0
+    position: int = 0
+    time: float = 0.0
+    steady: float = 0.0
+
+
+class Retention(msgspec.Struct, frozen=True):
+    """See `ledger/retention.py`."""
+
+    seconds: int | None = None
+    changed_at: int = 0
+    """The last position at which the setting may have changed."""
+    horizon: Horizon = Horizon()
+    own_from: int = 0
+    """The index at which this generation began. Another copy of the cluster may share what came before."""
+    grace_until: float = 0.0
+    """In steady time."""
+
+
 class LogStatus(msgspec.Struct, frozen=True):
     """One member's own view, given without a quorum too."""
 
@@ -124,3 +146,8 @@ class LogStatus(msgspec.Struct, frozen=True):
     """Of any committed entry that is not archived, among the members that are in touch."""
     free_bytes: int | None = None
     archives: Archives = Archives()
+    retention: Retention = Retention()
+    expired: Horizon = Horizon()
+    """This member's. It is ahead of the ledger's after a restart or a recovery."""
+    disk_days_left: float | None = None
+    """None unless its free space is falling."""

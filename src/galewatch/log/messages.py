@@ -174,6 +174,8 @@ class Holdings(_Message, frozen=True):
     on_disk: Ranges
     archived: Ranges
     takes_writes: bool
+    expired: int = 0
+    """The entries up to this index are gone on purpose."""
 
 
 class WantPiece(_Message, frozen=True):

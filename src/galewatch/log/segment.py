@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from galewatch.errors import Malformed
 from galewatch.log import records
@@ -55,6 +56,9 @@ class Segment(NamedTuple):
     @property
     def indexes(self) -> Ranges:
         return [(self.first_index, self.last_index)]
+
+    def marker_for(self, data: bytes) -> "Segment":
+        return self._replace(archived=True, digest=xxhash.xxh3_64_hexdigest(data))
 
     @classmethod
     def of(cls, entries: Sequence[Entry]) -> "Segment":

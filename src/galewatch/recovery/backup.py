@@ -19,7 +19,10 @@ from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.disk import PARTIAL
+from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT
+from galewatch.recovery.remains import Remains
+from galewatch.recovery.salvage import has_survived
 
 
 def back_up(data: Path, backup: Path) -> None:
@@ -48,10 +51,23 @@ def back_up(data: Path, backup: Path) -> None:
         _copy_all(
             log, log_copy, lambda name: (one := Segment.named(name)) is not None and one.last_index <= end
         )
+        for file in _open(log, [EXPIRED], stack).values():  # Last, so that it covers all that has vanished.
+            _write(file, log_copy / EXPIRED)
+            _require_a_seal(Remains.read(draft))
         for path in log_copy, seals_copy, draft:
             sync(path)
         draft.rename(backup)
     sync(backup.parent)
+
+
+def _require_a_seal(copy: Remains) -> None:
+    """A log whose start has expired is of no use without one."""
+    expired, seals = copy.expired().index, copy.latest().attested.seals
+    if not any(seal.index >= expired and has_survived(seal, [copy]) for seal in reversed(seals)):
+        raise InvalidInput(
+            "the copy has no seal from after the entries that retention_s has deleted, so it could not be "
+            "recovered: back up a member that is ready"
+        )
 
 
 def _hold_changing_files(log: Path, stack: contextlib.ExitStack) -> dict[str, BinaryIO]:

@@ -23,6 +23,7 @@ from galewatch.log.ledger.generation import successor
 from galewatch.log.ledger.ledger import Members
 from galewatch.log.ledger.tokens import EVERY_RIGHT, FIRST_TOKEN
 from galewatch.log.settings import Settings
+from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.survey import PROMISES, SNAPSHOT, Promises, open_name
 from galewatch.log.storage.tail import Tail
 from galewatch.recovery.salvage import Salvage
@@ -88,6 +89,8 @@ def _write_log(
         copy_tree(path, target / sealed.name)
     if found.ledger.last.index:
         write_file(target / SNAPSHOT, found.ledger.snapshot())
+    if found.expired.index:
+        write_file(target / EXPIRED, records.encode(found.expired))
     tail = Tail(found.ledger.last, Settings())
     for entry in found.tail:
         tail.append(entry)

@@ -6,10 +6,11 @@ from pathlib import Path
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
-from galewatch.log.entries import Entry, Kind
+from galewatch.log.entries import Entry, Horizon, Kind
 from galewatch.log.ledger.ledger import Ledger, members_in
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
+from galewatch.log.storage.expired import EXPIRED, horizon_in
 from galewatch.log.storage.survey import SNAPSHOT
 from galewatch.recovery.install import PARTS, origin
 
@@ -68,6 +69,11 @@ class Remains:
         for entry in self.entries_after(ledger.last):
             ledger.apply(entry)
         return ledger
+
+    def expired(self) -> Horizon:
+        with contextlib.suppress(OSError):
+            return horizon_in((self.data / "log" / EXPIRED).read_bytes())
+        return Horizon()
 
     def generation(self) -> int:
         changes = [members_in(entry) for entry in self.unsealed.values() if entry.kind == Kind.MEMBERS]

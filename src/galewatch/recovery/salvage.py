@@ -20,7 +20,7 @@ from galewatch.errors import InvalidInput, Malformed
 from galewatch.gate.history import files, snapshot
 from galewatch.gate.upgrade import old_folder
 from galewatch.log import segment
-from galewatch.log.entries import Entry
+from galewatch.log.entries import Entry, Horizon
 from galewatch.log.ledger.attestations import Attested, Seal
 from galewatch.log.ledger.ledger import ORIGIN, Ledger, Members
 from galewatch.log.ledger.tokens import Tokens
@@ -41,6 +41,8 @@ class Salvage:
     tail: list[Entry]
     members: Members | None
     generation: int
+    expired: Horizon
+    """How far segments were deleted on purpose."""
     old_gate: Path | None = None
     """Of a log from before there were seals: the folder whose checkpoint the first start converts."""
 
@@ -58,6 +60,10 @@ class Salvage:
         """None for a log of 0.5.0, whose ledger did not keep them."""
         return self._ledger_at_end().tokens
 
+    @property
+    def has_expired_entries(self) -> bool:
+        return self._ledger_at_end().retention.horizon.index > 0
+
     def _ledger_at_end(self) -> Ledger:
         ledger = copy.deepcopy(self.ledger)
         for entry in self.tail:
@@ -69,6 +75,8 @@ class Salvage:
         """The first and last positions of each stretch of which no sound copy was found."""
         starts = [1, *(one.last_position + 1 for one in self.sealed)]
         stops = [*(one.first_position for one in self.sealed), self.ledger.last.last + 1]
+        kept = max(self.expired, self._ledger_at_end().retention.horizon).position + 1
+        starts = [max(start, kept) for start in starts]
         return [(start, stop - 1) for start, stop in zip(starts, stops, strict=True) if start < stop]
 
 
@@ -86,7 +94,8 @@ def salvage(folders: list[Remains]) -> Salvage:
         ledger = _ledger_after(sealed, sources, latest, index)
         tails = [remains.entries_after(ledger.last) for remains in sources]
         tail = max(tails, key=lambda entries: (entries[-1].term, entries[-1].index) if entries else (0, 0))
-        return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, old_gate)
+        expired = max((one for one in map(Remains.expired, sources) if one.index <= index), default=Horizon())
+        return Salvage(sources, outdated, sealed, ledger, tail, latest.members, generation, expired, old_gate)
 
     for seal in reversed(latest.attested.seals):
         if has_survived(seal, sources) and seal in (found := starting_at(seal.index)).seals:
@@ -97,6 +106,11 @@ def salvage(folders: list[Remains]) -> Salvage:
             return found
     if not (found := starting_at(0)).last.index:
         raise InvalidInput("those data folders hold no entry of the log that a gate could start from")
+    if found.has_expired_entries:
+        raise InvalidInput(
+            "the start of that log was deleted under retention_s, and those data folders hold no whole seal "
+            f"in {files.FOLDER}/ that a gate could start from: add another member's, or use a backup alone"
+        )
     return found
 
 

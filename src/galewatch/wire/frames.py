@@ -52,7 +52,7 @@ class Reply(msgspec.Struct, Generic[T], array_like=True, tag=3):
 
 class Failure(msgspec.Struct, array_like=True, tag=4):
     id: int
-    error: Literal["unavailable", "invalid"]
+    error: Literal["unavailable", "invalid", "expired"]
     message: str
 
 

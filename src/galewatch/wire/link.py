@@ -11,12 +11,13 @@ from typing import Any
 import msgspec
 
 from galewatch.cluster.config import Machine, Port, Site
-from galewatch.errors import InvalidInput, Malformed, Unavailable
+from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
 from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
 
+_ERRORS = {"unavailable": Unavailable, "invalid": InvalidInput, "expired": Expired}
 _DIAL_TIMEOUT_S = 1.5
 """A fresh attempt finds a healed network sooner than the kernel's backed-off retransmissions do."""
 _GREETING_TIMEOUT_S = 10.0
@@ -238,7 +239,7 @@ class _Dialled(Connection):
     def _take_answer(self, frame: Reply[msgspec.Raw] | Failure) -> None:
         call, answer = self.waiting[frame.id]
         if isinstance(frame, Failure):
-            fail(answer, (InvalidInput if frame.error == "invalid" else Unavailable)(frame.message))
+            fail(answer, _ERRORS[frame.error](frame.message))
         elif not answer.done():
             try:
                 answer.set_result(frames.unpack(call.reply, frame.body))

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from galewatch.cluster.config import Port, Site
-from galewatch.errors import InvalidInput, Malformed, Unavailable
+from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
 from galewatch.wire import frames, instances, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
 from galewatch.wire.dial_back import DialBack
@@ -196,7 +196,9 @@ class _Accepted(Connection):
             self.send_encoded(replies)
 
     def _fail(self, call_id: int, error: Exception) -> None:
-        if isinstance(error, Unavailable):
+        if isinstance(error, Expired):
+            self.send(Failure(call_id, "expired", str(error)))
+        elif isinstance(error, Unavailable):
             self.send(Failure(call_id, "unavailable", str(error)))
         elif isinstance(error, InvalidInput):
             self.send(Failure(call_id, "invalid", str(error)))

@@ -172,7 +172,7 @@ class GateProcess:
             if seal.snapshot not in self._distrusted and (started := await self._from_seal(seal, attested)):
                 self._started_from = seal.snapshot
                 return started
-        if None in self._distrusted or any(seal.hands_over for seal in attested.seals):
+        if None in self._distrusted or attested.needs_a_seal:
             self._distrusted.clear()  # Nothing is left to try, so the fault may have been this process's own.
             return None
         self._started_from = None

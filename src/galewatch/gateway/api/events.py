@@ -169,6 +169,8 @@ class _EventLine(msgspec.Struct, gc=False):
 async def get_log(request: web.Request) -> web.Response:
     authorize(request, "read")
     backend, position = request.app[BACKEND], query_number(request, "from", 1, 1)
+    if "from" not in request.query:
+        position = (await backend.log.status()).expired.position + 1
     limit = query_limit(request, 1000, LOG_LIMIT_MAX)
     stop = min(position + limit, head_of(request).position + 1)
     page, book = bytearray(), LabelBook()

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from galewatch.errors import InvalidInput, Refusal
+from galewatch.errors import Expired, InvalidInput, Refusal
 from galewatch.evidence.conditions.conditions import rules_of
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
@@ -66,17 +66,26 @@ async def post_retraction(request: web.Request) -> web.Response:
     except InvalidInput as error:
         answer = await refuse(request, order, error)
     else:
-        span = replace(span, last_time=(await entry_at(backend, last)).time)
+        span = replace(span, last_time=await _time_at(backend, last))
         answer = await obey(request, replace(order, retraction=span))
     return json_response(await _account(backend, answer.position))
 
 
+async def _time_at(backend: Backend, position: int) -> float:
+    """For one that has expired, a later time. A fact from that long ago may still need retracting."""
+    try:
+        return (await entry_at(backend, position)).time
+    except Expired:
+        if (horizon := (await backend.log.status()).expired).position < position:
+            raise
+        return horizon.time
+
+
 async def _refuse_possible_repeat(backend: Backend, wanted: Wanted, subject: dict[Target, str]) -> None:
     """Up to 0.5.0 no retraction's key was kept. Sent again now, one would take later evidence too."""
-    for position, taken in (await _recent(backend)).items():
+    for position, taken in (recent := await _recent(backend)).items():
         if taken.first == wanted.first:
-            earlier = unpack_record((await entry_at(backend, position)).payload)
-            assert isinstance(earlier, Retract)
+            earlier = await _read(backend, position, recent)
             if not earlier.key and (earlier.signal, earlier.subject) == (wanted.signal, subject):
                 raise Refusal(
                     "conflict",
@@ -112,7 +121,12 @@ async def _recent(backend: Backend) -> dict[int, Retraction]:
 
 async def _read(backend: Backend, position: int, recent: dict[int, Retraction]) -> Retract:
     """With its series. The gate has forgotten those of an old one, so today's stand in for them."""
-    entry = await entry_at(backend, position)
+    try:
+        entry = await entry_at(backend, position)
+    except Expired:
+        if position not in recent:
+            raise
+        return await _from_the_gate(backend, recent[position])
     record = unpack_record(entry.payload) if entry.holds_record else None
     is_forgotten = len(recent) == RETRACTIONS_MAX and position < min(recent)
     if not isinstance(record, Retract) or not (position in recent or is_forgotten):
@@ -123,6 +137,14 @@ async def _read(backend: Backend, position: int, recent: dict[int, Retraction]) 
         version = (await backend.names.refresh(await backend.head_index())).catalog.version
         retraction = replace(retraction, series=series, catalog_version=version)
     return replace(record, retraction=retraction)
+
+
+async def _from_the_gate(backend: Backend, retraction: Retraction) -> Retract:
+    """Stands for an order that has expired. Its subject is what all its series share."""
+    keys = await backend.names.keys_of(retraction.series, retraction.catalog_version)
+    signal, *names = (keys[0][at] if len({key[at] for key in keys}) == 1 else None for at in range(4))
+    subject = {of: name for of, name in zip(PARTS, names, strict=True) if name}
+    return Retract(signal or "", subject, retraction, reason="its order has expired", key="unknown")
 
 
 def _describe(position: int, record: Retract) -> dict[str, object]:
@@ -147,8 +169,11 @@ async def _account(backend: Backend, position: int) -> dict[str, object]:
     policy, retraction = backend.settings.policy, record.retraction
     keys = await backend.names.keys_of(retraction.series, retraction.catalog_version)
     names = {of: {key[at] for key in keys} for at, of in enumerate(("service", "host", "tenant"), 1)}
-    following = await _following(backend, record, keys, position)
     relied, searched, complete = [], 0, True
+    try:
+        following = await _following(backend, record, keys, position)
+    except Expired:
+        following, complete = [], False
     async for line in _decisions_from(backend, record.retraction.first):
         heading = _headings.decode(line)
         if heading.position > position:
@@ -159,12 +184,15 @@ async def _account(backend: Backend, position: int) -> dict[str, object]:
         action = policy.actions.get(heading.kind)
         if action and heading.subject in names[action.target]:
             decision = msgspec.json.decode(line, type=Decision)
-            if (
-                _premise_relied(decision, record, policy, following)
-                or _look_alike_relied(decision, record, policy)
-                or await _voter_relied(backend, decision, record)
-            ):
-                relied.append(decision)
+            try:
+                if (
+                    _premise_relied(decision, record, policy, following)
+                    or _look_alike_relied(decision, record, policy)
+                    or await _voter_relied(backend, decision, record)
+                ):
+                    relied.append(decision)
+            except Expired:
+                complete = False
     return {**_describe(position, record), "decisions": relied, "complete": complete}
 
 

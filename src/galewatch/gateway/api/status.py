@@ -48,6 +48,10 @@ class Status(msgspec.Struct):
     waiting_for: str | None
     fewest_copies: int | None
     free_bytes: int | None
+    disk_days_left: float | None
+    """None unless the free space is falling."""
+    first_position: int
+    """Earlier ones have expired."""
     archive_moving: bool
     """Some segments may still be only in a former archive, or this machine cannot tell."""
     troubles: list[Trouble]
@@ -104,6 +108,8 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
         waiting_for=waiting_for,
         fewest_copies=log.fewest_copies if log else None,
         free_bytes=log.free_bytes if log else None,
+        disk_days_left=log.disk_days_left if log else None,
+        first_position=log.expired.position + 1 if log else 1,
         archive_moving=True,
         troubles=list(troubles.values()),
         warnings=differences(backend.site.cluster, controls) if controls else [],

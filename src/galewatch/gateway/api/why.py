@@ -1,10 +1,11 @@
 """Why a decision was made, from the log alone: no replica has to be alive to answer."""
 
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import msgspec
 from aiohttp import web
 
+from galewatch.errors import Expired
 from galewatch.evidence.conditions.conditions import leads_to
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.variants import PLAIN
@@ -52,14 +53,20 @@ async def get_why(request: web.Request) -> web.Response:
     own = await _policy_at(backend, decision.position)
     policy = own or backend.settings.policy
     premises = [member for premise in premises for member in _by_member(premise, policy)]
+    votes = []
+    for voter in voters:
+        with suppress(Expired):
+            votes.append(await _vote(backend, decision, voter))
+    evidence = [await _evidence(backend, decision, premise, policy) for premise in premises]
     return json_response(
         {
             "decision": decision,
             "action": await read_action(backend, decision.action.id) if decision.action else None,
-            "votes": [await _vote(backend, decision, voter) for voter in voters],
+            "votes": votes,
             "checks": _checks(decision, policy),
             "policy": "its own" if own else "today's",
-            "evidence": [await _evidence(backend, decision, premise, policy) for premise in premises],
+            "evidence": evidence,
+            "expired": len(votes) < len(voters) or any(one["expired"] for one in evidence),
         }
     )
 
@@ -71,11 +78,15 @@ def _by_member(premise: Premise, policy: Policy) -> list[Premise]:
 
 
 async def _policy_at(backend: Backend, position: int) -> Policy | None:
-    """None if it was applied under an earlier release, or very many policies ago."""
-    earlier = [at for at in (await settings_at_head(backend)).controls.policies_at if at <= position]
+    """None if it was applied under an earlier release, or very many policies ago, or has expired."""
+    settings = await settings_at_head(backend)
+    earlier = [at for at in settings.controls.policies_at if at <= position]
     if not earlier:
         return None
-    record = unpack_record((await entry_at(backend, earlier[-1])).payload)
+    try:
+        record = unpack_record((await entry_at(backend, earlier[-1])).payload)
+    except Expired:
+        return settings.policy if earlier[-1] == settings.controls.policies_at[-1] else None
     assert isinstance(record, Configure)
     return record.policy
 
@@ -172,6 +183,8 @@ async def _evidence(
     if "deploy" in premise:
         signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
     index, samples = await backend.head_index(), dict[Series, list[Found]]()
+    first_kept = (await backend.log.status()).expired.position + 1
+    is_expired = 0 < since < first_kept
     # Under today's policy, an edit may have given the kind another target, or the condition another signal.
     if signal and action and since and policy.signals[signal].of in (action.target, "instance"):
         about, subject = policy.signals[signal].of, {action.target: decision.subject}
@@ -182,15 +195,19 @@ async def _evidence(
         sought = Sought(signal, about, {action.target: {decision.subject}})
         if (about, action.target) == ("instance", "tenant"):
             sought = Sought(signal, about, {"service": {key[1] or "" for key in present}})
-        before = await _collect(
-            backend, sought, len(present), since, 1 if condition else since, SAMPLES_BEFORE
-        )
-        samples = {key: found[::-1] for key, found in before.items()}
-        if condition:
-            after = await _collect(backend, sought, len(present), since + 1, decision.position, SAMPLES_AFTER)
-            samples |= {key: samples.get(key, []) + found for key, found in after.items()}
+        try:
+            oldest = min(first_kept, since) if condition else since
+            before = await _collect(backend, sought, len(present), since, oldest, SAMPLES_BEFORE)
+            samples = {key: found[::-1] for key, found in before.items()}
+            if condition:
+                after = await _collect(
+                    backend, sought, len(present), since + 1, decision.position, SAMPLES_AFTER
+                )
+                samples |= {key: samples.get(key, []) + found for key, found in after.items()}
+        except Expired:
+            is_expired = True
         # Unless it has moved since, in which case the silent ones may have come later.
-        if (heard := {key for key, _ in samples}) <= set(present):
+        if not is_expired and (heard := {key for key, _ in samples}) <= set(present):
             samples |= {(key, PLAIN): [] for key in present if key not in heard}
 
     def leads(found: Found) -> str | None:
@@ -215,6 +232,7 @@ async def _evidence(
         "signal": signal,
         "fires": condition.fires if condition and not condition.silent_for_s else None,
         "clears": condition.clears if condition and not condition.silent_for_s else None,
+        "expired": is_expired,
         "series_total": len(samples),
         "series": [
             {

@@ -18,6 +18,7 @@ from galewatch.errors import InvalidInput
 from galewatch.gate.records import SettingName, role_of
 from galewatch.gate.state.controls import Controls, check_tenants
 from galewatch.log.archive.archive import check_address
+from galewatch.log.ledger import retention
 from galewatch.policy.schema import Policy
 from galewatch.policy.verbs import verb_problem
 from galewatch.replica.models import setting as reasoner
@@ -40,6 +41,8 @@ def check(name: SettingName, value: str, policy: Policy, tag: str) -> tuple[str,
         return receiver.check(value, f"{name}-{tag}")
     if name == "console":
         return receiver.check_console(value), None
+    if name == retention.SETTING:
+        return str(retention.seconds_in(value)), None
     if name == "archive":
         check_address(value)
         return value, None

@@ -39,6 +39,7 @@ function render({ number: wanted, why, action, trouble }) {
         html("div", {},
           html("h3", {}, "Evidence"),
           why.evidence.length ? why.evidence.map((e) => evidence(e, why.decision)) : quiet("It rests on no symptom."),
+          why.expired && quiet("Some or all of its samples and votes are gone: they were older than retention_s."),
           why.policy === "today's" && quiet("Thresholds and rules are today's: the policy of its time is not known."),
           html("h3", {}, "The gate's checks"),
           why.checks.map(check)),
@@ -93,14 +94,16 @@ function replicas({ votes, decision }) {
   const owner = decision.slot.slice(0, decision.slot.lastIndexOf("/") + 1);
   const own = REPLICAS.map((name) => owner + name);
   return [
-    ...REPLICAS.map((name) => replica(name, votes.find((vote) => vote.replica === owner + name), decision)),
+    ...REPLICAS.map((name) => replica(name, votes.find((vote) => vote.replica === owner + name), decision, owner)),
     ...votes.filter((vote) => !own.includes(vote.replica)).map((vote) => replica(vote.replica, vote, decision)),
   ];
 }
 
-function replica(name, vote, decision) {
+function replica(name, vote, decision, owner = "") {
   if (!vote) {
-    return html("article", { class: "replica silent" }, html("strong", {}, name), quiet("No vote before the decision."));
+    const voter = [...decision.supporters, ...decision.others].find((one) => one.replica === owner + name);
+    const words = voter ? `Its reasoning has expired. It concluded: ${voter.summary}` : "No vote before the decision.";
+    return html("article", { class: "replica silent" }, html("strong", {}, name), quiet(words));
   }
   // A no always counts. An aye does not if its replica lagged, or meant other parameters.
   const passedOver = decision.outcome === "act" && vote.act && !vote.counted;

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
-from galewatch.errors import FORBIDDEN, NOT_FOUND, InvalidInput, Refusal, Unavailable
+from galewatch.errors import FORBIDDEN, NOT_FOUND, Expired, InvalidInput, Refusal, Unavailable
 from galewatch.gate.records import Role
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
@@ -131,6 +131,8 @@ async def as_json_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return _error(400, "invalid", str(error))
     except RecursionError:
         return _error(400, "invalid", "the body is nested too deeply")
+    except Expired as error:
+        return _error(410, "expired", str(error))
     except Unavailable as error:
         return _error(503, "unavailable", str(error), {"Retry-After": "1"})
     except web.HTTPError as error:

@@ -5,13 +5,15 @@ them is the policy's doing, which would not be true of a comparison with the dec
 """
 
 import copy
+import math
 from collections import Counter
-from collections.abc import AsyncIterator
-from functools import partial
+from collections.abc import AsyncIterator, Awaitable
+from typing import TypeVar
 
 import msgspec
 
 from galewatch.client import Client
+from galewatch.client.client import Rejected
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.gate.decisions import Decision
@@ -21,13 +23,18 @@ from galewatch.log.entries import Entry, Kind
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
+T = TypeVar("T")
+
 SETTLE_S = 15.0
 """After the last entry, for the slots that are still open. Less, if series would seem to fall silent."""
+CUT_SHORT = "Less was replayed than you asked for: earlier entries have expired under retention_s"
 
 
 class Window(msgspec.Struct, frozen=True):
     first: int
     last: int
+    is_cut_short: bool = False
+    """It would begin earlier, but those entries have expired."""
 
 
 class Tally(msgspec.Struct, frozen=True):
@@ -67,14 +74,24 @@ async def last_seconds(client: Client, seconds: float) -> Window:
     """Log time never falls, so the window's start is found by bisection."""
 
     async def time_at(position: int) -> float:
-        return float((await client.log(position, 1))[0]["time"])
+        lines = await _unless_expired(client.log(position, 1))
+        return float(lines[0]["time"]) if lines else -math.inf
 
     head = (await client.call("GET", "/v1/head"))["position"]
     start, low, high = await time_at(head) - seconds, 1, head
     while low < high:
         middle = (low + high) // 2
         low, high = (middle + 1, high) if await time_at(middle) < start else (low, middle)
-    return Window(low, head)
+    return Window(low, head, low > 1 and await time_at(low - 1) == -math.inf)
+
+
+async def _unless_expired(read: Awaitable[list[T]]) -> list[T]:
+    try:
+        return await read
+    except Rejected as error:
+        if error.code != "expired":
+            raise
+        return []
 
 
 async def _page_from(client: Client, position: int) -> list[Entry]:
@@ -125,7 +142,9 @@ class Trial:
         """Call it before `replay`. An entry's labels may have been stored before the window."""
         if entry.kind is Kind.EVENTS and entry.count and (frame := Frame(entry)).labelled_at is not None:
             self._book.learn(frame)
-            await self._book.look_up(frame.labelled_at.tolist(), partial(_page_from, client))
+            await self._book.look_up(
+                frame.labelled_at.tolist(), lambda at: _unless_expired(_page_from(client, at))
+            )
 
     def replay(self, entry: Entry) -> None:
         if not self._sides:
@@ -155,5 +174,5 @@ class Trial:
             differences,
             candidate.decisions,
             pages,
-            list(candidate.rereader.doubts.values()),
+            [*candidate.rereader.doubts.values(), *[CUT_SHORT] * self._window.is_cut_short],
         )

@@ -17,6 +17,7 @@ from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
 from galewatch.lab.simulation.restores import restore_at_random
+from galewatch.lab.simulation.retention import RetentionStage
 from galewatch.lab.simulation.runbooks import run_a_rough_runbook, run_a_runbook
 from galewatch.lab.simulation.sandbox import narrating
 from galewatch.lab.simulation.stage import PROGRESS_S, Stage
@@ -30,6 +31,7 @@ _LAST_STORM_S = 5.0
 
 class Scope(enum.StrEnum):
     LOG = "log"
+    RETENTION = "retention"
     SYSTEM = "system"
     CHANGES = "changes"
     DISASTERS = "disasters"
@@ -62,7 +64,8 @@ def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None
         stack.enter_context(narrating(timeline))
         stack.enter_context(counting_branches(timeline))
         whole_system = system_stage(timeline, follows_a_source=scope is Scope.DISCOVERY)
-        stage = LogStage(timeline) if scope is Scope.LOG else stack.enter_context(whole_system)
+        log_alone = {Scope.LOG: LogStage, Scope.RETENTION: RetentionStage}.get(scope)
+        stage = log_alone(timeline) if log_alone else stack.enter_context(whole_system)
         story: list[asyncio.Task[object]] = []
         stage.outside.programs["clients"] = lambda _: story.append(stage.spawn(_tell(stage, scope)))
         stage.outside.start()
@@ -130,7 +133,7 @@ async def _tell(stage: Stage, scope: Scope) -> None:
         await nemesis.await_recovery()
         if timeline.chance(0.1):
             await nemesis.roll_back_a_machine()
-        elif isinstance(stage, LogStage) and timeline.chance(0.2):
+        elif scope is Scope.LOG and isinstance(stage, LogStage) and timeline.chance(0.2):
             await timeline.rng.choice([wipe_each_in_turn, fill_all])(stage, nemesis)
     await nemesis.storm()
 

@@ -15,8 +15,6 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-import xxhash
-
 from galewatch.errors import Malformed, Unavailable
 from galewatch.log import segment
 from galewatch.log.archive import object_store
@@ -136,6 +134,33 @@ class Archive:
         if by_content in wanted:
             self.keep(by_content.object_name, data)
 
+    def delete(self, marker: Segment) -> None:
+        """From each archive that the cluster still relies on, so not one that a move has finished with."""
+        archives, plain = self.archives, marker._replace(digest="")
+        former = [] if archives.gathered else [one for one in self._former if one not in archives.drained]
+        for store in [*([self._current()] if archives.created else []), *map(self._store, former)]:
+            # A move may have stored it under its plain name too, but so may another copy of the cluster.
+            if (
+                marker.digest
+                and (data := _whole(store, plain.object_name))
+                and plain.marker_for(data) == marker
+            ):
+                store.delete(plain.object_name)
+            store.delete(marker.object_name)
+
+    def announce_deletion(self, generation: int, index: int) -> None:
+        """A backup's markers outlive their segments. This tells whoever restores it that none was lost."""
+        if self.archives.created and _deleted_from(self._current(), generation) < index:
+            self._current().put(_deletion(generation), b"%d" % index)
+
+    def deleted_by(self, generations: Sequence[int]) -> int:
+        """The index up to which any of them is known to have deleted segments."""
+        index = 0
+        for address in filter(None, self._addresses):
+            with contextlib.suppress(Unavailable):
+                index = max([index, *(_deleted_from(self._store(address), one) for one in generations)])
+        return index
+
     def read(self, marker: Segment, span: Span) -> list[Entry]:
         name = marker.object_name
         # Until a move has ended, the present archive may hold anything under that name.
@@ -212,6 +237,15 @@ def _sign(machine: str) -> str:
     return f"seen-by-{machine}"
 
 
+def _deletion(generation: int) -> str:
+    return f"expired-{generation}"
+
+
+def _deleted_from(store: ObjectStore, generation: int) -> int:
+    note = _whole(store, _deletion(generation))
+    return int(note) if note and note.isdigit() else 0
+
+
 def _sighting(generation: int, number: int) -> str:
     return f"sighting-{generation}-{number}" if number else f"sighting-{generation}"
 
@@ -231,7 +265,7 @@ def _markers_of(sealed: Segment, data: bytes) -> tuple[Segment, Segment]:
     A copy of this cluster, or this one before it was restored, may have other bytes under the plain name.
     """
     plain = sealed._replace(archived=True, digest="")
-    return plain, plain._replace(digest=xxhash.xxh3_64_hexdigest(data))
+    return plain, plain.marker_for(data)
 
 
 def _size(store: ObjectStore, name: str) -> int | None:

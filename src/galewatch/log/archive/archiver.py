@@ -1,4 +1,4 @@
-"""The server's tasks that move old segments to the archive, and bring a new archive up to date.
+"""The server's tasks that move old segments to the archive, delete expired ones, and fill a new archive.
 
 Invariants:
 - `created` is logged only once a majority of the members has been seen to share the archive.
@@ -6,6 +6,8 @@ Invariants:
   from the new one. A marker for a later segment can only point to the new one.
 - A segment stays on this disk while a gate may need it to start, unless the disk is short of room.
 - While this disk has plenty of room, no segment leaves it for what may be a mount point without its mount.
+- An expired segment's marker goes only after its archived copy, so a deletion is finished after any crash.
+- What an earlier generation archived is never deleted: this cluster may be a copy of one that still needs it.
 """
 
 import asyncio
@@ -30,6 +32,7 @@ from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.disk import Disk, DiskFull
+from galewatch.log.storage.expired import expired_among
 from galewatch.trouble import Trouble
 
 logger = logging.getLogger(__name__)
@@ -101,12 +104,15 @@ class Archiver:
         self._propose = propose
         self._loop = asyncio.get_running_loop()
         self._moving, self._gathering, self._looking_out = _Duty(), _Duty(), _Duty()
+        self._deleting = _Duty()
         self._archive = Archive(Archives(), site.cluster.id, site.machine.name)
         # Each zone keeps one segment more than the last, so one member uploads and the others only check.
         self._kept = settings.segments_kept + site.machine.zone
         self._checked_at = -math.inf
         self._ungathered: Ranges | None = None
         """The entries that this member has yet to read back from a new archive, once it has begun to."""
+        self._gathering_index = 0
+        """The first of the segment that is being copied to it now."""
 
     @property
     def archive(self) -> Archive:
@@ -122,7 +128,7 @@ class Archiver:
         return self._archive
 
     def troubles(self) -> list[Trouble]:
-        for duty in (self._moving, self._gathering, self._looking_out):
+        for duty in (self._moving, self._gathering, self._looking_out, self._deleting):
             if self._loop.time() >= duty.failing_since + self._settings.trouble_s:
                 summary = f"{self._site.machine.name} cannot use the archive: {duty.failure}"
                 return [Trouble("archive_failing", summary)]
@@ -133,6 +139,12 @@ class Archiver:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_doing(self._moving, self._move))
             tasks.create_task(self._keep_doing(self._gathering, self._gather))
+            tasks.create_task(self._keep_doing(self._deleting, self._delete_expired))
+
+    def forebears_with(self, sealed: Segment) -> list[int]:
+        """The earlier generations that had this segment too, and so may have deleted it from the archive."""
+        is_inherited = sealed.last_index < self._member.store.ledger.retention.own_from
+        return self._member.members.forebears if is_inherited else []
 
     async def sighting(self) -> Sighting | None:
         """The archive's, if it can be read now."""
@@ -223,13 +235,53 @@ class Archiver:
             except Malformed as error:
                 self._member.found_damage(local, str(error))
             else:
-                await duty.call(self._disk.remove, local.name)
+                await duty.call(self._remove, local)
         # An archive that was emptied or swapped would otherwise be found out only by the next reader.
-        oldest = shelf.holding(shelf.archived[0][0]) if shelf.archived and archive.archives.gathered else None
+        deleted = await self._deleted(duty, archive)
+        expected = ranges.difference(shelf.archived, deleted)
+        oldest = shelf.holding(expected[0][0]) if expected and archive.archives.gathered else None
         if oldest is None:
             await duty.call(archive.look_for_sign)
         elif not await duty.call(archive.holds, oldest.object_name):
-            await duty.call(archive.gather, self._disk, oldest)
+            deleted_index = await duty.call(archive.deleted_by, [self._member.members.generation])
+            # A member that is cut off has not heard what the others have deleted.
+            if oldest.last_index > deleted_index:
+                await duty.call(archive.gather, self._disk, oldest)
+
+    async def _deleted(self, duty: _Duty, archive: Archive) -> Ranges:
+        """The entries that have expired, here or in a generation that went on after our backup was taken."""
+        store = self._member.store
+        forebears = self.forebears_with(store.shelf.segments[0]) if store.shelf.segments else []
+        by_forebears = await duty.call(archive.deleted_by, forebears) if forebears else 0
+        own_from = store.ledger.retention.own_from
+        first_own = store.shelf.holding(own_from)  # It begins with inherited entries, and yet is ours alone.
+        inherited = first_own.first_index - 1 if first_own else min(own_from - 1, store.shelf.last_index)
+        return ranges.span(1, max(store.expired.index, min(by_forebears, inherited)))
+
+    async def _delete_expired(self, archive: Archive) -> None:
+        member, duty = self._member, self._deleting
+        # Until it is ready, its ledger may name an earlier archive or generation.
+        if not (through := member.store.shelf.expired) or not member.ready:
+            return
+        own_from, generation = member.store.ledger.retention.own_from, member.members.generation
+        markers = [one for one in expired_among(await duty.call(self._disk.names), through) if one.archived]
+        try:
+            if markers and markers[-1].last_index >= own_from:
+                await duty.call(archive.announce_deletion, generation, through)
+            for marker in markers:
+                if archive is not self.archive:
+                    return
+                if marker.first_index == self._gathering_index:
+                    continue  # The move would put it back.
+                if marker.last_index >= own_from:
+                    await duty.call(archive.delete, marker)
+                await duty.call(self._remove, marker)
+        except Unavailable as error:
+            raise Unavailable(f"expired segments cannot be deleted from it: {error}") from None
+
+    def _remove(self, held: Segment) -> None:
+        with contextlib.suppress(FileNotFoundError):  # It has just expired.
+            self._disk.remove(held.name)
 
     async def _keeps_back_from(self, archive: Archive) -> bool:
         """Members on one host cannot tell a bare mount point from a folder that is meant as the archive.
@@ -265,10 +317,13 @@ class Archiver:
         archives, member, store = archive.archives, self._member, self._member.store
         if archives.gathered or not archives.created or not member.leads:
             return
+        deleted = await self._deleted(self._gathering, archive)
+        if archive is not self.archive:
+            return
         if self._ungathered is None:
             self._ungathered = ranges.span(1, store.sealed_index)
         known = ranges.union(ranges.span(1, store.ledger.archives.gathered_index), member.census.lost)
-        left = self._ungathered = ranges.difference(self._ungathered, known)
+        left = self._ungathered = ranges.difference(self._ungathered, ranges.union(known, deleted))
         await self._gathering.call(archive.check, [voter.name for voter in member.members.voters])
         failures, told_at = [], self._loop.time()
         for index in [
@@ -294,12 +349,15 @@ class Archiver:
     async def _gather_segment(self, archive: Archive, index: int) -> Ranges:
         """Returns its entries, or none if this member's copy has just gone. A peer then supplies another."""
         if held := self._member.store.shelf.holding(index):
+            self._gathering_index = index
             try:
                 await self._gathering.call(archive.gather, self._disk, held)
             except Malformed as error:
                 self._member.found_damage(held, str(error))
             else:
                 return held.indexes
+            finally:
+                self._gathering_index = 0
         return []
 
     def _record(self, change: ArchiveChange) -> None:

@@ -61,6 +61,9 @@ class ImpatientStore:
     def put(self, name: str, data: bytes) -> None:
         self._call(lambda: self._store.put(name, data), len(data))
 
+    def delete(self, name: str) -> None:
+        self._call(lambda: self._store.delete(name))
+
     def device(self) -> int | None:
         return self._call(self._store.device)
 

@@ -38,6 +38,9 @@ class ObjectStore(Protocol):
 
     def put(self, name: str, data: bytes) -> None: ...
 
+    def delete(self, name: str) -> None:
+        """It is no failure if there is no such object."""
+
     def device(self) -> int | None:
         """The number of the file system that holds them, if one of this machine's does."""
 
@@ -120,6 +123,13 @@ class _SharedFolder:
                 folder.rename(own_name, name)
                 folder.sync_folder()
 
+    def delete(self, name: str) -> None:
+        with _failing_as_unavailable(OSError):
+            self._require_mount()
+            (self._path / name).unlink(missing_ok=True)
+            with contextlib.closing(Folder(self._path)) as folder:
+                folder.sync_folder()
+
     def device(self) -> int | None:
         with _failing_as_unavailable(OSError):
             return self._path.stat().st_dev
@@ -168,6 +178,11 @@ class _Bucket:
         checksum = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
         with self._calling() as client:
             client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=checksum)
+
+    def delete(self, name: str) -> None:
+        # S3 answers 204 for a missing object, but not every compatible server does.
+        with self._calling() as client, contextlib.suppress(client.exceptions.NoSuchKey):
+            client.delete_object(Bucket=self._bucket, Key=self._prefix + name)
 
     def device(self) -> int | None:
         return None

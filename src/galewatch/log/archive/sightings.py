@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from galewatch.errors import Malformed, Unavailable
+from galewatch.errors import Expired, Malformed, Unavailable
 from galewatch.log import records
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
@@ -50,7 +50,10 @@ async def is_lost(log: LogClient, cluster: str, seen: Sighting, head: Head) -> b
         return False
     if seen.generation != head.latest.generation:
         return seen.generation > head.latest.generation
-    return seen.index > head.index or await _time_at(log, seen.index) != seen.time
+    try:
+        return seen.index > head.index or await _time_at(log, seen.index) != seen.time
+    except Expired:
+        return False  # Its keeper has been away for longer than entries are kept.
 
 
 async def report_loss(log: LogClient, who: str, seen: Sighting, head: Head) -> None:

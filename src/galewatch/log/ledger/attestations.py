@@ -131,6 +131,8 @@ class Attested(msgspec.Struct):
     """The rules of the marks that last matched."""
     taken_over_at: int = 0
     """The entry that put the present rules in place of others. They decide nothing up to there."""
+    expired: int = 0
+    """The entries up to this index are deleted. Only the ledger's copy keeps up with it."""
 
     # The newest statement of each member, for as long as it can still count.
     marks: dict[str, Mark] = {}
@@ -143,6 +145,16 @@ class Attested(msgspec.Struct):
     def sealed(self) -> int:
         """The index of the newest seal."""
         return self.seals[-1].index if self.seals else 0
+
+    @property
+    def needed_after(self) -> int:
+        """A gate starts from the newest seal, or from the one before if it cannot get that."""
+        return self.seals[-2].index if len(self.seals) > 1 else 0
+
+    @property
+    def needs_a_seal(self) -> bool:
+        """Whether a gate can no longer fold the log from its first entry."""
+        return self.expired > 0 or any(seal.hands_over for seal in self.seals)
 
     @property
     def rules(self) -> int:
@@ -178,6 +190,9 @@ class Attested(msgspec.Struct):
                 self._on_failure(statement)
             case Vote():
                 self._on_vote(statement)
+
+    def expire(self, index: int) -> None:
+        self.expired, self.seals = index, [seal for seal in self.seals if seal.index >= index]
 
     def _on_mark(self, mark: Mark) -> None:
         self.wanted = max(self.wanted, mark.wanted)

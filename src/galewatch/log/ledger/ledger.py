@@ -14,8 +14,8 @@ from galewatch.cluster.config import Machine
 from galewatch.errors import MAY_BE_FORGOTTEN
 from galewatch.log import records
 from galewatch.log.archive_setting import Archives, change_in
-from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Stored
-from galewatch.log.ledger import dormant, tokens
+from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Retention, Stored
+from galewatch.log.ledger import dormant, retention, tokens
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import latest_after
 from galewatch.log.ledger.tokens import Tokens
@@ -155,6 +155,7 @@ class _Snapshot(msgspec.Struct, frozen=True):
     latest: Latest | None = None
     tokens: Tokens | None = None
     dormant_producers: dormant.Dormant = {}
+    retention: Retention | None = None
 
 
 _SNAPSHOT = msgspec.msgpack.Decoder(_Snapshot)
@@ -167,6 +168,7 @@ class Ledger:
         self.stop_index = 0
         self.attested = Attested()
         self.archives = Archives()
+        self.retention = Retention()
         self.latest = Latest()
         self.tokens: Tokens | None = None
         self.producers: OrderedDict[str, bytes] = OrderedDict()
@@ -196,6 +198,8 @@ class Ledger:
             del self._term_starts[:-_TERMS_REMEMBERED]
         if entry.kind == Kind.MEMBERS:
             self.members = members_in(entry)
+            if self.members.generation != self.latest.generation:
+                self.retention = retention.in_new_generation(self.retention, entry)
             self.latest = msgspec.structs.replace(self.latest, generation=self.members.generation)
         elif entry.kind == Kind.STOP:
             self.stop_index = entry.index
@@ -210,6 +214,9 @@ class Ledger:
         self.attested.apply(entry)
         if entry.kind is not Kind.EVENTS:
             self.latest, self.tokens = latest_after(self.latest, entry), tokens.after(self.tokens, entry)
+            self.retention = retention.after(self.retention, self.attested, entry)
+            if self.retention.horizon.index > self.attested.expired:
+                self.attested.expire(self.retention.horizon.index)
         self.last = entry
 
     def includes(self, entry: Entry) -> bool:
@@ -232,6 +239,7 @@ class Ledger:
                 self.latest,
                 self.tokens,
                 self._dormant,
+                self.retention,
             )
         )
 
@@ -245,6 +253,8 @@ class Ledger:
         ledger.archives = snapshot.archives
         index, generation = snapshot.last.index, snapshot.members.generation if snapshot.members else 0
         ledger.latest = snapshot.latest or Latest(index, index, index, generation)
+        # Up to 0.7.0, a snapshot did not say where its generation began.
+        ledger.retention = snapshot.retention or Retention(own_from=index if generation else 0)
         ledger.tokens = snapshot.tokens
         ledger.attested = snapshot.attested
         ledger.attested.index = snapshot.last.index

@@ -41,7 +41,9 @@ class Census:
     def missing(self) -> Ranges:
         """The sealed entries that this member should hold, and does not."""
         store = self._state.store
-        sealed = ranges.span(1, max(store.tail.base_index, store.shelf.last_index))
+        # A peer may have deleted what this member has yet to learn has expired.
+        expired = max([store.expired.index, *(one.holdings.expired for one in self._heard.values())])
+        sealed = ranges.span(expired + 1, max(store.tail.base_index, store.shelf.last_index))
         return ranges.difference(sealed, ranges.union(store.shelf.on_disk, store.shelf.archived))
 
     @property
@@ -99,7 +101,8 @@ class Census:
         """
         everyone = [self.own_holdings, *(self._fresh() if peers is None else peers)]
         archived = ranges.union(*(one.archived for one in everyone))
-        counted = ranges.difference(ranges.span(1, max(one.settled for one in everyone)), archived)
+        kept = ranges.span(max(one.expired for one in everyone) + 1, max(one.settled for one in everyone))
+        counted = ranges.difference(kept, archived)
         # The count can fall only where a counted range begins, or just after one that somebody holds.
         edges = [first for first, _ in counted] + [last + 1 for one in everyone for _, last in one.on_disk]
         return min(
@@ -150,6 +153,7 @@ class Census:
             on_disk,
             store.shelf.archived,
             takes_writes,
+            store.expired.index,
         )
 
     def _last_stamp(self, name: str) -> Stamp | None:

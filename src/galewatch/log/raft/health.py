@@ -6,6 +6,7 @@ from galewatch.log.raft.census import Census
 from galewatch.log.raft.state import State
 from galewatch.log.raft.upkeep import Upkeep
 from galewatch.log.ranges import Ranges
+from galewatch.log.storage.forecast import DAY_S, Forecast
 from galewatch.trouble import Trouble
 
 _RANGES_NAMED = 3
@@ -17,14 +18,20 @@ class Health:
         self._census = census
         self._upkeep = upkeep
         self._look_at = state.now
+        self._forecast = Forecast()
         self._few_copies_since = self._stalled_since = math.inf
         """When a look first found it so, or infinity if the latest did not."""
+
+    @property
+    def disk_days_left(self) -> float | None:
+        return round(self._forecast.left_s / DAY_S, 3) if self._forecast.left_s < math.inf else None
 
     def tick(self) -> None:
         state = self._state
         if state.now < self._look_at:
             return
         self._look_at = state.now + state.settings.census_s
+        self._forecast.note(state.now, state.store.reserve.usable_bytes)
         # A member that is out of touch cannot tell how many copies there are.
         few_copies = state.keeping_up and self._census.fewest_copies() < state.members.majority
         self._few_copies_since = min(self._few_copies_since, state.now) if few_copies else math.inf
@@ -40,6 +47,12 @@ class Health:
             found.append(Trouble("disk_full", summary))
         elif state.now - self._stalled_since > patience_s:
             found.append(Trouble("disk_stalled", f"The disk of {state.name} has stopped finishing writes."))
+        if self._forecast.is_alarming and not store.short_of_room:
+            summary = (
+                f"At this rate the disk of {state.name} is full in {self._forecast.left_s / 3600:.1f} hours. "
+                "Make room on it, or set an archive or a shorter retention_s."
+            )
+            found.append(Trouble("disk_filling", summary))
         if lost := self._census.lost:
             summary = (
                 f"No member has entries {describe(lost)} of the log. "

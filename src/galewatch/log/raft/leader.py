@@ -119,6 +119,10 @@ class Leader:
         uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
         return waited_s - uncommitted / SLOWEST_BYTES_PER_S
 
+    @property
+    def times(self) -> tuple[float, float]:
+        return self._sequencer.times()
+
     def append(self, write: Write, is_hurried: bool, is_eager: bool) -> bool:
         """Returns whether `advance` has anything new to act on."""
         is_hurried |= is_eager and self._door.spares_a_round()

@@ -86,6 +86,11 @@ class Member:
         return self._role.commit_overdue_s if isinstance(self._role, Leader) else math.inf
 
     @property
+    def times(self) -> tuple[float, float] | None:
+        """The log time and the steady time that an entry would get now, if this member leads."""
+        return self._role.times if isinstance(self._role, Leader) else None
+
+    @property
     def members(self) -> Members:
         return self.state.members if self._rejoin.done else self._rejoin.members
 
@@ -106,7 +111,14 @@ class Member:
             self._health.troubles(),
             self.census.fewest_copies(),
             self.store.reserve.free_bytes,
+            retention=self.store.ledger.retention,
+            expired=self.store.expired,
+            disk_days_left=self._health.disk_days_left,
         )
+
+    def has_expired(self, span: Span) -> bool:
+        horizon = self.store.expired
+        return span.start <= (horizon.index if span.count is None else horizon.position)
 
     def read(self, span: Span) -> list[Entry] | Segment | None:
         """Committed entries, possibly none yet; or the sealed segment to read them from; or None if it is

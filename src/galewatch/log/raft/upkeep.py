@@ -2,7 +2,7 @@
 
 A gap left by a snapshot and a segment lost to damage are the same problem. Files are read and written by
 chores, which the driver runs one at a time, apart from the store's jobs, so that neither holds up the other.
-One segment is fetched while the last is being checked and stored.
+One segment is fetched while the last is being checked and stored. Expired segments are deleted here too.
 
 Invariant: a copy goes on the shelf only after every byte of it has been checked, and it is on disk.
 """
@@ -23,6 +23,7 @@ from galewatch.log.raft.state import State
 from galewatch.log.ranges import Ranges
 from galewatch.log.segment import Segment
 from galewatch.log.storage.disk import PARTIAL, Disk, DiskFull, read_file, replace_file
+from galewatch.log.storage.expired import expired_among
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +34,7 @@ Chore = Callable[[], Outcome]
 _CHORES_MAX = 32
 _STORING_MAX = 2
 _MARKERS_AT_ONCE = 1024
+_DELETED_AT_ONCE = 16
 
 
 class Upkeep:
@@ -51,6 +53,8 @@ class Upkeep:
         self._ask_at = -math.inf
         """When to ask, and then another peer: the last request has had its time, or there is none."""
         self._storing: list[tuple[int, int]] = []
+        self._swept_index = 0
+        """No expired segment up to here is known to be on the disk."""
         self._scrub_at = state.now + state.settings.scrub_s
         self._list_at = state.now + state.settings.listing_s
         self._scrubbed_index = state.rng.randint(0, state.store.shelf.last_index)
@@ -80,6 +84,9 @@ class Upkeep:
             self._list_at = state.now + state.settings.listing_s
             nowhere = ranges.difference(self._census.missing, self._census.obtainable)
             self._chores.append(partial(self._list, list(local), nowhere))
+        if (expired := state.store.shelf.expired) > self._swept_index and not self._chores:
+            self._swept_index, archives = expired, state.store.ledger.archives
+            self._chores.append(partial(self._sweep, expired, bool(archives.current or archives.former)))
         if state.now >= self._scrub_at and local and not self._chores:
             self._scrub_at = state.now + state.settings.scrub_s
             at = bisect.bisect_left(local, self._scrubbed_index, key=lambda held: held.first_index)
@@ -161,6 +168,7 @@ class Upkeep:
         if error is None:
             for stored in segments:
                 state.store.shelf.add(stored)
+            self._swept_index = min(self._swept_index, first.first_index - 1)  # It may have just expired.
             if not self._wanted:
                 self._ask()
             return
@@ -181,7 +189,22 @@ class Upkeep:
                 logger.info("%s is sound again", sound.name)
                 self._state.store.shelf.add(sound)
 
+    def _sweep_again(self) -> None:
+        self._swept_index = 0
+
     # The rest run as chores.
+
+    def _sweep(self, through: int, may_be_archived: bool) -> Outcome:
+        """A segment that may be in an archive leaves a marker, which the archiver deletes after that copy."""
+        expired = [one for one in expired_among(self._disk.names(), through) if not one.archived]
+        for one in expired[:_DELETED_AT_ONCE]:
+            if may_be_archived:
+                with contextlib.suppress(OSError, DiskFull):
+                    marker = one.marker_for(read_file(self._disk, one.name))
+                    self._disk.rename(one.name, marker.name)
+                    self._disk.truncate(marker.name, 0)
+            self._remove_if_there(one.name)
+        return self._sweep_again if expired[_DELETED_AT_ONCE:] else lambda: None
 
     def _read_piece(self, want: WantPiece, held: Segment) -> Outcome:
         try:

@@ -6,8 +6,9 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from galewatch.errors import Malformed, Unavailable
+from galewatch.errors import Expired, Malformed, Unavailable
 from galewatch.log import segment
+from galewatch.log.archive.archive import Archive
 from galewatch.log.archive.archiver import Archiver
 from galewatch.log.entries import Entry
 from galewatch.log.raft.member import Member
@@ -60,7 +61,19 @@ class History:
             with contextlib.suppress(Unavailable):
                 if entries := await self._ask_peer(peer, span):
                     return entries
-        return await self._archive_readers.run(partial(self._archiver.archive.read, sealed, span))
+        archive, forebears = self._archiver.archive, self._archiver.forebears_with(sealed)
+        return await self._archive_readers.run(partial(_read_archived, archive, sealed, span, forebears))
 
     def _read_local(self, sealed: Segment, span: Span) -> list[Entry]:
         return segment.read(partial(self._disk.read, sealed.name), self._disk.size(sealed.name), span)
+
+
+def _read_archived(archive: Archive, marker: Segment, span: Span, forebears: list[int]) -> list[Entry]:
+    try:
+        return archive.read(marker, span)
+    except Unavailable:
+        if marker.last_index <= archive.deleted_by(forebears):
+            raise Expired(
+                "that part of the log was deleted under an earlier generation's retention_s"
+            ) from None
+        raise

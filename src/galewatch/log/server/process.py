@@ -21,7 +21,7 @@ import msgspec
 
 from galewatch.bell import Bell
 from galewatch.cluster.config import Machine, Port, Site
-from galewatch.errors import InvalidInput, Unavailable
+from galewatch.errors import Expired, InvalidInput, Unavailable
 from galewatch.log import api, messages
 from galewatch.log.archive.archiver import Archiver
 from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
@@ -32,6 +32,7 @@ from galewatch.log.raft.upkeep import Outcome
 from galewatch.log.requests import Answer, Declined, Unknown
 from galewatch.log.segment import Segment, Span
 from galewatch.log.server.bad_sectors import despite_bad_sectors
+from galewatch.log.server.expiry import Expiry
 from galewatch.log.server.history import History
 from galewatch.log.server.start_check import StartCheck
 from galewatch.log.server.thread import DiskThread
@@ -46,6 +47,7 @@ _FULL_DISK_RETRY_S = 0.25
 _HAND_OVER_PATIENCE_S = 1.5
 _INTRODUCTION_S = 1.0
 _PEER_READ_S = 1.5
+_EXPIRY_S = 2.0
 _HOLDINGS_S = 0.5
 _TIMER_STEP_S = 0.001
 _LANES = {
@@ -138,6 +140,7 @@ class _Process:
                 self._beat(),
                 self._introduce(),
                 self._narrate(),
+                self._keep_expiring(),
                 self._archiver.run(),
                 self._archiver.keep_looking_out(),
                 self._start_check.run(),
@@ -255,6 +258,18 @@ class _Process:
                 if machine.name != self._site.machine.name and (link := self._link(machine.name, "control")):
                     link.notify(api.ADDRESS, self._site.machine)
 
+    async def _keep_expiring(self) -> NoReturn:
+        expiry = Expiry(self._member, self._entry_at)
+        while True:
+            await asyncio.sleep(_EXPIRY_S)
+            if due := await expiry.due():
+                self._write(next(self._numbers), api.Write(Kind.MARK, msgspec.msgpack.encode(due), []))
+
+    async def _entry_at(self, index: int) -> Entry:
+        if not (entries := await self._on_read(api.Read(Span(index, None, 1), 0))):
+            raise Unavailable(f"entry {index} has not committed")
+        return entries[0]
+
     async def _narrate(self) -> NoReturn:
         told = None
         while True:
@@ -364,14 +379,26 @@ class _Process:
             raise InvalidInput("indexes and positions start at 1, and a count must be at least 1")
         if read.wait_s and member.state.keeping_up:
             await self._commits.wait(partial(member.has_news, span), read.wait_s)
+        self._refuse_expired(span)
         found = member.read(span)
         if found is None:
             raise Unavailable(
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"
             )
         if isinstance(found, Segment):
-            return await self._history.read(found, span, read.own_disk_only)
+            try:
+                return await self._history.read(found, span, read.own_disk_only)
+            except Unavailable:
+                self._refuse_expired(span)  # It may have been deleted under the reader.
+                raise
         return found if found or member.state.keeping_up else None
+
+    def _refuse_expired(self, span: Span) -> None:
+        if self._member.has_expired(span):
+            first = self._member.store.expired.position + 1
+            raise Expired(
+                f"that part of the log was deleted under retention_s: it begins at position {first}"
+            )
 
     async def _read_from_peer(self, name: str, span: Span) -> list[Entry] | None:
         link = self._link(name, "reads")

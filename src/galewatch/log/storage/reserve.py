@@ -29,6 +29,11 @@ class Reserve:
         self._margin_bytes = min(settings.margin_bytes, share)
         self._bytes = disk.size(RESERVE) if RESERVE in disk.names() else 0
 
+    @property
+    def usable_bytes(self) -> int:
+        """What can be written before the disk counts as full."""
+        return max(0, self.free_bytes - self._margin_bytes)
+
     def top_up(self) -> None:
         self.free_bytes, _ = self._disk.room()
         if 0 < self._wanted_bytes - self._bytes <= self.free_bytes - self._margin_bytes:

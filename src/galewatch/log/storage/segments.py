@@ -18,11 +18,22 @@ class Shelf:
         """The end of the newest segment that it has held, even if that has been discarded since."""
         self.on_disk: Ranges = []
         self.archived: Ranges = []
+        self.expired = 0
+        """The files of segments up to this index may be deleted."""
         # A crash can leave both a marker and the local copy. The copy wins, so that it is archived again.
         for segment in sorted(segments, key=lambda segment: (segment.first_index, not segment.archived)):
             self.add(segment)
 
+    def expire(self, index: int) -> None:
+        self.expired, gone = index, ranges.span(1, index)
+        self.segments = [one for one in self.segments if one.last_index > index]
+        self.local = [one for one in self.local if one.last_index > index]
+        self.on_disk = ranges.difference(self.on_disk, gone)
+        self.archived = ranges.difference(self.archived, gone)
+
     def add(self, segment: Segment) -> None:
+        if segment.last_index <= self.expired:
+            return
         if held := self.holding(segment.first_index):
             self.discard(held)
         bisect.insort(self.segments, segment)

@@ -26,6 +26,7 @@ from galewatch.log.messages import LogEnd
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.disk import Disk, replace_file
+from galewatch.log.storage.expired import EXPIRED
 from galewatch.log.storage.reserve import Reserve
 from galewatch.log.storage.segments import Shelf
 from galewatch.log.storage.survey import IDENTITY, PROMISES, SNAPSHOT, Promises, Step, open_name, survey
@@ -43,6 +44,7 @@ class Job:
     reserve: Reserve
     steps: deque[Step] = field(default_factory=deque)
     sealed: list[Segment] = field(default_factory=list)
+    expired: int = 0
     size: int = 0
     promises: Promises | None = None
     last_index: int = 0
@@ -88,6 +90,9 @@ class Store:
         self._identity: str | None = None
         self._due_at = 0.0
         """When to write the records that could wait, and to look at the disk."""
+        self.expired = found.expired
+        self.shelf.expire(found.expired.index)
+        self._follow_horizon()
 
     @property
     def commit_index(self) -> int:
@@ -179,6 +184,7 @@ class Store:
             self.ledger.apply(entry)
             if entry.index + 1 in self.tail.segment_starts:
                 self._seal(min(self._offsets), entry.index)
+        self._follow_horizon()
         return entries
 
     def install(self, snapshot: bytes, ledger: Ledger) -> None:
@@ -191,6 +197,7 @@ class Store:
         self._next.size += len(snapshot)
         self._remove_open_segments(after=0)
         self.snapshot, self.ledger, self.tail = snapshot, ledger, Tail(ledger.last, self._settings)
+        self._follow_horizon()
 
     def take_job(self, now: float) -> Job | None:
         if self.running is not None:
@@ -227,6 +234,14 @@ class Store:
         for sealed in job.sealed:
             self.shelf.add(sealed)
             self.tail.forget_before(sealed.first_index)
+        if job.expired:
+            self.shelf.expire(job.expired)
+
+    def _follow_horizon(self) -> None:
+        if (horizon := self.ledger.retention.horizon).index > self.expired.index:
+            self._queue_records()
+            self._next.steps.append(partial(replace_file, self._disk, EXPIRED, records.encode(horizon)))
+            self.expired, self._next.expired = horizon, horizon.index
 
     def _records_can_wait(self) -> bool:
         """Committed entries are on a majority of disks already. Only a disk in doubt needs them soon."""

@@ -5,6 +5,7 @@
     snapshot        the ledger, as of the end of a sealed segment
     N.open          the entries from index N on, of a segment that is not sealed yet
     *.segment       sealed segments, which are not opened here
+    expired         how far segments have been deleted on purpose
     reserve         room that is kept back for a full disk
     *.unreadable    what could not be read; `bad_sectors` has just set it aside
     *.damaged       what could not be used, kept until it has been replaced from peers
@@ -21,10 +22,12 @@ import msgspec
 
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.log import records, segment
+from galewatch.log.entries import Horizon
 from galewatch.log.ledger.ledger import Ledger
 from galewatch.log.segment import Segment
 from galewatch.log.settings import Settings
 from galewatch.log.storage.disk import PARTIAL, UNREADABLE, Disk, is_same_file, read_file, replace_file
+from galewatch.log.storage.expired import EXPIRED, horizon_in
 from galewatch.log.storage.tail import Tail
 from galewatch.log.storage.witness import Testimony
 
@@ -58,6 +61,7 @@ class Findings:
     ledger: Ledger
     tail: Tail
     snapshot: bytes = b""
+    expired: Horizon = field(default_factory=Horizon)
     offsets: dict[int, list[int]] = field(default_factory=dict)
     """For each open segment, where its records start, and then where the last one ends."""
     sealed: list[Segment] = field(default_factory=list)
@@ -85,6 +89,8 @@ def survey(disk: Disk, testimony: Testimony | None, cluster: str, settings: Sett
             found.promises = msgspec.structs.replace(found.promises, doubt=doubt)
             _set_aside(disk, name, found)
             found.repairs.append(disk.sync_folder)
+    if EXPIRED in names:
+        found.expired = horizon_in(read_file(disk, EXPIRED))
     if SNAPSHOT in names:
         _read_snapshot(disk, found, settings)
     contents = {int(match[1]): read_file(disk, name) for name in names if (match := _OPEN.fullmatch(name))}

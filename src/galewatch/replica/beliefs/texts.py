@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 
-from galewatch.errors import Unavailable
+from galewatch.errors import Expired, Unavailable
 from galewatch.evidence.frames.frame import Frame
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Kind
@@ -26,7 +26,11 @@ async def read_texts(log: LogClient, positions: Sequence[int]) -> tuple[str, ...
             for _ in range(ENTRIES_MAX):
                 if not unread or len(texts) >= TEXTS_MAX:
                     break
-                for entry in await log.entries_at(unread[0], 1):
+                try:
+                    entries = await log.entries_at(unread[0], 1)
+                except Expired:
+                    entries, unread = [], [position for position in unread if position > unread[0]]
+                for entry in entries:
                     details = Frame(entry).details if entry.kind is Kind.EVENTS and entry.count else {}
                     found = (details.get(position - entry.first) for position in unread)
                     texts |= {one.text[:CHARACTERS_MAX]: None for one in found if one and one.text}

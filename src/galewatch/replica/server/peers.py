@@ -13,7 +13,7 @@ import numpy as np
 from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, Machine, Site
 from galewatch.cluster.workers import worker_port
-from galewatch.errors import Unavailable
+from galewatch.errors import Expired, Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
@@ -244,9 +244,10 @@ class Peers:
                     known = await self._gates.ask(gate_api.RETRACTIONS, stances.index)
                     excerpt.retractions = [one.retraction for one in known if one.position <= prefix]
                 for positions in cited.values():
-                    while lacking := excerpt.lacks(positions):
-                        for entry in await self._log.entries_at(lacking[0], 1):
-                            excerpt.add(entry, lacking)
+                    with contextlib.suppress(Expired):  # Or one old delta would hold up the others for good.
+                        while lacking := excerpt.lacks(positions):
+                            for entry in await self._log.entries_at(lacking[0], 1):
+                                excerpt.add(entry, lacking)
         return excerpt
 
 
