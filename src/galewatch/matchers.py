@@ -75,6 +75,11 @@ class Matchers:
         return next((one for one in self.each if not one.match(labels)), None)
 
 
+def canonical(texts: Iterable[str], place: str) -> tuple[str, ...]:
+    """The same for the same matchers, however they were ordered, repeated, spaced or quoted."""
+    return tuple(sorted({str(one) for one in Matchers(texts, place).each}))
+
+
 @lru_cache(4096)
 def compiled(texts: tuple[str, ...]) -> Matchers:
     """For lists that are matched again and again, such as a policy's."""

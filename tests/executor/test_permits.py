@@ -10,6 +10,7 @@ from galewatch.actuators import http
 from galewatch.actuators.base import Attempt, Outcome, Withheld
 from galewatch.actuators.webhook import Webhook
 from galewatch.errors import Unavailable
+from galewatch.evidence.portrait import portray
 from galewatch.executor import view as viewing
 from galewatch.executor.tending import Tending
 from galewatch.executor.view import View
@@ -163,8 +164,13 @@ def test_a_stop_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch):
 
 @pytest.mark.parametrize(
     "order",
-    [records.Hold("host", "h1", True), records.Approve("a-1", False), records.Resolve("a-1", "failed")],
-    ids=["hold", "cancel", "resolve"],
+    [
+        records.Hold("host", "h1", True),
+        records.Hold("host", "", True, select=("rack=r1",)),
+        records.Approve("a-1", False),
+        records.Resolve("a-1", "failed"),
+    ],
+    ids=["hold", "selector", "cancel", "resolve"],
 )
 @pytest.mark.parametrize("step_s", [0.001, 1])
 def test_an_order_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch, order, step_s):
@@ -237,10 +243,12 @@ class Tended:
     async def barrier(self):
         return Head(0, 0)
 
-    async def ask(self, method, _):
+    async def ask(self, method, asked):
         gate = self.rig.gate
         if method is api.OVERVIEW:
             return overview(gate.view)
+        if method is api.EXPLAIN:
+            return [api.Explanation(portray(gate.shards[0].seen, "host", asked.target), {})]
         return api.Settings(0, gate.memory.controls, [], 0, gate.world.policy, "")
 
     async def confirm(self, target, action, objection):
@@ -266,6 +274,9 @@ class Tended:
         (records.Hold("host", "h5", True), []),
         (records.Hold("host", "h5", True, kind="drain_host"), []),
         (records.Hold("host", "h6", True), ["h5"]),
+        (records.Hold("host", "", True, select=("rack=~.+",)), []),
+        (records.Hold("host", "", True, "drain_host", select=("rack=~.+",)), []),
+        (records.Hold("host", "", True, select=("rack=other",)), ["h5"]),
     ],
 )
 def test_an_action_under_a_stop_or_a_hold_is_looked_at_and_not_written_for(order, wrote):

@@ -61,6 +61,47 @@ def test_a_hold_keeps_actions_off_one_target(cluster, target):
     assert cluster.ended(cluster.decided("drain_host", "h10")) == "done"
 
 
+def test_a_selector_holds_whatever_matches_until_it_expires(cluster):
+    def listed():
+        return cluster.json("GET", "/v1/controls", on="n5")["holds"]
+
+    rack = cluster.json("GET", "/v1/why?target=h293")["labels"]["rack"]
+    assert "are on hold" in ok(cluster, "hold", "--rack", rack, "--select", "id=~h29.", "-m", "switch swap")
+    select = ["id=~h29.", f"rack={rack}"]
+    assert [(one["target"], one["select"], one["expires"]) for one in listed()] == [(None, select, None)]
+    cluster.send(faulty("h293"))
+    assert cluster.decided("drain_host", "h293", "blocked")["rule"] == "hold"
+    shown = cluster.json("GET", "/v1/why?target=h293")["actions"]["drain_host"]
+    assert shown["state"] == "held" and "switch swap" in shown["reason"]
+    assert "id=~h29." in ok(cluster, "status")
+    assert "still covers it" in galewatch(cluster, "release", "h293").err
+
+    again = cluster.json("POST", "/v1/hold", {"select": [f'rack = "{rack}"', "id=~h29."], "expires_s": 1})
+    decision = cluster.decided("drain_host", "h293")
+    assert (decision["time"] >= again["expires"], cluster.ended(decision), listed()) == (True, "done", [])
+
+
+def test_a_selector_is_released_by_the_same_matchers_in_any_order(cluster):
+    assert "until 20" in ok(cluster, "hold", "--of", "tenant", "--select", "a=b", "c!=d", "--expires", "2h")
+    assert "there is no hold" in galewatch(cluster, "release", "--of", "tenant", "--select", "a=b").err
+    ok(cluster, "release", "--of", "tenant", "--select", "c!=d", "--select", "a=b")
+
+
+@pytest.mark.parametrize(
+    ("order", "place"),
+    [
+        ({}, "target"),
+        ({"target": "h1", "select": ["a=b"]}, "select"),
+        ({"select": []}, "select"),
+        ({"select": ["a=b", "a=~("]}, "select[1]"),
+        ({"target": "h1", "expires_s": 0}, "expires_s"),
+    ],
+)
+def test_a_bad_hold_is_refused_with_its_place(cluster, order, place):
+    status, body = cluster.http("POST", "/v1/hold", order)
+    assert status == 400 and place in str(body)
+
+
 def test_an_action_waits_for_approval(cluster, target, needs_approval):
     cluster.send(faulty("h20") + faulty("h25"))
     wanted, unwanted = cluster.decided("drain_host", "h20"), cluster.decided("drain_host", "h25")

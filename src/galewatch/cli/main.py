@@ -37,7 +37,7 @@ COMMANDS = {
     "Operate": {
         "stop": ("orders:stop", "Stop all actions, fleet-wide."),
         "resume": ("orders:resume", "Lift the stop."),
-        "hold": ("orders:hold", "Keep every action off one target."),
+        "hold": ("orders:hold", "Keep every action off a target, a rack or a selection."),
         "release": ("orders:release", "Lift a hold."),
         "mode": ("orders:mode", "Set how one kind of action is carried out."),
         "approve": ("orders:approve", "Let a pending action run."),

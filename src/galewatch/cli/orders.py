@@ -15,10 +15,11 @@ from typer import Argument, Option
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
-from galewatch.cli.output import fate, say, say_json, say_table
+from galewatch.cli.output import clock, fate, held_subject, say, say_json, say_table
 from galewatch.cli.watch import say_decision
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.matchers import Matchers, canonical
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
 
@@ -35,19 +36,26 @@ Role = enum.StrEnum("Role", ["send", "read", "approve", "operate"])
 Reason = Annotated[str, Option("--reason", "-m", help="Goes into the log with your token's name.")]
 Kind = Annotated[str, Argument(help="A kind of action, such as drain_host.")]
 TargetId = Annotated[str, Argument(help="The id of a host, tenant or service.")]
-OfOption = Annotated[Of | None, Option(help="Which, if several share the id.")]
+OfOption = Annotated[
+    Of | None, Option(help="Which, if several share the id. A selector is of hosts by default.")
+]
+Held = Annotated[list[str] | None, Argument(metavar="[TARGET]", help="The id of a host, tenant or service.")]
+RackOption = Annotated[list[str] | None, Option(metavar="RACK", help="Short for --select rack=RACK.")]
+SelectOption = Annotated[
+    list[str] | None, Option(metavar="MATCHER", help="Such as role=db. If repeated, all must match.")
+]
 KindOption = Annotated[str | None, Option(help="Only this kind of action, such as drain_host.")]
 ActionId = Annotated[str, Argument(help="The action's id, from `status` or `decisions`.")]
 
 tokens = typer.Typer(help="Create, list and revoke bearer tokens.", no_args_is_help=True)
 
 
-def ask(cluster: Path, token: str | None, method: str, path: str, json: object = None) -> Any:
+def ask(cluster: Path, token: str | None, method: str, path: str, json: object = None, **options: Any) -> Any:
     """The client gives an order one key, so it takes effect once, however many machines it is sent to."""
 
     async def call() -> Any:
         async with connect(cluster, token) as client:
-            return await client.call(method, path, json, repeatable=True)
+            return await client.call(method, path, json, repeatable=True, **options)
 
     return asyncio.run(call())
 
@@ -98,46 +106,76 @@ def resume(reason: Reason = "", cluster: ClusterOption = HERE, token: TokenOptio
 
 
 def hold(
-    target: TargetId,
+    target: Held = None,
+    rack: RackOption = None,
+    select: SelectOption = None,
     of: OfOption = None,
     kind: KindOption = None,
+    expires: Annotated[float | None, duration_option("Release it after this long.")] = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Keep every action, or one kind, off a target."""
-    held = ask(
-        cluster, token, "POST", "/v1/hold", {"target": target, "of": of, "kind": kind, "reason": reason}
-    )
-    say(f"The {held['of']} {target} is on hold", f" for {kind}." if kind else ".")
+    """Keep every action, or one kind, off a target, or off whatever matches a selector at each moment."""
+    order = _covered(target or [], rack or [], select or [], of) | {"kind": kind, "reason": reason}
+    held = ask(cluster, token, "POST", "/v1/hold", order | {"expires_s": expires})
+    until = f" until {clock(held['expires'])}" if "expires" in held else ""
+    note = f", but {held['note']}" if "note" in held else ""
+    say(f"{_subject_is(held)} on hold", f" for {kind}" * bool(kind), until, note, ".")
 
 
 def release(
-    target: TargetId,
+    target: Held = None,
+    rack: RackOption = None,
+    select: SelectOption = None,
     of: OfOption = None,
     kind: KindOption = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
-    """Lift a hold. A veto is a hold on one kind."""
+    """Lift a hold, by its target or by the same matchers in any order. A veto is a hold on one kind."""
+    order = _covered(target or [], rack or [], select or [], of) | {"kind": kind, "reason": reason}
     try:
-        order: dict[str, object] = {"target": target, "of": of, "kind": kind, "reason": reason}
         held = ask(cluster, token, "POST", "/v1/release", order)
     except InvalidInput as error:
-        raise InvalidInput(f"{error}{_other_holds(cluster, token, target)}") from None
-    say(
-        f"The {held['of']} {target} is released",
-        f" for {kind}" * bool(kind),
-        _other_holds(cluster, token, target),
-        ".",
-    )
+        raise InvalidInput(f"{error}{_other_holds(cluster, token, order)}") from None
+    others = _other_holds(cluster, token, order)
+    say(f"{_subject_is(held)} released", f" for {kind}" * bool(kind), others, ".")
 
 
-def _other_holds(cluster: Path, token: str | None, target: str) -> str:
-    holds = [hold for hold in ask(cluster, token, "GET", "/v1/controls")["holds"] if hold["target"] == target]
-    kinds = [f"--kind {hold['kind']}" if hold.get("kind") else "every kind" for hold in holds]
-    return f". It is still held for {', '.join(kinds)}" if kinds else ""
+def _covered(words: list[str], racks: list[str], select: list[str], of: Of | None) -> dict[str, Any]:
+    """In `--select a=b c=d`, the parser takes the second matcher for a target."""
+    if select and all("=" in word or "!~" in word for word in words):
+        words, select = [], select + words
+    if len(words) + bool(racks or select) != 1:
+        raise InvalidInput("give either one TARGET, or --rack or --select")
+    if len(racks) > 1 or "" in racks:
+        raise InvalidInput("--rack takes one rack. For several, use --select 'rack=~r1|r2'")
+    if racks and of not in (None, "host"):
+        raise InvalidInput(f"--rack is for hosts, and a {of} has no rack")
+    matchers = canonical([*select, *(f'rack="{rack}"' for rack in racks)], "--select")
+    return {"target": words[0], "of": of} if words else {"select": list(matchers), "of": of}
+
+
+def _subject_is(held: dict[str, Any]) -> str:
+    return f"The {held_subject(held)} {'is' if held['target'] else 'are'}"
+
+
+def _other_holds(cluster: Path, token: str | None, order: dict[str, Any]) -> str:
+    """Those on the same target or selector, and the selectors that cover that target."""
+    holds, target = ask(cluster, token, "GET", "/v1/controls")["holds"], order.get("target")
+    same = [hold for hold in holds if (hold["target"], hold["select"]) == (target, order.get("select"))]
+    kinds = [f"--kind {hold['kind']}" if hold.get("kind") else "every kind" for hold in same]
+    said = f". It is still held for {', '.join(kinds)}" if kinds else ""
+    selectors = [hold for hold in holds if target and hold["select"] and order["of"] in (None, hold["of"])]
+    for of in sorted({hold["of"] for hold in selectors}):
+        with contextlib.suppress(InvalidInput, Unavailable):  # It is not of that sort.
+            labels = ask(cluster, token, "GET", "/v1/why", query={"target": target, "of": of})["labels"]
+            for hold in selectors:
+                if hold["of"] == of and Matchers(hold["select"]).match(labels):
+                    said += f". A hold on the {held_subject(hold)} still covers it"
+    return said
 
 
 def mode(

@@ -51,6 +51,12 @@ def say_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[objec
         Console(width=None if Console().is_terminal else _PIPED_WIDTH).print(table)
 
 
+def held_subject(hold: dict[str, Any]) -> str:
+    if hold.get("select"):
+        return f"{hold['of']}s with {', '.join(hold['select'])}"
+    return f"{hold['of']} {hold['target']}"
+
+
 def clock(time: float) -> str:
     return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S}Z"
 

@@ -11,7 +11,7 @@ from rich.filesize import decimal
 from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
-from galewatch.cli.output import OUTCOME_STYLES, clock, fate, plain, say, say_json, say_table
+from galewatch.cli.output import OUTCOME_STYLES, clock, fate, held_subject, plain, say, say_json, say_table
 from galewatch.client.checks import Check
 from galewatch.client.client import Client, HistoryChanged, Json, Rejected
 from galewatch.errors import Unavailable
@@ -169,11 +169,11 @@ def _say_overview(overview: Json) -> None:
         ["target", "actions", "by", "reason", "until"],
         (
             [
-                f"{hold['of']} {hold['target']}",
+                held_subject(hold),
                 hold.get("kind") or "all",
                 hold["author"],
                 hold.get("reason", ""),
-                HOLD_ENDS[hold.get("until", "release")],
+                clock(hold["expires"]) if hold.get("expires") else HOLD_ENDS[hold.get("until", "release")],
             ]
             for hold in controls["holds"]
         ),

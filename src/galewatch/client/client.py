@@ -233,6 +233,22 @@ class Client:
         decision: Json = await self.call("POST", "/v1/actions", body, repeatable=True)
         return decision
 
+    async def hold(
+        self, target: str | None = None, *, select: Sequence[str] | None = None, **fields: Any
+    ) -> Json:
+        """Keeps actions off a target, or all that match. `fields` are `of`, `kind`, `expires_s`, `reason`."""
+        body = {"target": target, "select": select, **fields}
+        held: Json = await self.call("POST", "/v1/hold", body, repeatable=True)
+        return held
+
+    async def release(
+        self, target: str | None = None, *, select: Sequence[str] | None = None, **fields: Any
+    ) -> Json:
+        """Lifts the hold with the same target or matchers, `of` and `kind`."""
+        body = {"target": target, "select": select, **fields}
+        released: Json = await self.call("POST", "/v1/release", body, repeatable=True)
+        return released
+
     async def action(self, action: str) -> Json:
         state: Json = await self.call("GET", f"/v1/actions/{quote(action, safe='')}")
         return state

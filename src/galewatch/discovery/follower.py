@@ -26,6 +26,7 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
+from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.trial import SMALL_PATCH_BYTES, try_out
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind
@@ -148,24 +149,32 @@ class Follower:
             if patch != Patch():
                 self.guard.forget()
             return patch
-        acted_on = await self._acted_on(logged) if missing_from(found.fleet, logged.fleet) else set()
+        missing = missing_from(found.fleet, logged.fleet)
+        acted_on = await self._acted_on(logged, missing) if missing else set()
         admitted = self.guard.admit(found.fleet, logged.fleet, acted_on, time.time())
         if (self.guard.peak, self.guard.losses) != self._reported:
             # Only the notes tell the next follower how large the inventory was, and what people were shown.
             await self._report()
         return logged.fleet.patch_to(admitted)
 
-    async def _acted_on(self, logged: _Logged) -> set[Subject]:
-        """The subjects with an action in force, or under a hold."""
+    async def _acted_on(self, logged: _Logged, missing: list[Subject]) -> set[Subject]:
+        """The subjects with an action in force, and those of the missing ones that are under a hold."""
         index = (await self._log.barrier()).index
         overview = await self._gates.ask_any(api.OVERVIEW, index)
         settings = await self._gates.ask_any(api.SETTINGS, api.Known(index, -1))
-        kinds, holds = logged.policy.actions, settings.controls.holds.values() if settings else ()
-        return {(one.of, one.target) for one in (*overview.unfinished, *holds)} | {
-            (kinds[force.kind].target, force.target)
-            for force in overview.in_force
-            if force.kind in kinds and not force.shadow
-        }
+        kinds, held = logged.policy.actions, set[Subject]()
+        if settings and settings.controls.holds:
+            hold_on = Coverage(settings.controls, logged.fleet.labels_of).hold_on
+            held = {one for one in missing if any(hold_on(*one, kind) for kind in (None, *kinds))}
+        return (
+            held
+            | {(one.of, one.target) for one in overview.unfinished}
+            | {
+                (kinds[force.kind].target, force.target)
+                for force in overview.in_force
+                if force.kind in kinds and not force.shadow
+            }
+        )
 
     async def _report(self) -> None:
         intervals_s = self._found.fleet.scrape_intervals_s if self._found else {}

@@ -19,6 +19,7 @@ from galewatch.policy.inventory import (
     Update,
     hosts_of,
 )
+from galewatch.policy.schema import Target
 
 Item = TypeVar("Item", Host, Tenant, Service, Instance)
 
@@ -61,6 +62,15 @@ class Table:
             return self.services[name]
         instances = tuple(self.instances[name].values())
         return replace(self.services[name], hosts=hosts_of(instances), instances=instances)
+
+    def labels_of(self, of: Target, name: str) -> dict[str, str]:
+        """As `Topology.labels_of`."""
+        if of == "host":
+            return self.hosts[name].labels | {"id": name, "rack": self.hosts[name].rack}
+        if of == "tenant":
+            return self.tenants[name].labels | {"id": name}
+        service = self.services[name]
+        return service.labels | {"id": name, "tenant": service.tenant, "group": service.group}
 
     def apply(self, patch: Patch) -> None:
         self.hosts.update((host.id, host) for host in patch.hosts)

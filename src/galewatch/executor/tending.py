@@ -19,6 +19,7 @@ from galewatch.executor.view import View
 from galewatch.gate import api
 from galewatch.gate.client import GateClient
 from galewatch.gate.records import Reverted
+from galewatch.gate.state.coverage import Coverage
 from galewatch.log.client import LogClient
 
 TEND_EVERY_S = 3.0
@@ -83,7 +84,12 @@ class Tending:
         if declared is None:
             return "the policy no longer has its kind"
         of, target = declared.target, standing.target
-        on_kind = controls.hold_on(of, target, standing.kind)
+        labels = None
+        coverage = Coverage(controls, lambda *_: labels)
+        if coverage.has_selectors(of) or coverage.has_selectors(of, standing.kind):
+            found = await self._gates.ask(api.EXPLAIN, api.TargetLookup(self._view.index, target))
+            labels = next((one.portrait.labels for one in found if one.portrait.of == of), None)
+        on_kind = coverage.hold_on(of, target, standing.kind)
         # A veto only keeps the action from being taken again.
-        is_held = controls.hold_on(of, target) or (on_kind and on_kind.until == "release")
+        is_held = coverage.hold_on(of, target) or (on_kind and on_kind.until == "release")
         return "a stop or a hold covers it" if controls.stop or is_held else None

@@ -287,6 +287,7 @@ class Stop(Switch, frozen=True):
 class Hold(Switch, frozen=True):
     of: Target
     target: str
+    """Empty if it has a selector."""
     held: bool
     kind: str | None = None
     """The one kind of action that it keeps off the target, if not all."""
@@ -296,10 +297,21 @@ class Hold(Switch, frozen=True):
     """The position of the deploy whose rollback it vetoes."""
     is_guess: bool = False
     """The sender gave no `of`. That is then a gateway's guess, and the gate works it out for itself."""
+    select: tuple[str, ...] | None = None
+    """As `matchers.canonical` gives them. It covers whichever targets match at each moment."""
+    expires_s: float | None = None
+    expires: float | None = None
+    """The log time at which it is released. The gate fills it in."""
 
     @property
     def name(self) -> str:
+        if self.select:
+            return repr((self.kind, self.of, self.select))
         return hold_name(self.of, self.target, self.kind)
+
+    @property
+    def subject(self) -> str:
+        return f"{self.of}s with {', '.join(self.select)}" if self.select else self.target
 
 
 def hold_name(of: Target, target: str, kind: str | None) -> str:

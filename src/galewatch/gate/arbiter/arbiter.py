@@ -10,6 +10,7 @@ from galewatch.gate.arbiter.aftermath.trials import Trials
 from galewatch.gate.arbiter.cases import Case, Cases
 from galewatch.gate.arbiter.commons.brakes import Brakes, Braking
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.orders import Orders
@@ -59,9 +60,12 @@ class Arbiter:
         self.routing = Routing(outline, controls, targets)
         self.pages = pages = Pages(memory.pages, clock, self.routing)
         self.notices = notices = Notices(memory.pages.notices, controls, self.routing, pages)
-        self.vetoes = vetoes = Vetoes(outline, clock, controls, targets, cases)
+        self.holds = holds = Holds(outline, clock, controls, targets, cases)
+        self.vetoes = vetoes = Vetoes(outline, clock, controls, targets, cases, holds)
         self._brakes = Brakes(outline, clock, commons.queues, state.brakes)
-        self._rules = rules = Rules(outline, targets, cases, commons, controls, clock, self._brakes)
+        self._rules = rules = Rules(
+            outline, targets, cases, commons, controls, clock, self._brakes, holds.coverage
+        )
         plans = Plans(outline, clock)
         lifecycle = Lifecycle(outline, memory, targets, cases, plans, rules, vetoes, sequence, pages, notices)
         self._lifecycle = lifecycle
@@ -85,7 +89,7 @@ class Arbiter:
             unremedied,
             outages,
         )
-        self.orders = Orders(outline, memory, targets, cases, lifecycle, pages, notices)
+        self.orders = Orders(outline, memory, targets, cases, lifecycle, pages, notices, holds)
         self.requests = Requests(outline, clock, controls, targets, cases, rules, vetoes, lifecycle, sequence)
         self._due: set[str] = set()
         self.retitled: set[str] = set()
@@ -212,6 +216,7 @@ class Arbiter:
                     self.retitled.add(key)  # It may be back, or have other replicas.
         self.commons.follow(change)
         self.vetoes.follow(change)
+        self.holds.follow(change)
         for one in change.targets:
             cases.stir(outline.kinds_on[one.of], one.name)
             for kind in outline.kinds_on[one.of] if one.slot is None else ():

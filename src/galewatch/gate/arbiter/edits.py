@@ -42,11 +42,10 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
                 until = "Resolve it" if force.half_done else "Let its symptom go, or resolve it,"
                 yield f"{kind} is in force on the {of} {target} ({force.action}). {until} first"
     for hold in controls.holds.values():
-        if hold.kind in dropped and not controls.hold_on(hold.of, hold.target):
-            cause = (
-                f"{hold.kind} is held back on the {hold.of} {hold.target}, and no other name would heed that"
-            )
-            yield f"{cause}. Put a hold on all of {hold.target} first, or release it"
+        if hold.kind in dropped and replace(hold, kind=None).name not in controls.holds:
+            what = hold.subject if hold.select else f"{hold.of} {hold.target}"
+            cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
+            yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, or release it"
 
 
 def _lacking(one: Policy, other: Policy) -> set[str]:

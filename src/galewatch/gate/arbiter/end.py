@@ -155,6 +155,8 @@ class ArbiterEnd:
             if controls.stop:
                 controls.set_at["stop"] = max(controls.set_at["stop"], chores.stop_seen_at)
             controls.unseen_stop = 0
+        if not (controls.is_halted and controls.fails_while_halted) and self.arbiter.holds.expire():
+            self._unsent.ordered = True
         if before // PAGES_EVERY_S != now // PAGES_EVERY_S:
             if not controls.is_halted:
                 self.arbiter.outages.review()

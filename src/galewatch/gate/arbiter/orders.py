@@ -1,7 +1,5 @@
 """What each of an operator's orders does. It takes effect whole, or raises and changes nothing."""
 
-from typing import get_args
-
 from msgspec.structs import replace
 
 from galewatch.actuators.receivers.setting import RECEIVERS_MAX
@@ -10,6 +8,7 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.arbiter.cases import Blocked, Cases
 from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
+from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.outline import Outline
@@ -20,11 +19,6 @@ from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
 from galewatch.gate.state.pages import Cause, Pages
-from galewatch.policy.items import (
-    HOST,
-)
-from galewatch.policy.schema import Target
-from galewatch.policy.world import target_key
 
 STOP_SOURCE = "stop"
 
@@ -42,8 +36,9 @@ class Orders:
         lifecycle: Lifecycle,
         pages: Pages,
         notices: Notices,
+        holds: Holds,
     ) -> None:
-        self._notices = notices
+        self._notices, self._holds = notices, holds
         self._outline, self._memory, self._clock, self._controls = (
             outline,
             memory,
@@ -61,9 +56,9 @@ class Orders:
                 controls.check_prefix(order, self._clock)
                 self._stop(order)
             case records.Hold():
-                return self._hold(order)
+                return self._holds.obey(order)
             case records.SetMode():
-                self._check_kind(order.kind)
+                self._outline.check_kind(order.kind)
                 controls.check_prefix(order, self._clock)
                 controls.set_mode(order, self._clock.position)
                 self._follow_modes({order.kind})
@@ -131,46 +126,6 @@ class Orders:
         """For when the agent cannot be sure of itself. The page stands until a person resumes."""
         self._stop(records.Stop(True, author=AGENT, reason=reason))
         self._pages.give(STOP_SOURCE, [Cause(key, f"All actions are stopped until you resume: {reason}", {})])
-
-    def _hold(self, order: records.Hold) -> Answer:
-        if order.is_guess:
-            order = replace(order, of=self._type_of(order.target), is_guess=False)
-        if order.held and order.target not in self._outline.targets[order.of]:
-            raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
-        if order.held and order.kind is not None:
-            self._check_kind(order.kind)
-            if (of := self._outline.policy.actions[order.kind].target) != order.of:
-                raise InvalidInput(f"{order.kind} is taken on a {of}, and {order.target} is a {order.of}")
-        if not order.held and order.name not in self._controls.holds:
-            what = f"{order.kind} for " if order.kind else ""
-            raise InvalidInput(f"there is no hold on {what}{order.of} {order.target!r}")
-        self._controls.check_prefix(order, self._clock)
-        self._controls.hold(order, self._clock.position)
-        self._targets.changed.add(target_key(order.of, order.target))
-        if order.of == "host":
-            self._stir_actions_on_instances()
-        return Answer(of=order.of)
-
-    def _stir_actions_on_instances(self) -> None:
-        """A hold on a host also covers the instances on it."""
-        if kinds := {kind for kind, its in self._outline.sources.items() if HOST in its.values()}:
-            self._cases.due.update(need for need in self._cases.by_need if need.kind in kinds)
-            self._targets.changed.update(act.key for act in self._targets.live.values() if act.kind in kinds)
-
-    def _type_of(self, target: str) -> Target:
-        """A hold outlasts its target's place in the inventory, so it counts here too."""
-        on_hold = self._controls.types_on_hold(target, self._outline.policy.actions)
-        types = [of for of in get_args(Target) if of in on_hold or target in self._outline.targets[of]]
-        if not types:
-            raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
-        if len(types) > 1:
-            raise InvalidInput(f"of: {target!r} names a {' and a '.join(types)}, so say which")
-        found: Target = types[0]
-        return found
-
-    def _check_kind(self, kind: str) -> None:
-        if kind not in self._outline.policy.actions:
-            raise InvalidInput(f"{kind!r} is not one of {', '.join(self._outline.policy.actions)}")
 
     def follow_actuators(self) -> None:
         """After a new policy. A kind that it gives another actuator may enter or leave shadow mode."""

@@ -14,6 +14,7 @@ from typing import NamedTuple, get_args
 
 import msgspec
 
+from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
 from galewatch.gate.messages import OutlineChange, Trait
 from galewatch.policy.schema import Policy, Target
@@ -128,6 +129,9 @@ class Fleet:
             self.ready_in_rack[rack] += is_ready
             self._hosts_in.setdefault(rack, set()).add(host)
 
+    def has_rack(self, rack: str) -> bool:
+        return rack in self._hosts_in
+
     def owner(self, of: Target, target: str) -> str:
         sort = self._sorts[of]
         return sort.owners[sort.slots[target]]
@@ -184,6 +188,10 @@ class Outline(Needs):
     def __init__(self, policy: Policy, fleet: Fleet) -> None:
         super().__init__(policy, fleet.targets)
         self.fleet, self.kinds_on = fleet, self._kinds_on
+
+    def check_kind(self, kind: str) -> None:
+        if kind not in self.policy.actions:
+            raise InvalidInput(f"{kind!r} is not one of {', '.join(self.policy.actions)}")
 
     def owner(self, need: Need) -> str:
         """The group whose replicas reason about a need."""

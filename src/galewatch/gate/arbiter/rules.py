@@ -17,13 +17,12 @@ from galewatch.gate.levels import Persistence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.coverage import Coverage
 from galewatch.matchers import compiled
 from galewatch.policy import windows
 from galewatch.policy.items import (
-    HOST,
     WHOLE,
     Item,
-    labels_in,
 )
 from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
 from galewatch.policy.world import Need
@@ -48,9 +47,10 @@ class Rules:
         controls: Controls,
         clock: Clock,
         brakes: Brakes,
+        coverage: Coverage,
     ) -> None:
         self._outline, self._targets, self._cases, self._commons = outline, targets, cases, commons
-        self._controls, self._clock, self._brakes = controls, clock, brakes
+        self._controls, self._clock, self._brakes, self._coverage = controls, clock, brakes, coverage
         rules = outline.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._windows = [(name, rule) for name, rule in rules if isinstance(rule, Window)]
@@ -162,15 +162,13 @@ class Rules:
         return None
 
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
-        if hold := self._controls.hold_on(of, need.target):
-            return Block("hold", f"{hold.author} put a hold on {need.target}")
-        if (host := labels_in(item).get(HOST)) and (hold := self._controls.hold_on("host", host)):
-            return Block("hold", f"{hold.author} put a hold on {host}")
-        if not by_person and (hold := self._controls.hold_on(of, need.target, need.kind)):
+        if hold := self._coverage.hold_on_item(of, need.target, item):
+            return Block("hold", f"{hold.author} put a hold on {hold.subject}")
+        if not by_person and (hold := self._coverage.hold_on(of, need.target, need.kind)):
             vetoed = self._targets[self._outline.key_of(need)].vetoed_items(need.kind)
             if vetoed and item not in vetoed and hold.until != "release":
                 return None
-            reason = f"{need.kind} is held back on {need.target} by {hold.author}: {hold.reason}"
+            reason = f"{need.kind} is held back on {hold.subject} by {hold.author}: {hold.reason}"
             if is_unapproved(hold):  # Nobody has decided to leave the target alone.
                 return Block("operator", reason, page_key=f"unapproved {need.kind}", page_after_s=0)
             return Block("operator", reason)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.releases import current_release
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.levels import AWAY_S_MAX, Level
@@ -43,19 +44,17 @@ def is_unapproved(hold: Hold) -> bool:
 
 class Vetoes:
     def __init__(
-        self, outline: Outline, clock: Clock, controls: Controls, targets: Targets, cases: Cases
+        self, outline: Outline, clock: Clock, controls: Controls, targets: Targets, cases: Cases, holds: Holds
     ) -> None:
         self._outline, self._clock, self._controls = outline, clock, controls
-        self._targets, self._cases = targets, cases
+        self._targets, self._cases, self._holds = targets, cases, holds
         self.changed = False
 
     def cast(self, need: Need, by: str, reason: str, deploy: int | None = None, item: Item = WHOLE) -> None:
         if not self._outline.knows(need):
             return
-        has_gone, is_held = (
-            self._cases[need].level.of(item).has_gone,
-            self._name(need) in self._controls.holds,
-        )
+        has_gone, hold = self._cases[need].level.of(item).has_gone, self._controls.holds.get(self._name(need))
+        is_held = hold is not None and not hold.expires  # The veto must outlast a hold that expires.
         if item and not has_gone and (self._items(need) or not is_held):
             self._cover(need, {*self._items(need), item})
         if is_held:
@@ -133,7 +132,7 @@ class Vetoes:
             hold = controls.hold_on("service", whole, kind)
             if hold and part not in (seen := controls.merged.get(hold.name, (part,))):
                 controls.merged[hold.name] = (*seen, part)
-                controls.hold(own := replace(hold, target=part, prefix=None), change.position)
+                self._holds.put(own := replace(hold, target=part, prefix=None), change.position)
                 self.changed = True
                 if own.until != "release":
                     controls.vetoed_at[own.name] = change.now.time
@@ -205,5 +204,5 @@ class Vetoes:
         self.review(target_key(hold.of, hold.target))
 
     def _set(self, hold: Hold) -> None:
-        self._controls.hold(hold, self._clock.position)
+        self._controls.veto(hold, self._clock.position)
         self.changed = True

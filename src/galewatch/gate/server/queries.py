@@ -20,7 +20,7 @@ from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.overview import overview
-from galewatch.gate.view.prospects import explain
+from galewatch.gate.view.prospects import explain, hosts_in_turn
 from galewatch.wire import parcels
 from galewatch.wire.rpc import Method
 
@@ -219,7 +219,9 @@ class Queries:
 
     async def _explain(self, lookup: api.TargetLookup) -> list[api.Explanation]:
         await self._reach(lookup.index)
-        return [explain(self._view, lookup.target, one) for one in await self._desk.portraits(lookup.target)]
+        view, target, portraits = self._view, lookup.target, self._desk.portraits
+        hosts = [one for host in hosts_in_turn(view, target) for one in await portraits(host)]
+        return [explain(view, target, one, hosts) for one in await portraits(target)]
 
     async def _heard(self, index: int) -> LastHeard:
         await self._reach(index)

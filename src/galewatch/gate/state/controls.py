@@ -68,6 +68,8 @@ class Controls(msgspec.Struct):
     stop: Stop | None = None
     holds: dict[str, Hold] = {}
     """By `Hold.name`."""
+    under_vetoes: dict[str, Hold] = {}
+    """Holds that expire, whose names later vetoes have taken in `holds`. Each of the two ends by itself."""
     merged: dict[str, tuple[str, ...]] = {}
     """The holds on services that an earlier release may have merged across namespaces. With each, the ids of
     the form NAMESPACE/NAME that it is not to be copied to: they were listed then, or have had their copy."""
@@ -124,8 +126,12 @@ class Controls(msgspec.Struct):
         return self.modes[kind].mode if kind in self.modes else "live"
 
     def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
-        """The hold on one kind of action or, with no kind, the one on all."""
+        """The hold that names the target, for one kind of action or for all. `Coverage` adds selectors."""
         return self.holds.get(hold_name(of, target, kind)) if self.holds else None
+
+    @property
+    def all_holds(self) -> list[Hold]:
+        return [*self.holds.values(), *self.under_vetoes.values()]
 
     def types_on_hold(self, target: str, kinds: Iterable[str]) -> list[Target]:
         """Which of a host, a tenant and a service with this id are on hold, wholly or for these kinds."""
@@ -141,11 +147,28 @@ class Controls(msgspec.Struct):
         self._switch(order.name, self.holds.get(order.name), order if order.held else None, position)
         self.vetoed_at.pop(order.name, None)
         self.ended_vetoes.pop(order.name, None)
+        self.under_vetoes.pop(order.name, None)
         if order.held:
             self.holds[order.name] = order
         else:
             del self.holds[order.name]
             self.merged.pop(order.name, None)
+
+    def veto(self, order: Hold, position: int) -> None:
+        """Casts or ends a veto, and keeps a hold of the same name that has yet to expire."""
+        old = self.under_vetoes.get(order.name) or self.holds.get(order.name)
+        if not (old and old.expires):
+            self.hold(order, position)
+        elif order.held:
+            self.hold(order, position)
+            self.under_vetoes[order.name] = old
+        else:
+            self._note_reused(order.name)
+            self.hold(old, position)
+
+    def leave_only_veto(self, name: str) -> None:
+        del self.under_vetoes[name]
+        self._note_reused(name)
 
     def set_mode(self, order: SetMode, position: int) -> None:
         old = self._restraint(order)
@@ -155,12 +178,16 @@ class Controls(msgspec.Struct):
 
     def _switch(self, name: str, old: Switch | None, new: Switch | None, position: int) -> None:
         """`new` is None if the old order is lifted."""
-        if old and (new is None or _are_different_wishes(old, new)) and len(self.reused) < REUSED_MAX:
-            self.reused[name] = None
+        if old and (new is None or _are_different_wishes(old, new)):
+            self._note_reused(name)
         if new:
             self.set_at[name] = position
         else:
             self.set_at.pop(name, None)
+
+    def _note_reused(self, name: str) -> None:
+        if len(self.reused) < REUSED_MAX:
+            self.reused[name] = None
 
     def prefix_of(self, name: str) -> int:
         """The earliest prefix that shows a switch as it now stands."""

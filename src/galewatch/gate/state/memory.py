@@ -33,6 +33,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """At which it was."""
     prefix: int | None = None
     """As in `Refusal`."""
+    expires: float | None = None
+    """When a hold does."""
 
     def raise_if_refused(self) -> None:
         if self.error == "invalid":

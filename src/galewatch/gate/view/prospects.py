@@ -1,21 +1,34 @@
 """Where each kind of action stands on one target, for a person who asks why."""
 
 import math
+from collections.abc import Sequence
 
 from galewatch.evidence.portrait import NeedView, Portrait
 from galewatch.evidence.premises import plan
 from galewatch.gate.api import Explanation, Prospect
+from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.view.view import View
-from galewatch.policy.items import WHOLE
-from galewatch.policy.world import Need
+from galewatch.policy.items import HOST, WHOLE, labels_in
+from galewatch.policy.world import Need, target_key
 
 
-def explain(view: View, target: str, portrait: Portrait) -> Explanation:
-    """The shard that drew the portrait may already have a newer policy, with other kinds."""
+def hosts_in_turn(view: View, service: str) -> set[str]:
+    """Those of the instances that are next to be acted on. A hold on such a host keeps the action back."""
+    turns = map(labels_in, view.standings[target_key("service", service)].turns.values())
+    return {item[HOST] for item in turns if HOST in item}
+
+
+def explain(view: View, target: str, portrait: Portrait, hosts: Sequence[Portrait] = ()) -> Explanation:
+    """`hosts` are those in turn. A portrait's shard may have a newer policy, with other kinds."""
+    labels = {(one.of, one.labels["id"]): one.labels for one in (portrait, *hosts)}
+    coverage = Coverage(view.memory.controls, lambda of, name: labels.get((of, name)))
     needs = [need for need in view.kinds.needs_on_all([(portrait.of, target)]) if need.kind in portrait.needs]
     return Explanation(
         portrait,
-        {need.kind: _taken(view, need) or _awaited(view, need, portrait.needs[need.kind]) for need in needs},
+        {
+            need.kind: _taken(view, need) or _awaited(view, need, portrait.needs[need.kind], coverage)
+            for need in needs
+        },
     )
 
 
@@ -33,7 +46,7 @@ def _taken(view: View, need: Need) -> Prospect | None:
     return None
 
 
-def _awaited(view: View, need: Need, evidence: NeedView) -> Prospect:
+def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> Prospect:
     kind, action, controls = need.kind, view.kinds.policy.actions[need.kind], view.memory.controls
     standing = view.standings.standing_for(need)
     if not evidence.is_selected:
@@ -59,10 +72,13 @@ def _awaited(view: View, need: Need, evidence: NeedView) -> Prospect:
         return Prospect("not_needed", "no whole run of samples calls for it since the last action or deploy")
     if because := evidence.look_alike or planned.look_alike:
         return Prospect("look_alike", because)
-    hold = controls.hold_on(action.target, need.target) or controls.hold_on(action.target, need.target, kind)
-    if order := controls.stop or hold:
-        what = "stopped all actions" if controls.stop else "holds it back"
-        return Prospect("held", f"{order.author} {what}: {order.reason or 'no reason given'}")
+    if stop := controls.stop:
+        return Prospect("held", f"{stop.as_reason}: {stop.reason or 'no reason given'}")
+    item = standing.turns[kind].item if kind in standing.turns else WHOLE
+    of, target = action.target, need.target
+    if hold := coverage.hold_on_item(of, target, item) or coverage.hold_on(of, target, kind):
+        what = "it" if (hold.of, hold.target) == (of, target) else hold.subject
+        return Prospect("held", f"{hold.author} holds {what} back: {hold.reason or 'no reason given'}")
     question = view.questions.get(need)
     if question and question.open and not question.parked:
         return Prospect("deciding", "the replicas are being asked")

@@ -40,14 +40,17 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, read_json
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.orders import content_hash
+from galewatch.matchers import canonical
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
 from galewatch.wire.fanout import Fanout
 
 APPROVAL_S_MAX = 7 * 86_400
+MATCHERS_MAX = 16
 
 T = TypeVar("T")
 KindName = Annotated[str, Meta(min_length=1, max_length=200)]
+MatcherText = Annotated[str, Meta(max_length=2000)]
 
 _WHETHER_IT_RAN = {"done": ": it ran", "claimed": ": it has started", "cancelled": ": it never ran"}
 
@@ -68,12 +71,31 @@ class SwitchOrder(Reasoned, kw_only=True):
     """The head when the order was given."""
 
 
-class HoldOrder(SwitchOrder):
-    target: Id
+class ReleaseOrder(SwitchOrder):
+    target: Id | None = None
+    select: Annotated[list[MatcherText], Meta(min_length=1, max_length=MATCHERS_MAX)] | None = None
+    """In place of `target`: matchers on the inventory's labels, in any order."""
     of: Target | None = None
-    """Needed only if a host, a tenant or a service share the id."""
+    """With `select`, host by default. With `target`, needed only if several share the id."""
     kind: KindName | None = None
     """The one kind of action that it covers, if not all."""
+
+
+class HoldOrder(ReleaseOrder):
+    expires_s: Lifetime | None = None
+
+
+class HoldView(records.Hold, frozen=True, kw_only=True, tag="hold"):
+    """These fields have no defaults here, so that they are sent even if null."""
+
+    target: str | None  # type: ignore[assignment]
+    select: tuple[str, ...] | None
+    expires: float | None
+
+    @classmethod
+    def show(cls, hold: records.Hold, prefix: int) -> "HoldView":
+        fields: dict[str, Any] = {"target": hold.target or None, "prefix": prefix}
+        return cls(**msgspec.structs.asdict(hold) | fields)
 
 
 class ModeOrder(SwitchOrder):
@@ -133,7 +155,7 @@ class ControlsView(msgspec.Struct):
     actuator: bool
     """Whether any is set. Without one, every kind is in shadow mode."""
     stop: records.Stop | None
-    holds: list[records.Hold]
+    holds: list[HoldView]
     """Each, like the stop, has the `prefix` with which an order lifts it and no newer one."""
     modes: dict[str, KindMode]
     follower: str | None
@@ -147,7 +169,7 @@ class ControlsView(msgspec.Struct):
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
         stop = controls.stop and replace(controls.stop, prefix=controls.prefix_of("stop"))
-        holds = [replace(hold, prefix=controls.prefix_of(name)) for name, hold in controls.holds.items()]
+        holds = [HoldView.show(hold, controls.prefix_of(hold.name)) for hold in controls.all_holds]
         follower = controls.follower.machine if controls.follower else None
         return cls(bool(controls.actuators), stop, holds, modes, follower)
 
@@ -214,11 +236,24 @@ async def post_resume(request: web.Request) -> web.Response:
 @routes.post("/v1/hold")
 @routes.post("/v1/release")
 async def post_hold(request: web.Request) -> web.Response:
-    hold, held = await _read(request, HoldOrder), request.path == "/v1/hold"
-    of = hold.of or await _likely_type(hold.target, request.app[BACKEND])
-    signed = _signed(request, hold) | ({} if held else _seen(request, hold))
-    order = records.Hold(of, hold.target, held, hold.kind, is_guess=not hold.of, **signed)
-    return json_response({"of": (await obey(request, order)).of or of, "target": hold.target, "held": held})
+    held = request.path == "/v1/hold"
+    given = await _read(request, HoldOrder if held else ReleaseOrder)
+    if (given.target is None) == (given.select is None):
+        raise InvalidInput("give either `target` or `select`")
+    order = records.Hold(
+        given.of or (await _likely_type(given.target, request.app[BACKEND]) if given.target else "host"),
+        given.target or "",
+        held,
+        given.kind,
+        is_guess=not (given.of or given.select),
+        select=canonical(given.select, "select") if given.select else None,
+        expires_s=given.expires_s if isinstance(given, HoldOrder) else None,
+        **_signed(request, given) | ({} if held else _seen(request, given)),
+    )
+    answer = await obey(request, order)
+    shown = {"of": answer.of or order.of, "target": given.target, "held": held}
+    if_any = {"select": order.select, "expires": answer.expires, "note": answer.message}
+    return json_response(shown | {name: value for name, value in if_any.items() if value})
 
 
 async def _likely_type(target: str, backend: Backend) -> Target:

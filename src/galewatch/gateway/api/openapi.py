@@ -147,8 +147,8 @@ OPERATIONS = {
     "GET /v1/controls": _read("The stop switch, holds and modes", controls.ControlsView),
     "POST /v1/stop": _order("Stop all actions", controls.SwitchOrder),
     "POST /v1/resume": _order("Lift the stop", controls.SwitchOrder),
-    "POST /v1/hold": _order("Keep every action, or one kind, off a target", controls.HoldOrder),
-    "POST /v1/release": _order("Lift a hold or a veto", controls.HoldOrder),
+    "POST /v1/hold": _order("Keep actions off a target, or all that match", controls.HoldOrder),
+    "POST /v1/release": _order("Lift a hold or a veto", controls.ReleaseOrder),
     "POST /v1/mode": _order(
         "Set one kind of action to live, approve or shadow", controls.ModeOrder, controls.KindMode
     ),

@@ -219,7 +219,7 @@ class _Judge:
                 raise Broken(f"a step was never taken: {kind} of {series.target} {series.params}")
 
 
-class _RoughLife(DressedLife):
+class RoughLife(DressedLife):
     def __init__(self, rng: Random) -> None:
         self._seed = rng.getrandbits(32)
         self._values = defaultdict[object, deque[Event]](lambda: deque(maxlen=8))
@@ -270,7 +270,7 @@ class _RoughLife(DressedLife):
 
 
 def run_a_rough_runbook(timeline: Timeline) -> list[Entry]:
-    life = _RoughLife(timeline.rng)
+    life = RoughLife(timeline.rng)
     life.live()
     timeline.marks.update(f"outcome: {outcome}" for outcome in life.outcomes.values())
     for act in life.actions.values():

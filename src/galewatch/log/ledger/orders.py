@@ -30,9 +30,10 @@ def type_of(entry: Entry) -> bytes | None:
 
 def record_type(payload: bytes) -> bytes | None:
     """Without decoding it: the type is its map's first item, and a short string."""
-    if not payload.startswith(b"\xa4type", 2) or len(payload) < 8:
+    at = 4 if payload.startswith(b"\xde", 1) else 2  # A struct of over 15 fields has a longer header.
+    if not payload.startswith(b"\xa4type", at) or len(payload) < at + 6:
         return None
-    return payload[8 : 8 + (payload[7] & 0x1F)]
+    return payload[at + 6 : at + 6 + (payload[at + 5] & 0x1F)]
 
 
 def content_hash(content: object) -> int:

@@ -2,6 +2,7 @@
 
 Names are hashed to a few places, each of which has the index of the newest such order. So the head stays
 small, and a stream of orders about other targets seldom makes an executor check again.
+The log knows no labels, so a hold with a selector counts for every place.
 """
 
 import msgspec
@@ -16,6 +17,8 @@ TYPES = b"hold", b"approve", b"resolve"
 class _About(msgspec.Struct):
     target: str = ""
     action: str = ""
+    select: list[str] | None = None
+    held: bool = False
 
 
 def after(newest: tuple[int, ...], entry: Entry) -> tuple[int, ...]:
@@ -23,6 +26,8 @@ def after(newest: tuple[int, ...], entry: Entry) -> tuple[int, ...]:
         about = msgspec.msgpack.decode(memoryview(entry.payload)[len(FORMAT) :], type=_About)
     except ValueError:
         return newest
+    if about.select:
+        return (entry.index,) * RESTRAINT_PLACES if about.held else newest
     place = _place(about.target or about.action)
     return (*newest[:place], entry.index, *newest[place + 1 :])
 

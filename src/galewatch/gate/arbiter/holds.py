@@ -1,0 +1,142 @@
+"""People's holds: placing one, releasing it and letting it expire.
+
+Each change makes the needs and unfinished actions that it covers due, and `rules.py` does the rest. So it
+costs in proportion to those, however many healthy targets a selector matches.
+"""
+
+import heapq
+from collections.abc import Iterable
+from typing import get_args
+
+from msgspec.structs import replace
+
+from galewatch.errors import InvalidInput
+from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.messages import OutlineChange
+from galewatch.gate.records import Hold
+from galewatch.gate.state.clock import Clock
+from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.coverage import Coverage, Labels
+from galewatch.gate.state.memory import Answer
+from galewatch.matchers import compiled
+from galewatch.policy.items import HOST
+from galewatch.policy.schema import Target
+from galewatch.policy.world import target_key
+
+SELECTORS_MAX = 4000
+"""Every gateway is sent all holds after each order, and `matchers.compiled` keeps only a few more."""
+
+
+class Holds:
+    def __init__(
+        self, outline: Outline, clock: Clock, controls: Controls, targets: Targets, cases: Cases
+    ) -> None:
+        self._outline, self._clock, self._controls = outline, clock, controls
+        self._targets, self._cases = targets, cases
+        self.coverage = Coverage(controls, self._labels_of)
+        self._on_instances = {kind for kind, its in outline.sources.items() if HOST in its.values()}
+        self._list_expiries()
+
+    def obey(self, order: Hold) -> Answer:
+        if order.is_guess:
+            order = replace(order, of=self._type_of(order.target), is_guess=False)
+        if order.held:
+            self._check(order)
+        elif order.name not in self._controls.holds:
+            what = order.subject if order.select else f"{order.of} {order.target!r}"
+            raise InvalidInput(f"there is no hold on {f'{order.kind} for ' if order.kind else ''}{what}")
+        self._controls.check_prefix(order, self._clock)
+        if order.expires_s:
+            order = replace(order, expires=self._clock.time + order.expires_s)
+        self.put(order, self._clock.position)
+        self._stir([order])
+        return Answer(of=order.of, expires=order.expires, message=self._caution(order))
+
+    def put(self, order: Hold, position: int) -> None:
+        self._controls.hold(order, position)
+        self.coverage.follow(order)
+        if order.expires:
+            heapq.heappush(self._expiries, (order.expires, order.name))
+            if len(self._expiries) > 2 * len(self._controls.holds):
+                self._list_expiries()
+
+    def expire(self) -> bool:
+        """Releases the holds whose time has come. Returns whether there were any."""
+        controls, ended = self._controls, []
+        while self._expiries and self._expiries[0][0] <= self._clock.time:
+            expires, name = heapq.heappop(self._expiries)
+            hold = controls.under_vetoes.get(name) or controls.holds.get(name)
+            if hold and hold.expires == expires:
+                ended.append(hold)
+                if name in controls.under_vetoes:
+                    controls.leave_only_veto(name)
+                else:
+                    self.put(replace(hold, held=False, expires=None), self._clock.position)
+        if ended:
+            self._stir(ended)
+        return bool(ended)
+
+    def follow(self, change: OutlineChange) -> None:
+        """A patch makes its own targets due. A host's new labels also bear on the instances there."""
+        if self.coverage.has_selectors("host") and any(of == "host" for of, _, _ in change.details):
+            self._stir_instances()
+
+    def _list_expiries(self) -> None:
+        """A heap. The entry of a hold that is released or replaced stays in it, and is ignored."""
+        self._expiries = sorted((one.expires, one.name) for one in self._controls.all_holds if one.expires)
+
+    def _labels_of(self, of: Target, target: str) -> Labels | None:
+        return self._outline.fleet.labels_of(of, target) if target in self._outline.targets[of] else None
+
+    def _check(self, order: Hold) -> None:
+        if not order.select:
+            if order.target not in self._outline.targets[order.of]:
+                raise InvalidInput(f"the inventory has no {order.of} {order.target!r}")
+        elif order.name not in self._controls.holds and self.coverage.selector_count >= SELECTORS_MAX:
+            raise InvalidInput(f"{SELECTORS_MAX} selectors are held, which is the limit: release one first")
+        if order.kind is not None:
+            self._outline.check_kind(order.kind)
+            if (of := self._outline.policy.actions[order.kind].target) != order.of:
+                held = f"`of` is {order.of}" if order.select else f"{order.target} is a {order.of}"
+                raise InvalidInput(f"{order.kind} is taken on a {of}, and {held}")
+
+    def _caution(self, order: Hold) -> str:
+        """A rack may be held before its hosts arrive, but it is more often misspelt."""
+        for one in compiled(order.select).each if order.select and order.held and order.of == "host" else ():
+            if (one.label, one.operator) == ("rack", "=") and not self._outline.fleet.has_rack(one.value):
+                return f"no host is in the rack {one.value!r} now"
+        return ""
+
+    def _type_of(self, target: str) -> Target:
+        """A hold outlasts its target's place in the inventory, so it counts here too."""
+        on_hold = self._controls.types_on_hold(target, self._outline.policy.actions)
+        types = [of for of in get_args(Target) if of in on_hold or target in self._outline.targets[of]]
+        if not types:
+            raise InvalidInput(f"target: the inventory has no host, tenant or service {target!r}")
+        if len(types) > 1:
+            raise InvalidInput(f"of: {target!r} names a {' and a '.join(types)}, so say which")
+        found: Target = types[0]
+        return found
+
+    def _stir(self, holds: list[Hold]) -> None:
+        self._targets.changed.update(target_key(one.of, one.target) for one in holds if not one.select)
+        if selectors := [one for one in holds if one.select]:
+            self._stir_matching(selectors)
+        if any(one.of == "host" and one.kind is None for one in holds):
+            self._stir_instances()
+
+    def _stir_matching(self, holds: Iterable[Hold]) -> None:
+        whole = [replace(one, kind=None, held=True) for one in holds]
+        these = Coverage(Controls(holds={one.name: one for one in whole}), self._labels_of)
+        sorts = {kind: of for of in {one.of for one in whole} for kind in self._outline.kinds_on[of]}
+        busy = {(sorts[kind], target) for kind, target in self._cases.by_need if kind in sorts}
+        busy.update((act.of, act.target) for act in self._targets.live.values() if act.kind in sorts)
+        self._targets.changed.update(target_key(*one) for one in busy if these.hold_on(*one))
+
+    def _stir_instances(self) -> None:
+        """A hold on a host also covers the instances on it."""
+        if kinds := self._on_instances:
+            self._cases.due.update(need for need in self._cases.by_need if need.kind in kinds)
+            self._targets.changed.update(act.key for act in self._targets.live.values() if act.kind in kinds)

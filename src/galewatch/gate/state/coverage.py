@@ -1,0 +1,148 @@
+"""Which hold covers a target: one that names it, or one whose selector matches its labels.
+
+No list of the targets that a selector covers is kept, so a hold over the whole fleet costs as little as one
+on a host. The selectors are indexed instead, so that a target is tried against few of them.
+
+Nothing here is stored. The index depends on the order in which holds came, and no answer does.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from functools import cached_property
+
+from galewatch.errors import InvalidInput
+from galewatch.gate.records import Hold
+from galewatch.gate.state.controls import Controls
+from galewatch.matchers import Matcher, Matchers, Regex, compile_regex, compiled
+from galewatch.policy.items import HOST, Item, labels_in
+from galewatch.policy.schema import Target
+
+PATTERNS_PER_BUNDLE = 64
+
+Labels = Mapping[str, str]
+
+
+class _Bundle:
+    """Regexes on one label. They are tried as one, which rules them all out for most values."""
+
+    def __init__(self, label: str, patterns: dict[str, str]) -> None:
+        self.label, self.patterns = label, patterns
+
+    def may_match(self, labels: Labels) -> bool:
+        return self._joined is None or self._joined.fullmatch(labels.get(self.label, "")) is not None
+
+    @cached_property
+    def _joined(self) -> Regex | None:
+        try:
+            return compile_regex("|".join(f"(?:{pattern})" for pattern in self.patterns.values()))
+        except InvalidInput:  # Together they are too large.
+            return None
+
+
+class _Selectors:
+    """Selectors by name. Each is filed under one of its matchers, if it has an `=` or an `=~`."""
+
+    def __init__(self) -> None:
+        self.matchers: dict[str, Matchers] = {}
+        self._by_value: dict[str, dict[str, set[str]]] = {}
+        self._filed_under: dict[str, Matcher] = {}
+        self._bundles: list[_Bundle] = []
+        self._unfiled: set[str] = set()
+
+    def add(self, name: str, matchers: Matchers) -> None:
+        self.matchers[name] = matchers
+        if equals := [one for one in matchers.each if one.operator == "="]:
+            rarest = min(equals, key=lambda one: len(self._filed_as(one.label, one.value)))
+            is_crowded = len(self._filed_as(rarest.label, rarest.value)) >= PATTERNS_PER_BUNDLE
+        # An open \Q would quote the patterns that follow it in a bundle.
+        regexes = [one for one in matchers.each if one.operator == "=~" and "\\Q" not in one.value]
+        if equals and not (regexes and is_crowded):
+            self._filed_under[name] = rarest
+            self._by_value.setdefault(rarest.label, {}).setdefault(rarest.value, set()).add(name)
+        elif regexes:
+            self._bundle(name, regexes[0])
+        else:
+            self._unfiled.add(name)
+
+    def _bundle(self, name: str, regex: Matcher) -> None:
+        for at, bundle in enumerate(self._bundles):
+            if bundle.label == regex.label and len(bundle.patterns) < PATTERNS_PER_BUNDLE:
+                self._bundles[at] = _Bundle(regex.label, bundle.patterns | {name: regex.value})
+                return
+        self._bundles.append(_Bundle(regex.label, {name: regex.value}))
+
+    def remove(self, name: str) -> None:
+        del self.matchers[name]
+        self._unfiled.discard(name)
+        if equal := self._filed_under.pop(name, None):
+            values = self._by_value[equal.label]
+            values[equal.value].remove(name)
+            if not values[equal.value]:
+                del values[equal.value]
+            if not values:
+                del self._by_value[equal.label]
+        for at, bundle in enumerate(self._bundles):
+            if bundle.patterns.pop(name, None) is not None:
+                self._bundles[at : at + 1] = [_Bundle(bundle.label, bundle.patterns)] * bool(bundle.patterns)
+                return
+
+    def first_matching(self, labels: Labels) -> str | None:
+        names = sorted(self._candidates(labels))
+        return next((name for name in names if self.matchers[name].match(labels)), None)
+
+    def _candidates(self, labels: Labels) -> Iterator[str]:
+        yield from self._unfiled
+        for label in self._by_value:
+            yield from self._filed_as(label, labels.get(label, ""))
+        for bundle in self._bundles:
+            if bundle.may_match(labels):
+                yield from bundle.patterns
+
+    def _filed_as(self, label: str, value: str) -> set[str]:
+        return self._by_value.get(label, {}).get(value, set())
+
+
+class Coverage:
+    def __init__(self, controls: Controls, labels_of: Callable[[Target, str], Labels | None]) -> None:
+        """`labels_of` gives None for a target that the inventory lacks. No selector covers such a one."""
+        self._controls, self._labels_of = controls, labels_of
+        self._selectors: dict[tuple[Target, str | None], _Selectors] = {}
+        for hold in controls.holds.values():
+            self.follow(hold)
+
+    def follow(self, order: Hold) -> None:
+        """Call it when the controls have taken a hold or a release."""
+        if not order.select:
+            return
+        name, selectors = order.name, self._selectors.setdefault((order.of, order.kind), _Selectors())
+        if not order.held:
+            selectors.remove(name)
+        elif name not in selectors.matchers:
+            selectors.add(name, compiled(order.select))
+        if not selectors.matchers:
+            del self._selectors[order.of, order.kind]
+
+    @property
+    def selector_count(self) -> int:
+        return sum(len(one.matchers) for one in self._selectors.values())
+
+    def has_selectors(self, of: Target, kind: str | None = None) -> bool:
+        return (of, kind) in self._selectors
+
+    def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
+        """A hold on one kind or, with no kind, on all. It is a veto only if nothing else covers it."""
+        named = self._controls.hold_on(of, target, kind)
+        if named and named.until == "release":
+            return named
+        selectors = self._selectors.get((of, kind))
+        if (
+            selectors
+            and (labels := self._labels_of(of, target))
+            and (name := selectors.first_matching(labels))
+        ):
+            return self._controls.holds[name]
+        return named and self._controls.under_vetoes.get(named.name, named)
+
+    def hold_on_item(self, of: Target, target: str, item: Item) -> Hold | None:
+        """A hold on all kinds that covers the target or, if the item is an instance, its host."""
+        hold = self.hold_on(of, target)
+        return self.hold_on("host", host) if not hold and (host := labels_in(item).get(HOST)) else hold
