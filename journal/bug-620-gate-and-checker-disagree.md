@@ -16,6 +16,7 @@ Closed:
 
 | seed | how |
 |---|---|
+| 108 `holes instances`, and so bug 622 | It passes since the checker's fixes for bugs 896, [897](bug-897-untraced-histories.md) and 902 |
 | 302 `instances` | The gate's, and a wrong action: [bug 624](bug-624-silent-instances-dilute-a-verdict.md) |
 | 205 `rivals` | The gate's: [bug 653](bug-653-veto-outlasts-a-recovery.md) |
 | 305 `rivals`, 302 `bare` | They no longer occur, and were never traced. The history of the second has changed |

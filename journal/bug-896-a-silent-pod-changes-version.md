@@ -8,6 +8,6 @@ readings, and over that reset, to the firing one. With `on_more_than: 0` one pod
 
 It is not 620, 622 or 686: v2 has a timely notice, and the pod neither left nor is an entry of `hosts`.
 
-**Fix.** None yet. The walk should stop at a reset by a change of the listed version.
+**Fix.** The walk stops at anything that surely reset the series: a change of its listed version, or a deploy that an entry of `hosts` passed to. It still goes past a notice that may only be a repeat.
 
-**Test.** `tests/known_bugs/test_disagreements.py`, an expected failure.
+**Test.** Seed 300 in `tests/check/test_random_policies.py`.

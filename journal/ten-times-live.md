@@ -45,7 +45,7 @@ But the burst was spread over several times its length, and dealers and feeders 
 
 **Memory does not divide as the replays said.** A shard of six takes 1.1 to 1.4 GB, a gateway 0.9 and the history 0.9. A zone takes 23 GB, against a goal of 8. Members run two gateways that get no traffic.
 
-**One decision is disputed (bug 902).** With seed 5201 the gate dismissed the rollback of `s-64937` from `v50` as a look-alike, and the checker objects. The service lists only `hosts`, and a patch had changed it 20 s before. The record was too large to keep.
+**One decision was disputed.** With seed 5201 the gate dismissed the rollback of `s-64937` as a look-alike, and the checker objected. [The gate was right](bug-902-a-patch-overtakes-bad-samples.md).
 
 The checker took over three minutes for the storm, on 8 cores.
 

@@ -32,7 +32,9 @@ def test_the_same_holds_with_labelled_series_and_retractions():
     ("seed", "instances"),
     [
         (422, False),
+        (300, True),
         (305, True),
+        (324, True),
         (9018, False),
         (9040, False),
         (9052, False),
@@ -46,6 +48,10 @@ def test_the_same_holds_with_labelled_series_and_retractions():
 )
 def test_seeds_on_which_the_gate_and_the_checker_once_disagreed(seed, instances):
     assert judge(rehearse(seed, instances=instances).record()).violations == []
+
+
+def test_a_version_that_the_inventory_names_again_may_be_judged_by_its_last_pods():
+    assert judge(rehearse(108, instances=True, holes=True).record()).violations == []
 
 
 def test_no_rollback_goes_to_a_version_through_which_a_silent_series_fired():

@@ -262,3 +262,32 @@ def test_an_undated_version_is_blamed_for_a_host_that_failed_on_it_and_left():
     story = with_a_host_replaced_on_an_undated_version("h0", "h1")
     assert story.taken() == []
     assert judge(story.record()).look_alikes == 1
+
+
+def with_samples_that_a_move_overtook(late):
+    """h0 fails on v1. h1 gives way to h3, and its last three samples come after that. Then v2 fails."""
+    story, web = Story(), replace(INVENTORY.services[0], hosts=["h0", "h1"])
+    story.change(api.Patch(services=[web]))
+    story.errors(0.0, hosts=web.hosts)
+    story.errors(0.1, hosts=["h0"])
+    dates = [story.time - ago for ago in (0.2, 0.1, 0.0)]
+    story.wait(0.2)
+    story.change(api.Patch(services=[replace(web, hosts=["h0", "h3"])]))
+    story.send([api.Event(ts, "error_rate", service="web", host="h1", value=late) for ts in dates])
+    story.errors(0.1, 2, ["h0", "h3"])
+    story.deploy("v2")
+    story.errors(0.1, hosts=["h0", "h3"])
+    return story
+
+
+def test_a_version_is_blamed_for_bad_samples_that_came_after_their_host_had_left():
+    story = with_samples_that_a_move_overtook(0.1)
+    assert story.taken() == []
+    assert [decision.rule for decision in story.decisions] == ["unless"]
+
+
+def test_a_gate_that_blames_it_for_healthy_ones_is_caught():
+    story = with_samples_that_a_move_overtook(0.125)
+    story.wait(20)
+    story.lines = {at: line.replace(b'"value":0.125', b'"value":0.0') for at, line in story.lines.items()}
+    assert "ONLY_LOOK_ALIKES" in judge(story.record()).broken

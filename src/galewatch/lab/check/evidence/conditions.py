@@ -131,6 +131,12 @@ class SeriesHistory:
     def may_fire_before(self, date: float, position: int) -> bool:
         return any(self[condition].before(date, position)[0] & State.FIRING for condition in self._folds)
 
+    def fires_with(self, condition: Condition, late: list[Happened], end: Place) -> bool:
+        """Whether it fired just before `end`, if these samples are put in their places among its own."""
+        fold = Fold(condition, sorted([*self._happened, *late]))
+        fold.refold(0)
+        return fold.before(*end)[0] == State.FIRING
+
     def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
         """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
         date = ts if ts < time else time
@@ -269,6 +275,8 @@ class Fold:
         self._predecessor: Fold | None = None
         self._doubts_at: dict[int, int] = {}
         """What they were at each deploy's notice."""
+        self._unsure_resets: tuple[int, ...] = ()
+        """The positions of notices that may only have repeated the version that ran."""
 
     @property
     def state(self) -> State:
@@ -294,12 +302,17 @@ class Fold:
         at = bisect_left(self._happened, (date, position))
         reading, doubts = self._readings[at], self._doubts_at.get(position, _NO_DOUBT)
         # One that fired and fell silent has not recovered. That is in doubt once it has spoken again.
-        while at and self._readings[at].state is State.UNKNOWN:
+        while at and self._readings[at].state is State.UNKNOWN and not self._resets(self._happened[at - 1]):
             at -= 1
         known = self._readings[at]
         if known.state is State.FIRING and known is not reading:
             reading, doubts = known, doubts | (_NO_DOUBT if reading is _SILENT else State.UNKNOWN)
         return reading.state | doubts, self._fired(reading)
+
+    def _resets(self, happened: Happened) -> bool:
+        """Whether it surely passed the series to another version. Earlier errors stay with the old one."""
+        is_sure = happened.reset is Reset.ALWAYS and happened.position not in self._unsure_resets
+        return is_sure and self.condition.reset_by_deploy
 
     def note_deploy(self, deploy: Happened, late: bool, surely_resets: bool) -> None:
         """`late` is for a notice that is older than the last few samples."""
@@ -310,6 +323,7 @@ class Fold:
         if not self.condition.reset_by_deploy or deploy.reset is Reset.NEVER:
             return
         if not surely_resets:
+            self._unsure_resets += (position,)
             self.doubt(self.state | (self._readings[-1].says or 0), position)
         if late and self.state is not State.CLEAR:
             self.doubt(State.CLEAR | State.UNKNOWN, position)

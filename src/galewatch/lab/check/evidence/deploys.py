@@ -21,7 +21,14 @@ from galewatch.lab.check.evidence.instances import (
     Roster,
     answers,
 )
-from galewatch.lab.check.evidence.stretch import LOG_END, Reset, Stretch, count_before, count_between
+from galewatch.lab.check.evidence.stretch import (
+    LOG_END,
+    Happened,
+    Reset,
+    Stretch,
+    count_before,
+    count_between,
+)
 from galewatch.lab.check.evidence.versions import Release, Versions
 from galewatch.lab.check.fleet import Epoch, InstanceName, Subject
 from galewatch.lab.check.policy import Condition, Kind, Params, Policy, Premise, share_of
@@ -374,6 +381,10 @@ class Deploys:
                 (member.left for member in roster.ever if member.version == old.version), default=NEVER
             )
             rosters += [roster.at(last)] * (last < dated)
+            if old.date - LATE_S < last.date < old.date:
+                # The inventory may be this late, so the last instances of its earlier time may be meant.
+                earlier = self.versions(service).last_of(old.version, last.date)
+                rosters += self._with_stand_ins(service, condition, earlier, last) if earlier else ()
         if any(member.version == release.version for member in members) or len(members) < len(
             roster.at(Moment(dated.date - LATE_S, 0))
         ):
@@ -390,6 +401,8 @@ class Deploys:
                 possible, fired = history[condition].before(*min(dated, member.left))
                 if self._was_well_on_undated(service, condition, member, old, dated):
                     possible = State.CLEAR
+                if member.left < dated and self._fired_by_late_samples(service, condition, member):
+                    possible |= State.FIRING
                 on_version = self._runs(service, old, member, possible, fired)
                 witnesses.append(Witness(history[condition], possible, on_version))
             # Whether one instance alone is too few may go by the version's instances, or by the service's.
@@ -397,6 +410,16 @@ class Deploys:
             for among, surely in product((witnesses, own), (True, False)):
                 backers, too_few = backing(premise, among, surely)
                 yield len(backers) > too_few
+
+    def _fired_by_late_samples(self, service: str, condition: Condition, member: Member) -> bool:
+        """Whether an instance was firing when it left, by samples that the patch overtook."""
+        unplaced = self._log.unplaced.get((service, condition.signal, member.name.id or member.name.host), [])
+        late = [
+            Happened(each.date, each.position, value=each.value)
+            for each in unplaced[bisect_left(unplaced, member.joined) : bisect_left(unplaced, member.left)]
+        ]
+        history = self.history(service, condition.signal, member)
+        return bool(late) and history.fires_with(condition, late, member.left)
 
     def _was_well_on_undated(
         self, service: str, condition: Condition, member: Member, old: Release, end: Moment
@@ -422,6 +445,7 @@ class Deploys:
             history = self.history(service, condition.signal, member)
             return condition in history and bool(
                 history[condition].before(*min(dated, member.left))[0] & State.FIRING
+                or (member.left < dated and self._fired_by_late_samples(service, condition, member))
             )
 
         def is_untried(member: Member) -> bool:
@@ -533,7 +557,7 @@ class Deploys:
         names = {member.name.id or member.name.host, *[member.name.host] * (heard < member.joined.date)}
         unplaced = (self._log.unplaced.get((service, signal, name), []) for name in names)
         until = min(end, member.left).date
-        return any(bisect_right(dates, heard) < bisect_left(dates, until) for dates in unplaced)
+        return any(bisect_right(each, (heard, LOG_END)) < bisect_left(each, (until,)) for each in unplaced)
 
     def _misfiled_from(self, service: str, signal: str) -> float:
         """The date of the first sample from before its instance was listed. It may be its predecessor's."""

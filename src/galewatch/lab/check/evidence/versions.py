@@ -93,6 +93,10 @@ class Versions:
             at -= 1
         return self._releases[at]
 
+    def last_of(self, version: str, until: float) -> Release | None:
+        its = (each for each in self._releases if each.version == version and each.date < until)
+        return max(its, default=None)
+
     def has_run_before(self, release: Release) -> bool:
         return any(each.version == release.version and each < release for each in self._releases)
 

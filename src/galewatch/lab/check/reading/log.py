@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -49,6 +50,14 @@ ROUNDING_S = 1e-6
 """Unix times as floats are this coarse."""
 
 
+class Unplaced(NamedTuple):
+    """A sample that came while its instance was not listed."""
+
+    date: float
+    position: int
+    value: float
+
+
 def _has_other_versions(old: Service, new: Service) -> bool:
     """Whether the service was given another version, or one of its instances was in place."""
     versions = {instance.id: instance.version for instance in old.instances or ()}
@@ -77,8 +86,8 @@ class Log:
     def __init__(self, record: Record, workers: int, findings: Findings) -> None:
         self.head = 0
         self.notices: list[Notice] = []
-        self.unplaced: dict[tuple[str, str, str | None], list[float]] = defaultdict(list)
-        """By service, signal, and instance or else host: sorted dates of samples that found no instance."""
+        self.unplaced: dict[tuple[str, str, str | None], list[Unplaced]] = defaultdict(list)
+        """By service, signal, and instance or else host, and then by date."""
         self.inventory = record.run.inventory
         self.edits = Edits(record)
         self.series = Series(self.edits.patches, self.edits.policies)
@@ -200,7 +209,8 @@ class Log:
             and event.service
             and (event.instance or event.host not in fleet.hosts_of(event.service))
         ):
-            insort(self.unplaced[event.service, event.signal, event.instance or event.host], event.ts)
+            sample = Unplaced(event.ts, position, np.nan if event.value is None else event.value)
+            insort(self.unplaced[event.service, event.signal, event.instance or event.host], sample)
 
     def all_kept_from(self, position: int) -> int:
         """For a deploy's notice there: from where on the sieve dropped none of its service's samples."""

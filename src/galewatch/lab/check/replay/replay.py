@@ -30,7 +30,7 @@ from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.reading.controls import Controls
 from galewatch.lab.check.reading.edits import Edit
 from galewatch.lab.check.reading.history import ENDED, History
-from galewatch.lab.check.reading.log import ROUNDING_S, Log
+from galewatch.lab.check.reading.log import ROUNDING_S, Log, Unplaced
 from galewatch.lab.check.reading.outages import Outages
 from galewatch.lab.check.reading.scan import Notice, Sample
 from galewatch.lab.check.record import Excuse
@@ -226,7 +226,8 @@ class Replay:
         if not evidence.is_listed(number):
             signal, name = self._log.series.name_of(number)
             if isinstance(name, InstanceName):
-                insort(self._log.unplaced[name.service, signal, name.id or name.host], ts)
+                unplaced = self._log.unplaced[name.service, signal, name.id or name.host]
+                insort(unplaced, Unplaced(ts, position, value))
                 self._sampled_at.pop(Subject("service", name.service), None)
             return
         history, subjects = evidence.history(number)
