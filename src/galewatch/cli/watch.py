@@ -106,6 +106,8 @@ def _say_machines(machines: list[Json], can_decide: bool) -> None:
         )
         counts = [f"{machine[name]:,}" for name in ("head", "decisions", "reasoner_calls")]
         room = "" if machine["free_bytes"] is None else decimal(machine["free_bytes"])
+        if (days := machine.get("disk_days_left")) is not None:
+            room += f", {days:,.1f} days"
         return [machine["node"], state, machine["leader"] or "none", *counts, room]
 
     ready = f"{sum(machine['ready'] for machine in machines)} of {len(machines)} machines are ready"

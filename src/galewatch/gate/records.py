@@ -31,7 +31,7 @@ RULES = 8
 Mode = Literal["live", "approve", "shadow"]
 Learnt = Literal["running", "started", "done", "failed", "overruled", "refused", "void", "unsent", "unknown"]
 """`running` says only that the claimant is still at work. `started` says that the target has begun."""
-SETTINGS = "actuator", "pager", "reasoner", "archive", "inventory", "console", "prometheus"
+SETTINGS = "actuator", "pager", "reasoner", "archive", "inventory", "console", "prometheus", "retention_s"
 SETTING_NAME = rf"^({'|'.join(SETTINGS)}|(actuator|receiver)\.{ACTUATOR_NAME})(?!\n)$"
 SettingName = Annotated[str, msgspec.Meta(pattern=SETTING_NAME)]
 

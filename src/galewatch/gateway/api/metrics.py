@@ -168,6 +168,8 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
         yield _gauge("log_fewest_copies", meaning, status.fewest_copies)
     if status.free_bytes is not None:
         yield _gauge("disk_free_bytes", "Room left on the disk of the data folder.", status.free_bytes)
+        days = float("inf") if status.disk_days_left is None else status.disk_days_left
+        yield _gauge("disk_days_left", "Until that disk is full, at the rate of the last hour.", days)
     troubles = {trouble.key: 1.0 for trouble in status.troubles}
     yield _gauge("troubles", "Things on this machine that a person must put right.", len(troubles))
     yield _gauge("archive_failing", "Whether archiving keeps failing.", "archive_failing" in troubles)
