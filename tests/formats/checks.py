@@ -1,5 +1,6 @@
 """What a cluster that has opened a fixture must answer. `freeze_0_5_0.py` tells what it had done."""
 
+import json
 import struct
 import time
 
@@ -19,11 +20,24 @@ def includes(now, was):
     return now == was
 
 
+def check_filters(cluster, decisions):
+    """`decisions` are all that the release had made."""
+    old = f"/v1/decisions?limit=100000&before={len(decisions) + 1}"
+    for name, field in ("target", "subject"), ("kind", "kind"), ("outcome", "outcome"):
+        for value in decisions[0][field], decisions[-1][field]:
+            assert cluster.lines(f"{old}&{name}={value}") == [one for one in decisions if one[field] == value]
+    listed = cluster.lines(f"{old}&actions=1")
+    assert [bool(one["action_state"]) for one in listed] == [bool(one["action"]) for one in decisions]
+    drained = sum((one["kind"], one["action_state"]) == ("drain_host", "done") for one in listed)
+    assert cluster.json("GET", "/v1/outcomes")["kinds"]["drain_host"]["done"] >= drained > 0
+
+
 def check_the_past(cluster, told):
     for name in cluster.running:
         assert cluster.ask("GET", "/v1/decisions?limit=100000", on=name)[1].startswith(
             told["decisions"].encode()
         )
+    check_filters(cluster, [json.loads(line) for line in told["decisions"].splitlines()])
     assert digest(whole_log(cluster, told["head"])) == told["log"]
     for was in told["actions"]:
         now = cluster.json("GET", f"/v1/actions/{was['id']}")

@@ -3,7 +3,6 @@
 import asyncio
 import json
 from functools import partial
-from types import SimpleNamespace
 
 import pytest
 
@@ -182,7 +181,7 @@ def test_an_outcome_is_read_with_its_action_wherever_each_is_kept(tmp_path):
     history.write_full_chunks(files)
     history.record(Output(judged=[(number, "helped") for number in reversed(numbers[1:])]))
     history.write_full_chunks(files)
-    reader = Reader(history, SimpleNamespace(content=partial(asyncio.to_thread, files.content)))
+    reader = Reader(history, partial(asyncio.to_thread, files.content), Files(tmp_path, "index"))
     found = [json.loads(asyncio.run(reader.finished_action(number))) for number in (1, 2, 3, numbers[-1])]
     assert len(history.outcomes.chunks) == 1
     assert [one.get("outcome") for one in found] == [None, "helped", "helped", "helped"]

@@ -1,19 +1,32 @@
-"""Lengths of time on the command line."""
+"""Durations and times on the command line."""
 
-import re
 from typing import Any
 
 import typer
 
-_UNITS_S = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
+from galewatch.times import duration_s, unix_time
 
 
 def seconds_in(text: str | float) -> float:
-    form = re.fullmatch(r"([0-9]{1,15}(?:\.[0-9]+)?|\.[0-9]+)([smhd]?)", str(text).strip())
-    if form is None:
+    if (seconds := duration_s(str(text))) is None:
         raise typer.BadParameter(f"{text!r} is not a number of seconds, or one that ends in s, m, h or d")
-    return float(form[1]) * _UNITS_S[form[2]]
+    return seconds
 
 
 def duration_option(help: str) -> Any:
     return typer.Option(parser=seconds_in, metavar="DURATION", help=f"{help} Such as 90, 15m, 2h or 30d.")
+
+
+def _time_in(text: str) -> str:
+    """As the API takes it. A duration stays one, so that it counts back from the cluster's clock."""
+    if (seconds := duration_s(text)) is not None:
+        return f"{seconds:f}s"
+    if unix_time(text) is None:
+        raise typer.BadParameter(
+            f"{text!r} is neither a duration like 2h nor a time like 2027-01-08T03:00:00Z"
+        )
+    return text
+
+
+def time_option(help: str) -> Any:
+    return typer.Option(parser=_time_in, metavar="TIME", help=f"{help} A duration ago, or an RFC 3339 time.")

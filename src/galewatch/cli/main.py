@@ -32,7 +32,8 @@ COMMANDS = {
     "See": {
         "status": ("watch:status", "Show each machine, and whatever waits for a person."),
         "doctor": ("watch:doctor", "Check that the cluster can see, act and page."),
-        "decisions": ("watch:decisions", "List decisions in commit order."),
+        "decisions": ("decisions:decisions", "List or search decisions."),
+        "outcomes": ("decisions:outcomes", "Count how often each kind of action ran and helped."),
     },
     "Operate": {
         "stop": ("orders:stop", "Stop all actions, fleet-wide."),

@@ -13,10 +13,10 @@ import typer
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.decisions import say_decision
 from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
 from galewatch.cli.output import clock, fate, held_subject, say, say_json, say_table
-from galewatch.cli.watch import say_decision
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.matchers import Matchers, canonical

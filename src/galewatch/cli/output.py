@@ -22,6 +22,11 @@ _FATES = {
     "cancelled": ("cancelled, never ran", "yellow"),
     "shadow": ("shadow, not executed", "blue"),
 }
+_JUDGEMENTS = {
+    "helped": (", helped", "green"),
+    "did_not_help": (", did_not_help", "red"),
+    "unknown": (", unknown whether it helped", "yellow"),
+}
 _PIPED_WIDTH = 10_000
 
 
@@ -63,12 +68,13 @@ def clock(time: float) -> str:
 
 def fate(action: Mapping[str, Any]) -> Text:
     """What has become of an action."""
-    if action["approve_by"] is not None:
+    if action.get("approve_by") is not None:
         return plain(f"awaits approval until {clock(action['approve_by'])}", "yellow")
     words, style = _FATES[action["state"]]
-    ending = action["state"] == "claimed" and action["abort"] and f"to be aborted: {action['abort']}"
-    notes = "; ".join(filter(None, (ending, action["note"])))
-    return plain(f"{words} ({notes})" if notes else words, style)
+    ending = action["state"] == "claimed" and action.get("abort") and f"to be aborted: {action['abort']}"
+    notes = "; ".join(filter(None, (ending, action.get("note"))))
+    said = plain(f"{words} ({notes})" if notes else words, style)
+    return said + plain(*_JUDGEMENTS[action["outcome"]]) if action.get("outcome") else said
 
 
 def _text(value: object) -> Text:

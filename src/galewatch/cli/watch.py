@@ -1,19 +1,16 @@
-"""`status`, `doctor` and `decisions`."""
+"""`status` and `doctor`."""
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
-from typing import Annotated, NoReturn
 
 import typer
 from rich.filesize import decimal
-from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
-from galewatch.cli.output import OUTCOME_STYLES, clock, fate, held_subject, plain, say, say_json, say_table
+from galewatch.cli.output import clock, fate, held_subject, plain, say, say_json, say_table
 from galewatch.client.checks import Check
-from galewatch.client.client import Client, HistoryChanged, Json, Rejected
+from galewatch.client.client import Client, Json, Rejected
 from galewatch.errors import Unavailable
 
 UNMATCHED_SHOWN = 5
@@ -21,8 +18,6 @@ STATUS_PATIENCE_S = 4.0
 ASK_AGAIN_S = 0.25
 ROWS_SHOWN = 10
 ROWS_MAX = 100_000
-FATES_MAX = 200
-"""What became of an action costs a request, so only the last lines of a listing show it."""
 HOLD_ENDS = {"release": "released", "recovery": "its symptom has gone", "deploy": "the next deploy"}
 
 
@@ -217,62 +212,3 @@ def _say_overview(overview: Json) -> None:
 
 def _page_state(page: Json) -> object:
     return "resolved" if page["resolved"] else plain("open" if page["delivered"] else "undelivered", "red")
-
-
-def decisions(
-    after: Annotated[
-        int | None, Option(min=0, help="Start after this number. By default, show the latest.")
-    ] = None,
-    limit: Annotated[int, Option("--limit", "-n", min=1, max=ROWS_MAX)] = 20,
-    follow: Annotated[bool, Option("--follow", "-f", help="Go on printing new ones.")] = False,
-    cluster: ClusterOption = HERE,
-    token: TokenOption = None,
-    json: JsonOption = False,
-) -> None:
-    """List decisions in commit order, one a line."""
-    show = say_json if json else say_decision
-
-    async def run() -> None:
-        async with connect(cluster, token) as client:
-            start = after
-            if start is None:
-                start = max(
-                    0, (await client.call("GET", "/v1/overview", query={"limit": 1}))["decisions"] - limit
-                )
-            found = await client.decisions(start, limit)
-            for later, decision in zip(reversed(range(len(found))), found, strict=True):
-                if json or not decision["action"] or later >= FATES_MAX:
-                    show(decision)
-                else:
-                    say_decision(
-                        decision, await client.call("GET", f"/v1/actions/{decision['action']['id']}")
-                    )
-            if follow:
-                await _follow(client, found[-1] if found else start, show)
-            elif not (found or json):
-                say(f"There is no decision after number {start}." if start else "There is no decision yet.")
-
-    asyncio.run(run())
-
-
-async def _follow(client: Client, after: int | Json, show: Callable[[Json], None]) -> NoReturn:
-    while True:
-        try:
-            async for decision in client.follow(after):
-                show(decision)
-        except HistoryChanged as changed:
-            typer.echo(f"galewatch: {changed}", err=True)
-            after = changed.after
-
-
-def say_decision(decision: Json, state: Json | None = None) -> None:
-    outcome, action = decision["outcome"], decision["action"]
-    params = "".join(f" {name}={value}" for name, value in action["params"].items()) if action else ""
-    say(
-        plain(f"{decision['number']:>6}  {clock(decision['time'])}  ", "dim"),
-        plain(f"{outcome:<9}", OUTCOME_STYLES.get(outcome, "")),
-        plain(f"  {decision['kind']} {decision['subject']}{params}", "bold"),
-        f"  {decision['by']}: {decision['reason']}",
-        plain(f"  [{action['id']}]" if action else "", "dim"),
-        plain("  ") + fate(state) if state else "",
-    )

@@ -19,6 +19,7 @@ MARKS: dict[str, str | type] = {
     f"GET /v1/head|PATCH /v1/inventory|POST /v1/retractions|GET /v1/retractions/{_ID}": "position",
     f"GET /v1/decisions/{_ID}/why": "decision",
     "GET /v1/why": "conditions",
+    "GET /v1/outcomes": "kinds",
     "POST /v1/actions": "outcome",
     f"GET /v1/actions/{_ID}|POST /v1/actions/{_ID}/(approve|cancel|resolve)": "attempt",
     "GET /v1/overview": "decisions",

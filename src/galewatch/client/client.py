@@ -27,6 +27,7 @@ HEDGE_AFTER_S = 0.3
 """Silence for this long brings in the next machine. The first request is left running."""
 PAUSE_S, PAUSE_MAX_S = 0.02, 1.0
 FOLLOW_WAIT_S = 2.0
+PAGE_ROWS = 1000
 DOCTOR_S = 6.0
 """A gateway takes up to this long over its checks if something hangs."""
 GENERATION_HEADER = "Galewatch-Generation"
@@ -178,12 +179,27 @@ class Client:
         query, read = {"from": start, "limit": limit}, as_lines("position")
         return list(await self.request("GET", "/v1/log", query=query, expect_s=limit / 1e5, read=read))
 
-    async def decisions(self, after: int = 0, limit: int = 1000, wait_s: float = 0) -> list[Json]:
-        query, read = {"after": after, "limit": limit, "wait": wait_s}, as_lines("number")
+    async def decisions(
+        self, after: int = 0, limit: int = 1000, wait_s: float = 0, filters: Query | None = None
+    ) -> list[Json]:
+        """One page. `filters` are further parameters of `GET /v1/decisions`, like `{"target": "h6"}`."""
+        query, read = {"after": after, "limit": limit, **(filters or {})}, as_lines("number")
+        query |= {"wait": wait_s} if wait_s else {}
         return list(await self.request("GET", "/v1/decisions", query=query, expect_s=wait_s, read=read))
 
-    async def follow(self, after: int | Json = 0) -> AsyncIterator[Json]:
-        """Every later decision, once and in order. It waits out any outage, and logs that it does.
+    async def search(
+        self, filters: Query, *, after: int = 0, most: int | None = None, newest_first: bool = False
+    ) -> AsyncIterator[Json]:
+        """Pages through all the decisions that match, or the first `most`."""
+        query = {**filters, "order": "newest" if newest_first else "oldest"}
+        left = math.inf if most is None else most
+        while left and (page := await self.decisions(after, int(min(left, PAGE_ROWS)), filters=query)):
+            query["before" if newest_first else "after"], left = page[-1]["number"], left - len(page)
+            for decision in page:
+                yield decision
+
+    async def follow(self, after: int | Json = 0, filters: Query | None = None) -> AsyncIterator[Json]:
+        """Every later match, once and in order. It waits out any outage, and logs that it does.
 
         `after` is a number, or better the last decision seen: then a restore since is always noticed.
         Raises `HistoryChanged` if the cluster no longer has that decision.
@@ -191,7 +207,7 @@ class Client:
         last: Json = {"number": after} if isinstance(after, int) else after
         while True:
             try:
-                page = await self._decisions_if_any(last["number"], wait_s=FOLLOW_WAIT_S)
+                page = await self._decisions_if_any(last["number"], wait_s=FOLLOW_WAIT_S, filters=filters)
                 # Checked after the page was read, so the page cannot be of another history.
                 last = await self._still_held(last)
             except Unavailable as error:
@@ -201,9 +217,11 @@ class Client:
                 last = {name: decision[name] for name in _IDENTITY}
                 yield decision
 
-    async def _decisions_if_any(self, after: int, limit: int = 1000, wait_s: float = 0) -> list[Json]:
+    async def _decisions_if_any(
+        self, after: int, limit: int = 1000, wait_s: float = 0, filters: Query | None = None
+    ) -> list[Json]:
         try:
-            return await self.decisions(after, limit, wait_s)
+            return await self.decisions(after, limit, wait_s, filters)
         except Rejected as error:
             if error.status != 409:  # There are fewer than `after`.
                 raise

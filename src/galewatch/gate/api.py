@@ -265,6 +265,11 @@ class Filter(msgspec.Struct, frozen=True):
     outcome: str | None = None
     since: float = -math.inf
     until: float = math.inf
+    judgement: str | None = None
+    """The outcome of its action."""
+
+
+NEWEST = 2**63 - 1
 
 
 class Read(msgspec.Struct, frozen=True):
@@ -273,6 +278,10 @@ class Read(msgspec.Struct, frozen=True):
     limit: int
     wait_s: float = 0
     filter: Filter | None = None
+    before: int = 0
+    """If not 0, the read goes backwards from the decision before this one, or from the `NEWEST`."""
+    with_actions: bool = False
+    """Each line gets `action_state` and `action_outcome`."""
 
 
 class Decisions(msgspec.Struct, frozen=True):
@@ -280,7 +289,18 @@ class Decisions(msgspec.Struct, frozen=True):
     total: int
     index: int
     looked_to: int
-    """A gate answers with one chunk's worth at most. The next read is for those after this number."""
+    """A gate answers with one chunk's worth at most. The next read is for those beyond this number."""
+
+
+class Tally(msgspec.Struct, frozen=True):
+    """Of one kind's actions, over all history. Undos and people's own are never judged."""
+
+    ran: int
+    done: int = 0
+    failed: int = 0
+    helped: int = 0
+    did_not_help: int = 0
+    unknown: int = 0
 
 
 class Lookup(msgspec.Struct, frozen=True):
@@ -409,6 +429,7 @@ class Overview(msgspec.Struct, frozen=True):
 
 SETTINGS: Method[Known, Settings | None] = Method("settings", Known, Settings | None)
 DECISIONS: Method[Read, Decisions] = Method("decisions", Read, Decisions)
+TALLIES: Method[int, dict[str, Tally]] = Method("tallies", int, dict[str, Tally])
 ACTION: Method[ActionLookup, bytes | None] = Method("action", ActionLookup, bytes | None)
 ANSWER: Method[Lookup, Answer | None] = Method("answer", Lookup, Answer | None)
 PATCH_ANSWERS: Method[list[Lookup], list[Answer | None]] = Method(

@@ -85,8 +85,8 @@ def in_pieces(parts: Parts) -> Iterator[memoryview]:
 
 
 class Files:
-    def __init__(self, data: Path) -> None:
-        self._path = data / FOLDER
+    def __init__(self, data: Path, folder: str = FOLDER) -> None:
+        self._path = data / folder
         self._writing = threading.Lock()
         self._damaged: dict[str, _Version | None] = {}
         """They stay on disk until a sound copy replaces them. With each, what `look_again` last saw."""

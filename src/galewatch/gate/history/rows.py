@@ -121,6 +121,7 @@ class History(msgspec.Struct):
             while rows.has_full_chunk:
                 rows.add_chunk(rows.write_chunk(files))
 
-    def chunk_with_decision(self, number: int) -> Chunk:
+    def chunk_with_decision(self, number: int) -> Chunk | None:
         chunks = self.decisions.chunks
-        return chunks[bisect_left(chunks, number, key=attrgetter("highest"))]
+        at = bisect_left(chunks, number, key=attrgetter("highest"))
+        return chunks[at] if at < len(chunks) else None

@@ -21,7 +21,7 @@ from galewatch.gate.client import GateClient
 from galewatch.gate.crew.api import Start
 from galewatch.gate.crew.crew import Crew
 from galewatch.gate.gate import Gate
-from galewatch.gate.history import cadence
+from galewatch.gate.history import cadence, index
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.repair import Repair
@@ -80,6 +80,7 @@ class GateProcess:
         self._site, self._name, self._log = site, site.machine.name, LogClient(site)
         self._files, self._suspects = Files(site.data), Suspects(site.data)
         self._files.make_folder()
+        self._index_files = Files(site.data, index.FOLDER)
         self._repair = Repair(site, self._files, self._log, GateClient(site, self._log))
         self._hand_over = HandOver(site, self._log, self._files, self._repair, self._set_back)
         self._started_from: str | None = None
@@ -239,14 +240,16 @@ class GateProcess:
             follower.sound = False
             follower.bell.ring()
 
-    async def _answer_once_current(self, follower: Follower, head: int) -> None:
+    async def _answer_once_current(self, follower: Follower, head: int) -> NoReturn:
         """By then it is past the start of its epoch, so a caller from an earlier epoch is told everything."""
         view = follower.fold.view
         while not await follower.bell.wait(lambda: view.clock.index >= head, api.WAIT_S):
             pass
-        self._queries = Queries(self._name, follower, Reader(follower.fold.history, self._repair))
+        reader = Reader(follower.fold.history, self._repair.content, self._index_files)
+        self._queries = Queries(self._name, follower, reader)
         self._setback = None
         log.info("this gate is current, with %d other processes", len(follower.parts()))
+        await reader.index.keep_up()
 
     async def _review_layout(self, follower: Follower) -> NoReturn:
         view = follower.fold.view

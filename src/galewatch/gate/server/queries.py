@@ -162,8 +162,19 @@ class Queries:
         if read.wait_s:
             await self._wait(lambda: self._fold.decisions_released > read.after, read.wait_s)
         total, index = self._fold.decisions_released, self._fold.confirmer.released
-        lines, looked_to = await self._reader.decisions(read, total)
+        lines, looked_to = await self._reader.decisions(read, total, self._view.live)
+        if read.with_actions or (read.filter and read.filter.judgement):
+            await self._released(self._view.clock.index)
         return api.Decisions(lines, total, index, looked_to)
+
+    async def _tallies(self, index: int) -> dict[str, api.Tally]:
+        await self._reach(index)
+        counts = {kind: dict[str, int]() for kind in self._view.kinds.policy.actions}
+        counts |= await self._reader.index.counts()
+        return {
+            kind: msgspec.convert(its | {"ran": its.get("done", 0) + its.get("failed", 0)}, api.Tally)
+            for kind, its in counts.items()
+        }
 
     async def _action(self, lookup: api.ActionLookup) -> bytes | None:
         await self._reach(lookup.index)
@@ -253,6 +264,7 @@ HELD: _Table = {
     work.PAGES: Queries._pages,
     api.SETTINGS: Queries._settings,
     api.ACTION: Queries._action,
+    api.TALLIES: Queries._tallies,
     api.ANSWER: Queries._answer,
     api.OVERVIEW: Queries._overview,
     api.EXPLAIN: Queries._explain,

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from galewatch.evidence.portrait import NeedView, Portrait
-from galewatch.evidence.premises import plan
+from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.view.view import View
@@ -36,14 +36,37 @@ def _taken(view: View, need: Need) -> Prospect | None:
     state = view.standings[view.kinds.key_of(need)]
     heeds_shadows = view.standings.is_shadow(need)
     if (act := state.unfinished) and act.kind == need.kind:
-        return Prospect("unfinished", f"{act.id} is {act.state}")
+        stands = f"is {act.state}" if act.approve_by is None else "awaits approval"
+        return Prospect("unfinished", f"{act.id} {stands}")
     for kind, force in state.forces():
         if kind == need.kind and kind in view.kinds.undos and (heeds_shadows or not force.shadow):
             return Prospect("in_force", f"{force.action}{', a shadow,' * force.shadow} has not been undone")
     for trial in state.trials:
         if trial.kind == need.kind and trial.outcome is None and (heeds_shadows or not trial.shadow):
-            return Prospect("settling", f"the action of decision {trial.number} awaits its outcome")
+            left_s = math.ceil(
+                view.clock.left_s(trial.ended, view.kinds.policy.actions[need.kind].settling_s)
+            )
+            stands = f"has {left_s} s left to settle" if left_s > 0 else "awaits a sample to be judged by"
+            return Prospect("settling", f"the action of decision {trial.number} {stands}")
     return None
+
+
+def _on_its_ladder(view: View, need: Need, standing: Standing) -> Prospect | None:
+    kind, heeds_shadows = need.kind, view.standings.is_shadow(need)
+    trials = [
+        one for one in view.standings[view.kinds.key_of(need)].trials if heeds_shadows or not one.shadow
+    ]
+    turn, earlier = standing.turns.get(kind), list(view.kinds.policy.steps_before(kind))
+    for one in reversed(trials):
+        if one.kind == kind and kind + one.item in standing.tried and (not turn or turn.item == one.item):
+            how = "as a shadow" if one.shadow else f"with the outcome {one.outcome}"
+            return Prospect("tried", f"decision {one.number} took it in this episode, {how}")
+    if not earlier or kind in standing.admitted:
+        return None
+    for one in trials:
+        if one.kind in earlier and one.outcome == "unknown" and not one.shadow:
+            return Prospect("waiting", f"its ladder has halted, since the outcome of {one.kind} is unknown")
+    return Prospect("waiting", f"it is taken only once {earlier[0]} has not helped")
 
 
 def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> Prospect:
@@ -53,22 +76,24 @@ def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> 
         return Prospect("not_selected", f"the target's labels do not match {', '.join(action.select)}")
     if action.undoes and not view.standings[view.kinds.key_of(need)].is_under(action.undoes):
         return Prospect("not_needed", f"no {action.undoes} is in force")
-    if not (symptoms := evidence.symptoms):
+    # The evidence is that of the whole target. An item has its turn only if its own series call for it.
+    symptoms, has_turn = evidence.symptoms, kind in standing.turns
+    if not (symptoms or has_turn):
         wanted = " and ".join(f"{premise.condition} is {premise.state}" for premise in action.when)
         return Prospect("not_needed", f"the evidence does not show that {wanted}")
-    if kind + (standing.turns[kind].item if kind in standing.turns else WHOLE) in standing.tried or (
-        kind not in standing.turns and any(name.startswith(kind + "{") for name in standing.tried)
-    ):
-        return Prospect("tried", "it has been taken in this episode")
-    if action.after and kind not in standing.admitted:
-        return Prospect("waiting", f"it is taken only once {action.after} has not helped")
+    if prospect := _on_its_ladder(view, need, standing):
+        return prospect
+    if kind in view.kinds.sources and not (has_turn or action.undoes or evidence.look_alike):
+        labels = " and ".join(sorted({param.label for param in action.params.values() if param.label}))
+        what = f"series with the label {labels}" if labels else "instance"
+        return Prospect("not_needed", f"no {what} calls for it")
     planned = plan(kind, action, standing, evidence.notices, view.clock.time)
-    if not planned and standing.excuse and standing.excuse.until == math.inf:
-        return Prospect("waiting", "the replicas put the errors down to another cause")
+    if not planned and action.reverts_deploy_within_s and (excuse := standing.excuse) and excuse.stands:
+        return Prospect("waiting", f"the replicas put the errors down to {excuse.culprit}")
     if not planned:
         no_deploy = "no recent deploy has a good version to go back to"
         return Prospect("not_needed", "that is not the agent's to undo" if action.undoes else no_deploy)
-    if not planned.is_shown_by(symptoms):
+    if symptoms and not has_turn and not planned.is_shown_by(symptoms):
         return Prospect("not_needed", "no whole run of samples calls for it since the last action or deploy")
     if because := evidence.look_alike or planned.look_alike:
         return Prospect("look_alike", because)
@@ -82,5 +107,6 @@ def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> 
     question = view.questions.get(need)
     if question and question.open and not question.parked:
         return Prospect("deciding", "the replicas are being asked")
-    since = 1 if question and question.parked else max(1, standing.settled_at, *symptoms.since)
+    began = symptoms.since if symptoms else ()
+    since = 1 if question and question.parked else max(1, standing.settled_at, *began)
     return Prospect("deciding", "the replicas have yet to agree", decided_from=since)

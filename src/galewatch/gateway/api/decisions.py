@@ -2,15 +2,16 @@
 
 import asyncio
 import math
+import time
 from typing import Annotated, get_args
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from galewatch.errors import InvalidInput
 from galewatch.gate import api, records
 from galewatch.gate.decisions import Outcome
-from galewatch.gate.history.rows import CHUNK_ROWS
 from galewatch.gate.state.actions import Judgement, number_of
 from galewatch.gateway.api.orders import obey
 from galewatch.gateway.backend.backend import Backend
@@ -27,12 +28,13 @@ from galewatch.gateway.http.http import (
     read_json,
 )
 from galewatch.policy.schema import Params
+from galewatch.times import duration_s, unix_time
 
 DECISIONS_LIMIT_MAX = 100_000
 PAGE_BYTES_MAX = 64 << 20
 FIRST_READ_MAX = 128
 """Any number of requests may hold so many decisions. Those that want more take turns."""
-OUTCOMES = get_args(Outcome)
+OUTCOMES, JUDGEMENTS = get_args(Outcome), get_args(Judgement)
 WAIT_S_MAX = 3600
 GENERATION_AFTER_HEADER = "Galewatch-Generation-After"
 """How many decisions there were when the cluster was last restored. Later numbers may be used again."""
@@ -47,88 +49,107 @@ routes = web.RouteTableDef()
 @routes.get("/v1/decisions")
 async def get_decisions(request: web.Request) -> web.Response:
     authorize(request, "read")
-    backend, after = request.app[BACKEND], query_number(request, "after", 0, 0)
-    limit = query_limit(request, 1000, DECISIONS_LIMIT_MAX)
-    loop, wanted = asyncio.get_running_loop(), _filter(request)
+    backend, loop, read = request.app[BACKEND], asyncio.get_running_loop(), _read_in(request)
     deadline = loop.time() + query_number(request, "wait", 0.0, 0, WAIT_S_MAX)
-    before = query_number(request, "before", 0, 1)
-    if before and "wait" in request.query:
-        raise InvalidInput("give before or wait, and not both")
-    if not limit:
+    if not read.limit:
         return lines_response(b"")
-    index = head_of(request).index
     while True:
-        wait_s = max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
-        first_limit = 1 if before else min(limit, FIRST_READ_MAX)
-        found = await backend.decisions.read(api.Read(index, after, first_limit, wait_s, wanted))
-        if before:
-            numbers = range(after + 1, min(before, found.total + 1))
-            lines = await last_page(backend, found.index, numbers, limit, wanted)
-        else:
-            lines = await _fill_page(backend, found, limit, wanted)
+        index, wait_s = head_of(request).index, max(0.0, min(QUORUM_CHECK_EVERY_S, deadline - loop.time()))
+        lines, total = await read_page(backend, replace(read, index=index, wait_s=wait_s))
         if lines or loop.time() >= deadline or request.transport is None:
             if backend.settings.controls.generation != head_of(request).latest.generation:
                 await current_names(request)
                 await backend.names.reach_settings(index)
+            if read.before and request.query.get("order") != "newest":
+                lines.reverse()
             response = lines_response(b"\n".join([*lines, b""]))
             response.headers[GENERATION_AFTER_HEADER] = str(backend.settings.controls.generation_after)
             return response
         await check_tokens(request)
         authorize(request, "read")
-        after, index = max(after, found.total), head_of(request).index
+        read = replace(read, after=max(read.after, total))
+
+
+def _read_in(request: web.Request) -> api.Read:
+    query = request.query
+    if (order := query.get("order", "oldest")) not in ("oldest", "newest"):
+        raise InvalidInput("order must be oldest or newest")
+    wanted, before = _filter(request), query_number(request, "before", api.NEWEST * (order == "newest"), 1)
+    if before and "wait" in query:
+        raise InvalidInput(f"give {'before' if 'before' in query else 'order=newest'} or wait, and not both")
+    if wanted and wanted.judgement and query_number(request, "wait", 0.0, 0, WAIT_S_MAX):
+        raise InvalidInput(f"one cannot wait for {wanted.judgement}: actions are not judged in commit order")
+    return api.Read(
+        0,
+        query_number(request, "after", 0, 0),
+        query_limit(request, 1000, DECISIONS_LIMIT_MAX),
+        filter=wanted,
+        before=before,
+        with_actions=bool(query_number(request, "actions", int(query.get("outcome") in JUDGEMENTS), 0, 1)),
+    )
 
 
 def _filter(request: web.Request) -> api.Filter | None:
     query = request.query
-    if query.get("outcome", "act") not in OUTCOMES:
-        raise InvalidInput(f"outcome must be one of {', '.join(OUTCOMES)}")
+    if (outcome := query.get("outcome")) not in (None, *OUTCOMES, *JUDGEMENTS):
+        raise InvalidInput(f"outcome must be one of {', '.join(OUTCOMES + JUDGEMENTS)}")
     wanted = api.Filter(
         query.get("target"),
         query.get("kind"),
-        query.get("outcome"),
-        query_number(request, "since", 0.0, 0) if "since" in query else -math.inf,
-        query_number(request, "until", 0.0, 0) if "until" in query else math.inf,
+        outcome if outcome in OUTCOMES else None,
+        _time(request, "since") if "since" in query else -math.inf,
+        _time(request, "until") if "until" in query else math.inf,
+        outcome if outcome in JUDGEMENTS else None,
     )
     return None if wanted == api.Filter() else wanted
 
 
-async def _fill_page(
-    backend: Backend, first: api.Decisions, limit: int, wanted: api.Filter | None
-) -> list[bytes]:
-    """Reads on through the decisions that existed at the gate's first answer, until the page is full."""
-    lines, after, size = list(first.lines), first.looked_to, sum(map(len, first.lines))
-    if after < first.total and len(lines) < limit:
+def _time(request: web.Request, name: str) -> float:
+    text = request.query[name]
+    if text[-1:].isalpha() and (ago_s := duration_s(text)) is not None:
+        return time.time() - ago_s
+    if (moment := unix_time(text)) is not None:
+        return moment
+    try:
+        return query_number(request, name, 0.0, 0)
+    except InvalidInput:
+        forms = "a Unix time, a duration like 2h, or a time like 2027-01-08T03:00:00Z"
+        raise InvalidInput(f"{name}: {text!r} is not {forms}") from None
+
+
+async def read_page(backend: Backend, read: api.Read) -> tuple[list[bytes], int]:
+    """Reads until the page is full. Also says how many decisions there were at the gate's first answer."""
+    first = await backend.decisions.read(replace(read, limit=min(read.limit, FIRST_READ_MAX)))
+    lines, looked_to, size = list(first.lines), first.looked_to, sum(map(len, first.lines))
+
+    async def read_on(limit: int) -> None:
+        nonlocal looked_to, size
+        while has_more() and len(lines) < limit and size < PAGE_BYTES_MAX:
+            rest = replace(read, before=looked_to) if read.before else replace(read, after=looked_to)
+            rest = replace(rest, index=first.index, limit=limit - len(lines), wait_s=0)
+            found = await backend.gates.ask_any(api.DECISIONS, rest)
+            lines.extend(found.lines)
+            looked_to, size = found.looked_to, size + sum(map(len, found.lines))
+
+    def has_more() -> bool:
+        return looked_to > read.after + 1 if read.before else looked_to < first.total
+
+    await read_on(min(read.limit, FIRST_READ_MAX))
+    if has_more() and len(lines) < read.limit:
         async with backend.decision_readers:
-            while after < first.total and len(lines) < limit and size < PAGE_BYTES_MAX:
-                read = api.Read(first.index, after, limit - len(lines), filter=wanted)
-                found = await backend.gates.ask_any(api.DECISIONS, read)
-                lines += found.lines
-                after, size = found.looked_to, size + sum(map(len, found.lines))
-    return lines
+            await read_on(read.limit)
+    return lines, first.total
 
 
-class _Numbered(msgspec.Struct):
-    number: int
+class Tallies(msgspec.Struct):
+    kinds: dict[str, api.Tally]
 
 
-async def last_page(
-    backend: Backend, index: int, numbers: range, limit: int, wanted: api.Filter | None
-) -> list[bytes]:
-    """The last of these decisions that match. A gate reads only forwards, so this goes back in spans."""
-    lines, size = list[bytes](), 0
-    async with backend.decision_readers:
-        while numbers and len(lines) < limit and size < PAGE_BYTES_MAX:
-            span = numbers[-(CHUNK_ROWS if wanted else min(CHUNK_ROWS, limit - len(lines))) :]
-            after, matches = span.start - 1, list[bytes]()
-            while after < span[-1]:
-                read = api.Read(index, after, span[-1] - after, filter=wanted)
-                found = await backend.gates.ask_any(api.DECISIONS, read)
-                matches += [
-                    one for one in found.lines if msgspec.json.decode(one, type=_Numbered).number in span
-                ]
-                after = found.looked_to
-            lines, numbers, size = matches + lines, numbers[: -len(span)], size + sum(map(len, matches))
-    return lines[-limit:]
+@routes.get("/v1/outcomes")
+async def get_outcomes(request: web.Request) -> web.Response:
+    authorize(request, "read")
+    backend = request.app[BACKEND]
+    return json_response(Tallies(await backend.gates.ask_any(api.TALLIES, head_of(request).index)))
 
 
 async def read_decision(backend: Backend, number: int) -> bytes:
@@ -181,8 +202,9 @@ class ActionState(msgspec.Struct):
     """Whether it helped, once that has been judged."""
 
 
-async def read_action(backend: Backend, action: str) -> ActionState:
-    number, index, found = number_of(action), await backend.head_index(), None
+async def read_action(backend: Backend, action: str, index: int = 0) -> ActionState:
+    """`index` is the log's head, if the caller has just asked for that."""
+    number, index, found = number_of(action), index or await backend.head_index(), None
     if number:
         found = await backend.gates.ask_any(api.ACTION, api.ActionLookup(index, action, number))
     state = msgspec.json.decode(found, type=ActionState) if found else None

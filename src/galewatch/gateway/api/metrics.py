@@ -21,6 +21,7 @@ from prometheus_client.registry import Collector
 
 from galewatch.errors import Unavailable
 from galewatch.gate import api
+from galewatch.gate.state.actions import Judgement
 from galewatch.gateway.api.overview import Counts
 from galewatch.gateway.api.status import Status, read_status
 from galewatch.gateway.backend import siblings
@@ -96,6 +97,7 @@ class Meters(Collector):
                 with contextlib.suppress(Unavailable):
                     self._readings += _of_cluster(await backend.gates.ask(api.OVERVIEW, 0), backend.settings)
                     await self._count_decisions(backend, status)
+                    self._readings += _of_actions(await backend.gates.ask(api.TALLIES, 0))
             return generate_latest(self._registry)
 
     async def _count_decisions(self, backend: Backend, status: Status) -> None:
@@ -237,6 +239,17 @@ def _of_cluster(seen: api.Overview, settings: api.Settings) -> Iterator[Metric]:
     yield _labelled(
         "budget_used_ratio", "The share taken of a budget, in its fullest scope.", "rule", fullest
     )
+
+
+def _of_actions(tallies: dict[str, api.Tally]) -> Iterator[Metric]:
+    for name, meaning, label, words in (
+        ("actions_ran", "The whole cluster's actions that ran.", "state", ("done", "failed")),
+        ("action_outcomes", "Whether they helped.", "outcome", get_args(Judgement)),
+    ):
+        family = CounterMetricFamily(f"galewatch_{name}", meaning, labels=["kind", label])
+        for (kind, tally), word in itertools.product(tallies.items(), words):
+            family.add_metric([kind, word], getattr(tally, word))
+        yield family
 
 
 @web.middleware

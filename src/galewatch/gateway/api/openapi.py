@@ -124,9 +124,11 @@ OPERATIONS = {
         before=("integer", "End before this number, and give the last that match instead of the first."),
         target=("string", "Only those about this host, service or tenant."),
         kind=("string", "Only those about this kind of action."),
-        outcome=("string", "Only those with this outcome."),
-        since=("number", "Only those from this Unix time on."),
-        until=("number", "Only those up to this Unix time."),
+        outcome=("string", "Only those with this outcome, or whose action has it."),
+        since=("string", "Only those from then on: a Unix time, a duration like 2h, or an RFC 3339 time."),
+        until=("string", "Only those up to then."),
+        order=("string", "oldest, or newest to list them backwards."),
+        actions=("integer", "1 adds action_state and action_outcome to every line."),
         limit=("integer", f"Up to {decisions.DECISIONS_LIMIT_MAX}."),
         wait=("number", f"Hold the request until there is one, for up to {decisions.WAIT_S_MAX} seconds."),
     ),
@@ -138,6 +140,7 @@ OPERATIONS = {
         target=("string", "Its id. It must be given."),
         of=("string", "host, tenant or service, if the id is not enough."),
     ),
+    "GET /v1/outcomes": _read("How often each kind of action ran and helped", decisions.Tallies),
     "GET /v1/actions/{id}": _read("An action's state", decisions.ActionState),
     "GET /v1/overview": _read(
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")

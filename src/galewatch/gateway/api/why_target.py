@@ -1,6 +1,8 @@
 """Why the agent has, or has not, acted on a target."""
 
+import asyncio
 import contextlib
+from collections.abc import Collection
 from typing import get_args
 
 import msgspec
@@ -12,7 +14,7 @@ from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.portrait import SeriesView
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision
-from galewatch.gateway.api.decisions import last_page, read_action
+from galewatch.gateway.api.decisions import read_action, read_page
 from galewatch.gateway.api.scan import entry_at, read_labels
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.http import BACKEND, authorize, json_response
@@ -42,43 +44,55 @@ async def get_why_target(request: web.Request) -> web.Response:
         sorts = " and a ".join(one.portrait.of for one in found)
         raise InvalidInput(f"{target!r} is a {sorts}, so say which with `of`")
     portrait, prospects = found[0].portrait, found[0].prospects
-    await _add_labels(backend, [one for its in portrait.conditions.values() for one in its.series])
+    # Each of these may wait for a pass of the fold or for marks, so they wait together.
+    _, history, states = await asyncio.gather(
+        _add_labels(backend, [one for its in portrait.conditions.values() for one in its.series]),
+        last_actions(backend, index, target, backend.settings.policy.actions.keys() - prospects.keys()),
+        asyncio.gather(*(_state(backend, index, api.Filter(target, k), one) for k, one in prospects.items())),
+    )
     return json_response(
         {
             "target": target,
             "of": portrait.of,
             "labels": portrait.labels,
             "conditions": portrait.conditions,
-            "actions": {
-                kind: await _as_decided(backend, index, api.Filter(target, kind), one)
-                for kind, one in prospects.items()
-            },
-            "history": [
-                {"decision": one.number, **msgspec.structs.asdict(await read_action(backend, one.action.id))}
-                for one in await _latest(backend, index, api.Filter(target, None, "act"), HISTORY_MAX)
-                if one.action and (one.kind in prospects or one.kind not in backend.settings.policy.actions)
-            ],
+            "actions": dict(zip(prospects, states, strict=True)),
+            "history": history,
         }
     )
 
 
-async def _latest(backend: Backend, index: int, wanted: api.Filter, most: int) -> list[Decision]:
+async def _latest(
+    backend: Backend, index: int, wanted: api.Filter, most: int, before: int = api.NEWEST
+) -> list[Decision]:
     """The newest first."""
-    total = (await backend.gates.ask_any(api.DECISIONS, api.Read(index, 0, 1))).total
-    lines = await last_page(backend, index, range(1, total + 1), most, wanted)
-    return [msgspec.json.decode(line, type=Decision) for line in reversed(lines)]
+    lines, _ = await read_page(backend, api.Read(index, 0, most, filter=wanted, before=before))
+    return [msgspec.json.decode(line, type=Decision) for line in lines]
 
 
-async def _as_decided(
-    backend: Backend, index: int, need: api.Filter, prospect: api.Prospect
-) -> dict[str, object]:
+async def last_actions(backend: Backend, index: int, target: str, others: Collection[str]) -> list[object]:
+    """`others` are the kinds for other sorts of target, one of which may have the same id."""
+    wanted, before, ids = api.Filter(target, None, "act"), api.NEWEST, dict[int, str]()
+    while before and (most := HISTORY_MAX - len(ids)):
+        page = await _latest(backend, index, wanted, HISTORY_MAX, before)
+        ids.update(
+            [(one.number, one.action.id) for one in page if one.action and one.kind not in others][:most]
+        )
+        before = page[-1].number if len(page) == HISTORY_MAX else 0
+    actions = await asyncio.gather(*(read_action(backend, one, index) for one in ids.values()))
+    return [{"decision": n, **msgspec.structs.asdict(one)} for n, one in zip(ids, actions, strict=True)]
+
+
+async def _state(backend: Backend, index: int, need: api.Filter, prospect: api.Prospect) -> dict[str, object]:
+    return as_decided(prospect, *await _latest(backend, index, need, 1) if prospect.decided_from else ())
+
+
+def as_decided(prospect: api.Prospect, last: Decision | None = None) -> dict[str, object]:
     """Only its last decision says what stands in a need's way."""
-    for last in await _latest(backend, index, need, 1) if prospect.decided_from else ():
-        if last.position >= prospect.decided_from and last.outcome in ("blocked", "no_action", "escalated"):
-            state = (
-                "waiting" if last.rule in WAITS else "blocked" if last.outcome == "blocked" else "deciding"
-            )
-            return {"state": state, "rule": last.rule, "reason": f"{last.reason} (decision {last.number})"}
+    is_current = last and 0 < prospect.decided_from <= last.position
+    if last and is_current and last.outcome in ("blocked", "no_action", "escalated"):
+        state = "waiting" if last.rule in WAITS else "blocked" if last.outcome == "blocked" else "deciding"
+        return {"state": state, "rule": last.rule, "reason": f"{last.reason} (decision {last.number})"}
     return {"state": prospect.state, "rule": None, "reason": prospect.reason}
 
 
