@@ -31,7 +31,11 @@ def machines(statuses: Sequence[Mapping[str, Any]]) -> Check:
     return check("machines", problems, f"All {len(statuses)} machines are ready.", troubles)
 
 
-def without_an_answer(statuses: Sequence[Mapping[str, Any]], cause: str) -> list[Check]:
-    """What could not be checked is not ok."""
-    others = get_args(CheckName)[1:]
-    return [machines(statuses), *(check(name, [f"Not checked: {cause}."], "") for name in others)]
+def without_an_answer(statuses: Sequence[Mapping[str, Any]], cause: str, error: str) -> list[Check]:
+    """What could not be checked is not ok. The error may be long, so it is quoted once."""
+    _, first, *others = get_args(CheckName)
+    return [
+        machines(statuses),
+        check(first, [f"Not checked: {cause}.", error], ""),
+        *(check(name, [f"Not checked: {cause}."], "") for name in others),
+    ]

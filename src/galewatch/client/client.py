@@ -156,10 +156,10 @@ class Client:
             found: list[checks.Check] = (await self.call("GET", "/v1/doctor", expect_s=DOCTOR_S))["checks"]
             return found
         except Rejected as error:
-            cause = f"the cluster refused to say ({error}). Use a valid token that may read"
+            cause = "the cluster refused to say. Use a valid token that may read", str(error)
         except Unavailable as error:
-            cause = f"the cluster gave no answer ({error}). Mend `machines` first"
-        return checks.without_an_answer(await self.statuses(), cause)
+            cause = "the cluster gave no answer. Mend `machines` first", str(error)
+        return checks.without_an_answer(await self.statuses(), *cause)
 
     async def has_current_tokens(self, machine: str) -> bool:
         """Whether that machine shows in time that it knows of every token granted or revoked so far."""

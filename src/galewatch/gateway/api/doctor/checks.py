@@ -46,17 +46,18 @@ def _what_to_send(name: str, signal: Signal) -> str:
     if signal.query:
         return "No answer to its query has been stored yet: see `prometheus`, and wait for its `every_s`."
     what = "texts named" if signal.pattern else "the counter" if signal.rate_s else "the metric"
+    subject = "service and its pod or host" if signal.of == "instance" else signal.of
     where = f" and match {', '.join(signal.where)}" if signal.where else ""
     return (
-        f"Send {what} {signal.metric or name} with labels that name its {signal.of}{where},"
+        f"Send {what} {signal.metric or name} with labels that name its {subject}{where},"
         " or change the policy to read what you do send."
     )
 
 
 def unmatched(view: UnmatchedView, unasked: Sequence[str]) -> Check:
     problems = [
-        f"At least {view.series:,} series have lately matched nothing in the inventory, and lead to no"
-        " action. Add their subjects or aliases to it, or mend the senders' labels or the policy's `labels`:",
+        f"Telemetry matches nothing in the inventory, and is ignored ({view.series:,} series or more)."
+        " Add its subjects or their aliases, or mend the senders' labels or the policy's `labels`:",
         *map(str, view.examples),
     ]
     notes = [f"What was sent to {', '.join(unasked)} is not known."] if unasked else []
