@@ -134,6 +134,7 @@ def test_a_decision_is_still_explained_once_its_kind_has_another_type_of_target(
 
     backend = mock.AsyncMock(settings=mock.Mock(policy=world.policy), **{"gates.ask_any": ask_any})
     backend.names.refresh.return_value.catalog = world.catalog
+    backend.log.status.return_value.expired.position = 0
     premise = {"condition": "host_faulty", "subject": "h5", "state": "firing", "since": 9}
     shown = asyncio.run(
         why._evidence(backend, mock.Mock(kind="restart", subject="h5"), premise, backend.settings.policy)

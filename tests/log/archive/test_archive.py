@@ -134,6 +134,12 @@ def test_s3_takes_old_segments_and_its_outage_loses_nothing(tmp_path, seaweed):
 
     asyncio.run(scene())
 
+    bucket = object_store.connect(address, "cluster", "a")
+    bucket.put("expired", b"x")
+    for _ in range(2):  # Every member deletes it.
+        bucket.delete("expired")
+        assert bucket.size("expired") is None
+
 
 def sealed_by_a_log_of(payload):
     stage = Stage.running(1)

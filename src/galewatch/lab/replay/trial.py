@@ -27,6 +27,8 @@ T = TypeVar("T")
 
 SETTLE_S = 15.0
 """After the last entry, for the slots that are still open. Less, if series would seem to fall silent."""
+HEAD_START_S = 60.0
+"""A replay that began with the oldest entries could see them expire under it."""
 CUT_SHORT = "Less was replayed than you asked for: earlier entries have expired under retention_s"
 
 
@@ -77,12 +79,18 @@ async def last_seconds(client: Client, seconds: float) -> Window:
         lines = await _unless_expired(client.log(position, 1))
         return float(lines[0]["time"]) if lines else -math.inf
 
+    async def first_from(time: float) -> int:
+        low, high = 1, head
+        while low < high:
+            middle = (low + high) // 2
+            low, high = (middle + 1, high) if await time_at(middle) < time else (low, middle)
+        return low
+
     head = (await client.call("GET", "/v1/head"))["position"]
-    start, low, high = await time_at(head) - seconds, 1, head
-    while low < high:
-        middle = (low + high) // 2
-        low, high = (middle + 1, high) if await time_at(middle) < start else (low, middle)
-    return Window(low, head, low > 1 and await time_at(low - 1) == -math.inf)
+    first = await first_from(await time_at(head) - seconds)
+    if first > 1 and await time_at(first - 1) == -math.inf:
+        return Window(await first_from(await time_at(first) + HEAD_START_S), head, is_cut_short=True)
+    return Window(first, head)
 
 
 async def _unless_expired(read: Awaitable[list[T]]) -> list[T]:

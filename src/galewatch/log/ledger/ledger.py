@@ -253,8 +253,10 @@ class Ledger:
         ledger.archives = snapshot.archives
         index, generation = snapshot.last.index, snapshot.members.generation if snapshot.members else 0
         ledger.latest = snapshot.latest or Latest(index, index, index, generation)
-        # Up to 0.7.0, a snapshot did not say where its generation began.
-        ledger.retention = snapshot.retention or Retention(own_from=index if generation else 0)
+        # Up to 0.7.0, a snapshot said neither where a setting changed nor where its generation began.
+        ledger.retention = snapshot.retention or Retention(
+            changed_at=snapshot.last.last, own_from=index if generation else 0
+        )
         ledger.tokens = snapshot.tokens
         ledger.attested = snapshot.attested
         ledger.attested.index = snapshot.last.index
