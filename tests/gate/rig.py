@@ -54,6 +54,9 @@ def assert_view_is_true(gate):
     for name, copied in msgspec.structs.asdict(view.memory).items():
         assert copied == getattr(gate.memory, name)
     assert view.counts.blocked == sum(isinstance(case.state, Blocked) for case in cases.by_need.values())
+    assert view.blockers == {
+        need: case.state.rule for need, case in cases.by_need.items() if isinstance(case.state, Blocked)
+    }
     recounted = Holdings(arbiter.outline, arbiter.targets, arbiter.state.silent_hosts, arbiter.commons.queues)
     assert view.budgets == {rack: uses for rack, uses in recounted.take_budget_uses().items() if uses}
     for need in {*view.questions, *cases.by_need, *gate.shard.watches}:

@@ -8,17 +8,21 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
 import msgspec
+import numpy as np
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.heard import LastHeard, last_heard
+from galewatch.evidence.conditions.silence import silent_slots
 from galewatch.evidence.portrait import Portrait, portray
 from galewatch.gate import api
 from galewatch.gate.dealer import opening
 from galewatch.gate.dealer.dealer import Dealer
+from galewatch.gate.dealer.members import members, racks
 from galewatch.gate.dealer.names import RecentNames
 from galewatch.gate.retractions import series_about
 from galewatch.gate.shard.shard import Shard
+from galewatch.gate.view.listings import LIST, RACKS, Listing, Row, Wanted
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.topology import TARGETS
 from galewatch.wire.methods import Method
@@ -69,6 +73,8 @@ class DealersDesk:
             WORLD: self._world,
             SERIES: self._series,
             FLEET_SERIES: self._fleet_series,
+            LIST: self._members,
+            RACKS: self._racks,
             OPENING: self._opening,
             EVIDENCE: self._evidence,
             PIECE: self._parcels.piece,
@@ -99,6 +105,12 @@ class DealersDesk:
     async def _fleet_series(self, _: None) -> int:
         return self._dealer.world.catalog.size
 
+    async def _members(self, wanted: Wanted) -> Listing:
+        return members(self._dealer.world.topology, wanted)
+
+    async def _racks(self, _: None) -> list[str]:
+        return racks(self._dealer.world.topology)
+
     async def _opening(self, first: api.Update) -> api.Parcel:
         return self._parcel(opening.start(opening.world_pieces(self._dealer.world), first))
 
@@ -121,8 +133,24 @@ class ShardsDesk:
             EVIDENCE: self._evidence,
             PORTRAITS: self._portraits,
             HEARD: self._heard,
+            LIST: self._silent,
             PIECE: self._parcels.piece,
         }
+
+    async def _silent(self, wanted: Wanted) -> Listing:
+        if not (shard := self._shard()):
+            return Listing(0, [])
+        world, silent = shard.seen.world, silent_slots(shard.seen.tables, shard.seen.time)
+        each = [world.series[signal].take(slots) for signal, slots, _ in silent]
+        series = np.concatenate([np.zeros(0, np.int64), *each])
+        keys = zip(*world.catalog.names_of(series[wanted.offset :][: wanted.limit]), strict=True)
+        rows = [
+            Row("service", service, f"{signal} on {host}" if host else signal)
+            if service
+            else Row("host" if host else "tenant", host or tenant, signal)
+            for signal, service, host, tenant in keys
+        ]
+        return Listing(len(series), rows)
 
     async def _heard(self, _: None) -> LastHeard:
         return last_heard(shard.seen.tables) if (shard := self._shard()) else {}

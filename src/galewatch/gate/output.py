@@ -56,6 +56,8 @@ class Outcome(msgspec.Struct, omit_defaults=True, gc=False):
     """By position."""
     budgets: dict[str, list[BudgetUse]] = {}
     """All that are in use in a rack, or under the empty name in the fleet."""
+    blockers: dict[Need, str | None] = {}
+    """The rule that now blocks each need whose blocker has changed, or None if none does."""
     seats: list[Seating | Attendance] = []
     policy: Policy | None = None
     paged: bool = False

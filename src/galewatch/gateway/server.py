@@ -33,6 +33,7 @@ from galewatch.gateway.api import (
     why,
     why_target,
 )
+from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor import examination
 from galewatch.gateway.backend.backend import Backend, next_beat
 from galewatch.gateway.backend.siblings import REPORT_EVERY_S
@@ -50,11 +51,15 @@ ROUTES = [
     decisions.routes,
     events.routes,
     examination.routes,
+    identity.routes,
+    lists.routes,
     machines.routes,
     metrics.routes,
     openapi.routes,
     overview.routes,
     retractions.routes,
+    samples.routes,
+    search.routes,
     status.routes,
     telemetry.routes,
     why.routes,

@@ -104,6 +104,10 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return isinstance(self.state, Blocked) and self.state.parked
 
     @property
+    def blocker(self) -> str | None:
+        return self.state.rule if isinstance(self.state, Blocked) else None
+
+    @property
     def rest(self) -> Rest | None:
         """The one that it is in, or that its slot came after."""
         if isinstance(state := self.state, Idle):
@@ -147,6 +151,7 @@ class Cases:
         """Whether each has a slot and whether it is parked, if the replicas have yet to hear of that."""
         self.blocked = 0
         """How many are."""
+        self._blockers: dict[Need, str | None] = {}
         self.open = {need for need, case in cases.items() if case.slot}
         self._awaiting = defaultdict[str, dict[Need, int]](dict)
         for need, case in cases.items():
@@ -191,9 +196,16 @@ class Cases:
             self.by_need[need] = new
             self.timers.changed(need, old.wake_at)
 
+    def take_blockers(self) -> dict[Need, str | None]:
+        """Each `Case.blocker` that has changed since the last call."""
+        changed, self._blockers = self._blockers, {}
+        return changed
+
     def _follow(self, need: Need, old: Case, new: Case) -> None:
         """Keeps up whose reports it awaits, and its places in the queues."""
-        self.blocked += isinstance(new.state, Blocked) - isinstance(old.state, Blocked)
+        if (rule := new.blocker) != (earlier := old.blocker):
+            self.blocked += (rule is not None) - (earlier is not None)
+            self._blockers[need] = rule
         for worker in old.state.awaits if isinstance(old.state, Open) else ():
             del self._awaiting[worker][need]
         for worker, prefix in new.state.awaits.items() if isinstance(new.state, Open) else ():

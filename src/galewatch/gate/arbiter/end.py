@@ -215,6 +215,7 @@ class ArbiterEnd:
             bulletin,
             self.memory.digest,
             Counts(len(cases.open), cases.blocked, arbiter.state.silent_series),
+            blockers=cases.take_blockers(),
             budgets=arbiter.commons.holdings.take_budget_uses(),
             **msgspec.structs.asdict(unsent),
         )

@@ -12,6 +12,7 @@ from galewatch.gate import api
 from galewatch.gate.crew.crew import Crew
 from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, HEARD, OPENING, PORTRAITS, DealersDesk, ShardsDesk
 from galewatch.gate.gate import Gate
+from galewatch.gate.view.listings import LIST, Listing, Row, Wanted
 from galewatch.wire.methods import Method, Rep, Req
 from galewatch.wire.parcels import PIECE, Parcels
 
@@ -44,6 +45,15 @@ class Desk(ABC):
 
     async def last_heard(self) -> LastHeard:
         return merged(await self._ask(self._all[1:], HEARD, None))
+
+    async def silent(self, wanted: Wanted) -> Listing:
+        """The shards' lists end to end. Each is asked in turn, for only the rows that fall to it."""
+        total, rows = 0, list[Row]()
+        for line in self._all[1:]:
+            rest = replace(wanted, offset=max(0, wanted.offset - total), limit=wanted.limit - len(rows))
+            (its,) = await self._ask([line], LIST, rest)
+            total, rows = total + its.total, rows + its.rows
+        return Listing(total, rows)
 
     def _joined(self, by_line: list[api.Parcel]) -> api.Parcel:
         async def pieces() -> AsyncIterator[bytes]:

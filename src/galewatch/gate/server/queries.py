@@ -18,6 +18,8 @@ from galewatch.gate.history.reader import Reader
 from galewatch.gate.output import Output
 from galewatch.gate.server.follower import Follower
 from galewatch.gate.state.memory import Answer, Retracted
+from galewatch.gate.state.pages import Page
+from galewatch.gate.view import listings
 from galewatch.gate.view.dispatch import Dispatcher
 from galewatch.gate.view.overview import overview
 from galewatch.gate.view.prospects import explain, hosts_in_turn
@@ -238,6 +240,22 @@ class Queries:
         await self._reach(index)
         return await self._desk.last_heard()
 
+    async def _list(self, wanted: listings.Wanted) -> listings.Listing:
+        await self._reach(wanted.index)
+        if wanted.name in listings.OF_INVENTORY:
+            return await self._desk.ask(listings.LIST, wanted)
+        if wanted.name == "silent":
+            return await self._desk.silent(wanted)
+        return listings.listed(self._view, wanted)
+
+    async def _page(self, lookup: tuple[int, str]) -> Page | None:
+        index, key = lookup
+        await self._reach(index)
+        return self._view.memory.pages.listed.get(key)
+
+    async def _racks(self, _: None) -> list[str]:
+        return await self._desk.ask(listings.RACKS, None)
+
     async def _world(self, index: int) -> msgspec.Raw:
         await self._reach(index)
         return await self._release(await self._desk.ask(desks.WORLD, None))
@@ -269,6 +287,9 @@ HELD: _Table = {
     api.OVERVIEW: Queries._overview,
     api.EXPLAIN: Queries._explain,
     api.HEARD: Queries._heard,
+    listings.LIST: Queries._list,
+    listings.PAGE: Queries._page,
+    listings.RACKS: Queries._racks,
     api.RETRACTIONS: Queries._retractions,
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""

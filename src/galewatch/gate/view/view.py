@@ -54,6 +54,8 @@ class View:
         """The unfinished actions, by id."""
         self.questions: dict[Need, Question] = {}
         """Those that say anything."""
+        self.blockers: dict[Need, str] = {}
+        """The rule that now blocks each blocked need."""
         self.answers: dict[int, Answer] = {}
         """The latest, by position, for the gateways that are waiting."""
         self.budgets: dict[str, list[BudgetUse]] = {}
@@ -85,6 +87,11 @@ class View:
             self.budgets[rack] = uses
             if not uses:
                 del self.budgets[rack]
+        for need, rule in outcome.blockers.items():
+            if rule is None:
+                self.blockers.pop(need, None)
+            else:
+                self.blockers[need] = rule
         output = Output(
             targets=set(outcome.retitled),
             needs=outcome.slots.keys() | outcome.polls.keys(),

@@ -19,9 +19,11 @@ from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.gate.decisions import Decision
 from galewatch.gate.records import Role
+from galewatch.gate.view.listings import Listing
 from galewatch.gateway.api import configuration, controls, decisions, events, machines, retractions
+from galewatch.gateway.api.browse import identity, lists, samples, search
 from galewatch.gateway.api.doctor.examination import Examination, Signals
-from galewatch.gateway.api.overview import LIST_LIMIT_MAX, OverviewView
+from galewatch.gateway.api.overview import LIST_LIMIT_MAX, OverviewView, PageView
 from galewatch.gateway.api.status import Status
 from galewatch.gateway.api.telemetry import JSON, PROTOBUF
 from galewatch.gateway.http.http import JSON_BYTES_MAX, Handler, authorize, json_response
@@ -141,6 +143,29 @@ OPERATIONS = {
         of=("string", "host, tenant or service, if the id is not enough."),
     ),
     "GET /v1/outcomes": _read("How often each kind of action ran and helped", decisions.Tallies),
+    "GET /v1/samples": _read(
+        "A target's samples, going back from the newest",
+        samples.Lines,
+        target=("string", "Its id. It must be given."),
+        of=("string", "host, tenant or service. It must be given."),
+        before=("integer", "Only those before this position, which the last answer gives."),
+    ),
+    "GET /v1/search": _read(
+        "Hosts, racks, tenants and services, by parts of an id",
+        search.Matches,
+        q=("string", "Words that the id must all contain, in either case, or a whole alias."),
+        offset=("integer", "Skip so many."),
+        limit=("integer", f"Up to {search.LIMIT_MAX}."),
+    ),
+    "GET /v1/lists/{name}": _read(
+        f"The targets behind a count, a page or a part of the inventory: {', '.join(lists.NAMES)}",
+        Listing,
+        id=("string", "The page's key, or the id of the rack, host, tenant or service."),
+        offset=("integer", "Skip so many."),
+        limit=("integer", f"Up to {lists.LIMIT_MAX}."),
+    ),
+    "GET /v1/page": _read("One page", PageView, key=("string", "Its key. It must be given.")),
+    "GET /v1/whoami": _read("The token's name, and what it may do", identity.Identity),
     "GET /v1/actions/{id}": _read("An action's state", decisions.ActionState),
     "GET /v1/overview": _read(
         "The cluster at a glance", OverviewView, limit=("integer", f"For each list, up to {LIST_LIMIT_MAX}.")

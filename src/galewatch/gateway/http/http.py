@@ -36,7 +36,9 @@ _CHECK_FOR_THEMSELVES = frozenset(
     {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /metrics"}
 )
 """The first two come too often for a barrier each, and the others need no quorum."""
-_NEED_ONLY_THE_LOG = frozenset({"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/status", "/metrics"})
+_NEED_ONLY_THE_LOG = frozenset(
+    {"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/whoami", "/v1/status", "/metrics"}
+)
 _HEAD = web.RequestKey[Head | str]("head")
 
 log = logging.getLogger(__name__)

@@ -1,0 +1,29 @@
+"""What the inventory has in a rack, on a host, or under a tenant or a service."""
+
+import numpy as np
+
+from galewatch.gate.view.listings import Listing, Row, Wanted
+from galewatch.policy.topology import Topology
+
+
+def racks(topology: Topology) -> list[str]:
+    return sorted(set(map(topology.racks.__getitem__, topology.targets["host"].values())))
+
+
+def members(topology: Topology, wanted: Wanted) -> Listing:
+    """In the order of their slots, which costs no sort of names and holds still from page to page."""
+    catalog = topology.catalog
+    if wanted.name == "host" or wanted.name == "tenant":
+        slots = np.sort(topology.services_of(wanted.name, wanted.id)).tolist()
+        rows = [
+            Row("service", catalog.services[one], topology.versions[one]) for one in wanted.part_of(slots)
+        ]
+        return Listing(len(slots), rows)
+    if wanted.name == "rack":
+        slots = [one for one in topology.live("host").tolist() if topology.racks[one] == wanted.id]
+    elif (service := topology.targets["service"].get(wanted.id)) is None:
+        slots = []
+    else:
+        slots = np.unique(catalog.instances["host"].take(topology.instances_of("service", service))).tolist()
+    rows = [Row("host", catalog.hosts[one], f"rack {topology.racks[one]}") for one in wanted.part_of(slots)]
+    return Listing(len(slots), rows)

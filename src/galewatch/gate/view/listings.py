@@ -1,0 +1,64 @@
+"""What lies behind a count, a page or a rack, a few rows at a time."""
+
+from collections.abc import Sequence
+from typing import Literal, TypeVar
+
+import msgspec
+
+from galewatch.gate.state.pages import Page, targets_of
+from galewatch.gate.view.view import View
+from galewatch.policy.schema import Target
+from galewatch.wire.methods import Method
+
+T = TypeVar("T")
+ListName = Literal["deciding", "blocked", "silent", "page", "rack", "host", "tenant", "service"]
+OF_INVENTORY = "rack", "host", "tenant", "service"
+"""These list a rack's or a service's hosts, and a host's or a tenant's services."""
+
+
+class Wanted(msgspec.Struct, frozen=True):
+    index: int
+    name: ListName
+    id: str
+    """The page's key, or the id of what the inventory has."""
+    offset: int
+    limit: int
+
+    def part_of(self, items: Sequence[T]) -> Sequence[T]:
+        return items[self.offset : self.offset + self.limit]
+
+
+class Row(msgspec.Struct, frozen=True):
+    of: Target | None
+    """A page does not say which sort its targets are."""
+    target: str
+    note: str = ""
+
+
+class Listing(msgspec.Struct, frozen=True):
+    total: int
+    rows: list[Row]
+
+
+LIST: Method[Wanted, Listing] = Method("list", Wanted, Listing)
+PAGE: Method[tuple[int, str], Page | None] = Method("page", tuple[int, str], Page | None)
+"""Takes an index of the log, and a key."""
+RACKS: Method[None, list[str]] = Method("racks", None, list[str])
+
+
+def listed(view: View, wanted: Wanted) -> Listing:
+    """For the lists that need neither the inventory nor the evidence."""
+    if wanted.name == "page":
+        targets = targets_of(view.memory.pages, wanted.id)
+        return Listing(len(targets), [Row(None, target) for target in wanted.part_of(targets)])
+    actions, rules = view.kinds.policy.actions, view.blockers
+    needs = rules if wanted.name == "blocked" else [need for need, one in view.questions.items() if one.open]
+    rows = [
+        Row(
+            actions[need.kind].target if need.kind in actions else None,
+            need.target,
+            f"{need.kind}, by {rules[need]}" if need in rules else need.kind,
+        )
+        for need in wanted.part_of(list(needs))
+    ]
+    return Listing(len(needs), rows)
