@@ -29,7 +29,7 @@ class Gateway(Stage):
     @property
     def index(self):
         index = SeriesIndex(self.world.catalog, self.world.policy.signals, self.world.policy.labels)
-        index.routing.follow_conditions(self.world.policy.conditions)
+        index.routing.follow(self.world.policy)
         return index
 
     def store(self, rows):

@@ -86,7 +86,9 @@ class Changes:
             (0 if its is None else its.item(at) for its in (samples.variants, samples.pods)),
         )
         kept, pod = self.labels.get(series, ()), 0 if pod == NO_INSTANCE else pod
-        self.labels[series] = labels.with_labels(kept, variant, pod, samples.labels_at(at))
+        is_lasting = self._seen.world.signal_of(series) in self._seen.world.always_labelled
+        owed_ts = samples.ts.item(at) if is_lasting else 0.0
+        self.labels[series] = labels.with_labels(kept, variant, pod, samples.labels_at(at), owed_ts)
 
     def drop_needless_labels(self, series: int) -> None:
         tables, slot = self._seen.tables.of_series(series).values(), self._seen.tables.slots.item(series)

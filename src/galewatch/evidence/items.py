@@ -1,296 +1,233 @@
 """Reads a need's premises for each of its items (`policy/items.py`). The gate and the replicas share it.
 
-A variant belongs to an item if it has a symptom, or has had one (`conditions/labels.py`). For one item:
-
-- the condition of the action's first premise is read on the item's own variants. If they have all gone, it is
-  unknown;
-- so is any other condition of its symptom or its undo, where the item is known to have had variants;
-- otherwise a condition is read on all variants but those that show another item's symptom.
-
-`OTHERS` is read on all variants that show no item's symptom.
+Invariant: an item's symptom and undo are read only on its own variants, which `ownership.py` picks out.
+Where it has none, the condition is unknown.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, Reading
-from galewatch.evidence.conditions.labels import Labelled, Variant
+from galewatch.evidence.conditions.conditions import CLEAR, UNKNOWN, Reading
 from galewatch.evidence.conditions.unions import together
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.frames.variants import labels_of
+from galewatch.evidence.event import pod_number
+from galewatch.evidence.ownership import Named, Ownership
 from galewatch.evidence.premises import Premises
-from galewatch.policy.items import HOST, INSTANCE, OTHERS, UNNAMED, Item, item_of, labels_in
-from galewatch.policy.label_names import Scrapers
-from galewatch.policy.schema import Premise
+from galewatch.policy.items import HOST, INSTANCE, OTHERS, UNNAMED, WHOLE, Item, item_of, labels_in, unit_of
+from galewatch.policy.world import Need
 
 _UNSEEN = Reading(UNKNOWN)
 
 
-class _Named(NamedTuple):
-    variant: Variant
-    name: Mapping[str, str] | None
-    """Those of the items' labels that it has. None if it has no symptom, or its labels are not known."""
-    former: Item | None
-    """If it has no `name`: the item whose symptom it once showed."""
+class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How to know an item again by its healthy samples, which bring no labels."""
 
-    @property
-    def is_unaccounted(self) -> bool:
-        """It fires or was lost while firing, and nobody knows whose it is."""
-        reading = self.variant.reading
-        return self.name is None and not self.former and (reading.state is FIRING or reading.lost)
+    families: tuple[int, ...] = ()
+    pods: tuple[int, ...] = ()
+    """Of an instance that the inventory does not list."""
+
+
+class _Place(NamedTuple):
+    """Where the samples of one instance are."""
+
+    slot: int
+    pods: Collection[int]
 
 
 class Items:
-    def __init__(self, whole: Premises, recalled: Mapping[int, Item] | None = None) -> None:
-        """`recalled` is an earlier reading's `families`."""
-        self._recalled = recalled or {}
-        self.families: dict[int, Item] = {}
-        """Those whose labels are kept with an instance's series, and so go when it leaves."""
+    def __init__(self, whole: Premises, recalled: Mapping[Item, Trace] | None = None) -> None:
+        """`recalled` is an earlier reading's `traces`."""
         self._whole, self._seen, self._world = whole, whole.seen, whole.seen.world
-        self._labels = set(self._world.sources[whole.need.kind].values())
-        self._wanted = self._labels - {INSTANCE, HOST}
-        self._first = self._world.policy.actions[whole.action.undoes or whole.need.kind].when[0].condition
-        self._known: dict[tuple[Item, str], dict[int, None]] = {}
-        """By item and condition: the series in which it has had variants."""
-        self._unwell = {census.premise.condition: self._unwell_in(census) for census in whole.censuses}
-        """By condition and series: all the variants of each series that is not clear, or has had items."""
-        self._series: dict[Item, dict[int, None]] = {}
-        """Those of the first condition in which each item has variants, or has had."""
-        for condition, unwell in self._unwell.items():
-            if condition == self._first or whole.action.undoes:
-                self._find_items(unwell, condition == self._first)
-        for (item, condition), series in self._known.items():
-            if condition == self._first or whole.action.undoes:
-                self._series.setdefault(item, {}).update(series if condition == self._first else {})
-        if not self._wanted:
-            self._find_instances()
+        undoes, labels = whole.action.undoes, set(self._world.sources[whole.need.kind].values())
+        self._first = (self._seen.censuses.of(Need(undoes, whole.need.target)) if undoes else whole.censuses)[
+            0
+        ]
+        """Of the action's first premise, whose variants name the items."""
+        self.are_instances = INSTANCE in labels
+        self.judged_within_s = whole.action.timeout_s + whole.action.settling_s
+        """An action on an item is judged so long after it began, unless a person must first resolve it."""
+        self.traces = {
+            item: its for item, its in (recalled or {}).items() if labels_in(item).keys() == labels
+        }
+        """Of each item that has fired."""
+        families = {one: unit_of(item) for item, trace in self.traces.items() for one in trace.families}
+        self._owners = Ownership(
+            self._seen, labels - {INSTANCE, HOST}, [self._first, *whole.censuses], families
+        )
+        self._unwell = set(self._find_unwell())
 
-    def _find_items(self, unwell: dict[int, list[_Named]], is_first: bool) -> None:
-        for series, variants in unwell.items():
-            self._series.setdefault(OTHERS, {})
-            for item in sorted({self._item(one) for one in variants} - {OTHERS}):
-                self._series.setdefault(item, {}).update({series: None} if is_first else {})
+    def known(self) -> list[Item]:
+        """Those that have fired, or whose first premise is not clear."""
+        return sorted(self._unwell.union(self.traces))
 
-    def _find_instances(self) -> None:
-        """Those that no other may speak for: the silent ones and, for an undo, those that have recovered."""
-        undoes = self._whole.action.undoes
-        for census in self._whole.censuses[: None if undoes else 1]:
-            for series, its in census.instances.items():
-                differs = any(not one.pod and (one.state is UNKNOWN or (undoes and one.since)) for one in its)
-                if differs and self._is_of_instances(series):
-                    self._series.setdefault(OTHERS, {})
-                    self._series.setdefault(item_of(self._identity(series)), {})
-
-    def each(self) -> dict[Item, Premises]:
-        """Those that have a symptom or have had one, and `OTHERS`. It is empty if all has been well."""
-        return {item: self._narrowed(item) for item in sorted(self._series)}
-
-    def of(self, item: Item) -> Premises:
-        """For a replica, which may have missed an item's labels. The gate takes no undo on `OTHERS` then."""
-        if not self._series:
-            return self._whole
-        return self._narrowed(item if item in self._series else OTHERS)
-
-    def needs_own_series(self) -> bool:
-        """Whether it is an undo that reads the signal whose labels name its items."""
-        policy = self._world.policy
-        named = {policy.conditions[one].signal for one in policy.members(self._first)}
-        reads_it = not named.isdisjoint(self._world.signals_of(self._whole.need.kind))
-        return bool(self._whole.action.undoes and self._wanted and reads_it)
-
-    def is_forgotten(self, item: Item) -> bool:
-        """Of one that had labels: whether no series is known to be its own any longer."""
-        return INSTANCE not in self._labels and item not in self._series
+    def is_well(self, item: Item) -> bool:
+        """Whether its action's first condition is clear on all of its series."""
+        readings = self._readings(unit_of(item), self._place(item), self._first, set())
+        return all(one.state is CLEAR for its in readings.values() for one in its)
 
     def has_left(self, item: Item) -> bool:
-        """Whether it is an instance that the service no longer has."""
-        if INSTANCE not in self._labels or item == UNNAMED:
+        """Whether the instances that had its series have all gone."""
+        if item in (OTHERS, UNNAMED):
             return False
-        series = self._series_of_instance(item, self._first)
-        return (
-            not self._world.present[series] or self._identity(series)[INSTANCE] != labels_in(item)[INSTANCE]
-        )
+        if not self.are_instances:
+            return not self._owners.holders(item, self._first)
+        return self._place(item) is None
 
-    def born(self, item: Item) -> float:
-        """When an instance was first heard. For `OTHERS`, the youngest of them."""
-        if INSTANCE not in self._labels or self._first not in self._unwell or item == UNNAMED:
-            return -math.inf
-        readings = self._of_instances(item, self._whole.censuses[0])
-        return max((one.born for _, one in readings), default=-math.inf)
+    def of(self, item: Item) -> Premises:
+        """For one that has not left."""
+        return self._narrowed(unit_of(item), self._place(item))
+
+    def for_a_vote(self, item: Item) -> Premises:
+        """A replica keeps no traces, so it may not know which healthy variants are an item's. It then votes
+        on those that could be. The gate, which does know, has found the premises to hold."""
+        place, undoes = self._place(item), self._whole.action.undoes
+        if self.are_instances and place is None:
+            if not undoes or (slot := self._slot(item)) is None:
+                return self._narrowed(WHOLE, _Place(0, ()))
+            place = _Place(slot, [one.pod for one in self._pods_at(slot) if one.state is CLEAR])
+        if undoes:
+            self._owners.presume(unit_of(item))
+        return self._narrowed(unit_of(item), place)
+
+    def successors(self, item: Item, joined: Mapping[int, float]) -> Iterator[tuple[float, Premises]]:
+        """For an instance that has left: the others that have been heard, each after when it joined, the
+        youngest first. A healthy one adds nothing to a younger one, and is then left out.
+
+        `joined` is by the fleet's slots. A pod that the inventory does not list joins with its first sample.
+        """
+        unit, first, found = unit_of(item), self._first, []
+        series = list(self._owners.holders(unit, first) if unit else first.instances)
+        slots = self._seen.tables.slots_of(series).tolist()
+        for one, slot, number in zip(series, slots, self._seen.fleet_instances(slots), strict=True):
+            if number in joined or any(it.pod for it in first.instances[one]):
+                pods = (it for it in self._pods_at(slot) if it.heard > -math.inf)
+                found += [(it.born if it.pod else joined[number], number, it.pod, slot) for it in pods]
+        for at, (born, _, pod, slot) in enumerate(sorted(found, reverse=True)):
+            readings = self._readings(unit, place := _Place(slot, [pod]), first, set())
+            if not at or any(one.state is not CLEAR for its in readings.values() for one in its):
+                yield born, self._narrowed(unit, place)
 
     # Naming
 
-    def _unwell_in(self, census: Census) -> dict[int, list[_Named]]:
-        condition, unwell = census.premise.condition, {}
-        recalls = self._wanted and (self._whole.action.undoes or census.premise.state == "firing")
-        for series, its in census.instances.items():
-            fired = self._fired(series, condition) if recalls else []
-            # An undo's signal may never have fired, and yet have the same labels as the action's.
-            alike = self._fired(series, self._first) if recalls and self._is_beside_first(condition) else []
-            if not (fired or alike or self._recalled or any(one.state is not CLEAR for one in its)):
-                continue
-            by_labels = {labels_of(one.identity): item for one, item in alike + fired}
-            by_family = {one.family: (one, item) for one, item in alike + fired if one.family}
-            if INSTANCE not in self._labels and self._is_of_instances(series):
-                self.families |= {
-                    k: item for k, (one, item) in by_family.items() if self._outlasts_a_move(one)
-                }
-            variants = unwell[series] = list[_Named]()
-            for one in self._seen.variants(series, condition):
-                name, former = self._name(series, one), by_labels.get(labels_of(one.variant))
-                if not former and (kin := by_family.get(one.family)) and self._outlasts_a_move(kin[0]):
-                    former = kin[1]
-                former = former or self._recalled.get(one.family)
-                variants.append(_Named(one, name, former if name is None else None))
-            for item in [*(item for _, item in fired), *(one.former for one in variants if one.former)]:
-                self._known.setdefault((item, condition), {})[series] = None
-        return unwell
+    def _find_unwell(self) -> Iterator[Item]:
+        """It also adds the traces of those that fire."""
+        condition = self._first.premise.condition
+        for series, instances in self._first.instances.items():
+            unwell = {one.pod for one in instances if one.state is not CLEAR}
+            for named in self._owners.variants(series, condition) if unwell else ():
+                reading = named.variant.reading
+                if reading.pod in unwell and named.has_symptom:
+                    yield (item := self._item(series, named))
+                    if item not in (OTHERS, UNNAMED):
+                        self._add_trace(
+                            item, self._owners.family(series, named), reading.pod * self.are_instances
+                        )
+            if 0 in unwell and not self._owners.labels:  # It may only be silent.
+                yield item_of(self._identity(series))
 
-    def _is_beside_first(self, condition: str) -> bool:
-        """Whether it is another condition of an undo, about the same subjects as its action's first."""
-        policy = self._world.policy
-        own, first = (policy.signals[policy.conditions[one].signal].of for one in (condition, self._first))
-        return bool(self._whole.action.undoes) and condition != self._first and own == first
+    def _add_trace(self, item: Item, family: int, pod: int) -> None:
+        old = self.traces.get(item, Trace())
+        self.traces[item] = Trace(
+            tuple(sorted({*old.families, family} - {0})), tuple(sorted({*old.pods, pod} - {0}))
+        )
 
-    def _fired(self, series: int, condition: str) -> list[tuple[Labelled, Item]]:
-        """The variants that have fired on the series' subject, in the condition's signals."""
-        policy, slot, found = self._world.policy, self._seen.tables.slots.item(series), []
-        for member in policy.members(condition):
-            its = self._world.series[policy.conditions[member].signal].item(slot)
-            for one in self._seen.labels.get(its, ()):
-                if not one.owed_ts or (one.pod and INSTANCE in self._labels):  # See `has_left`.
-                    continue
-                name = self._name_in(series, msgspec.msgpack.decode(one.packed))
-                if len(name) == len(self._labels):
-                    found.append((one, item_of(name)))
-        return found
-
-    def _outlasts_a_move(self, fired: Labelled) -> bool:
-        """Whether its item is named only by labels that its whole family has."""
-        scrapers, labels = Scrapers(self._world.policy.labels), msgspec.msgpack.decode(fired.packed)
-        return self._wanted.isdisjoint([*scrapers.among(labels), *scrapers.users_among(labels)])
-
-    def _name(self, series: int, variant: Variant) -> dict[str, str] | None:
-        reading, labels, wanted = variant.reading, variant.labels, self._wanted
-        if reading.state is CLEAR or (wanted and labels is None):
-            return None
-        if wanted and not (labels or reading.state is FIRING or reading.lost):
-            return None
-        name = self._name_in(series, labels or {})
-        if INSTANCE in name and reading.pod and labels:  # The inventory does not list it.
-            name[INSTANCE] = next(filter(None, map(labels.get, self._world.policy.labels.pod)), "")
-        return name
-
-    def _name_in(self, series: int, labels: Mapping[str, str]) -> dict[str, str]:
-        name = {label: value for label, value in labels.items() if label in self._wanted and value}
-        if INSTANCE in self._labels and self._is_of_instances(series):
-            name |= self._identity(series)
-        return name
-
-    def _item(self, named: _Named) -> Item:
-        if named.name is None:
+    def _item(self, series: int, named: Named) -> Item:
+        if named.unit is None:
             return OTHERS
-        return item_of(named.name) if len(named.name) == len(self._labels) else UNNAMED
-
-    def _is_of_instances(self, series: int) -> bool:
-        return self._world.policy.signals[self._world.signal_of(series) or ""].of == "instance"
+        if labels_in(named.unit).keys() != self._owners.labels:
+            return UNNAMED
+        if not self.are_instances:
+            return named.unit
+        name, labels = self._identity(series), named.variant.labels
+        if named.variant.reading.pod and labels:  # The inventory does not list it.
+            name[INSTANCE] = next(filter(None, map(labels.get, self._world.policy.labels.pod)), "")
+        return item_of({**labels_in(named.unit), **name})
 
     def _identity(self, series: int) -> dict[str, str]:
         (instance,) = self._world.catalog.instance_ids_of(np.array([series]))
         return {INSTANCE: instance or "", HOST: self._world.subject_name(series, "host")}
 
-    def _series_of_instance(self, item: Item, condition: str) -> int:
-        labels, signal = labels_in(item), self._world.policy.conditions[condition].signal
-        return self._world.series_named(
-            signal, self._whole.need.target, labels[HOST], None, labels[INSTANCE] or None
+    def _slot(self, item: Item) -> int | None:
+        topology, labels = self._world.topology, labels_in(item)
+        slot = topology.instance(self._whole.need.target, labels[HOST], labels[INSTANCE] or None)
+        return None if slot is None or (topology.is_listed(slot) and not labels[INSTANCE]) else slot
+
+    def _place(self, item: Item) -> _Place | None:
+        """None if it is no instance, or has left."""
+        if INSTANCE not in (labels := labels_in(item)) or (slot := self._slot(item)) is None:
+            return None
+        if self._world.topology.is_listed(slot):
+            return _Place(slot, [0])
+        pods = self.traces.get(item, Trace()).pods or (
+            pod_number(labels[INSTANCE]) if labels[INSTANCE] else 0,
         )
+        return _Place(slot, pods) if any(one.pod in pods for one in self._pods_at(slot)) else None
+
+    def _pods_at(self, slot: int) -> list[Reading]:
+        condition = self._first.premise.condition
+        return [one for one in self._seen.pods(self._series_at(slot, condition), condition) if one.counts]
+
+    def _series_at(self, slot: int, condition: str) -> int:
+        return self._world.series[self._world.policy.conditions[condition].signal].item(slot)
 
     # Reading
 
-    def _narrowed(self, item: Item) -> Premises:
-        whole = self._whole
-        own = {
-            one.variant.variant
-            for condition, unwell in self._unwell.items()
-            for series in (self._series[item] if condition == self._first else None) or unwell
-            for one in self._bearing(item, condition, series)
-        }
-        return Premises(
-            whole.need, whole.seen, whole.time, [self._census(item, one) for one in whole.censuses], own
-        )
+    def _narrowed(self, unit: Item, place: _Place | None) -> Premises:
+        whole, censuses, used = self._whole, [], set[tuple[int, int]]()
+        for census in whole.censuses:
+            own = Census(whole.need, census.premise, self._seen, self._readings(unit, place, census, used))
+            if census.premise.state == "firing" and not self.are_instances and own.unknown < own.total:
+                own.total = census.total  # A share is of all instances, and the rest cannot bear it out.
+            censuses.append(own)
+        return Premises(whole.need, whole.seen, whole.time, censuses, used or None)
 
-    def _bearing(self, item: Item, condition: str, series: int) -> list[_Named]:
-        """The variants of a series that bear on the item."""
-        variants, labels = self._unwell[condition].get(series, []), labels_in(item)
-        if series in self._known.get((item, condition), ()):
-            # A symptom with unknown labels may be this item's. It holds back an undo, and starts no action.
-            heeds_doubt = self._whole.action.undoes or condition != self._first
-            return [
-                one
-                for one in variants
-                if one.former == item
-                or one.name == labels
-                or (one.name is not None and condition != self._first and one.name.items() <= labels.items())
-                or (heeds_doubt and one.is_unaccounted)
-            ]
-        if condition == self._first:
-            return [one for one in variants if self._item(one) == item]
-        return [one for one in variants if one.name is None or one.name.items() <= labels.items()]
+    def _readings(
+        self, unit: Item, place: _Place | None, census: Census, used: set[tuple[int, int]]
+    ) -> dict[int, list[Reading]]:
+        """By series. The variant and pod of each row that they rest on is added to `used`."""
+        policy, condition = self._world.policy, census.premise.condition
+        if place and not place.pods:
+            return {}
+        if place and policy.signals[policy.conditions[condition].signal].of == "instance":
+            # On another signal, samples that name no pod speak for all pods.
+            pods = place.pods if self._owners.is_on_first_signal(condition) else [0, *place.pods]
+            series = self._series_at(place.slot, condition)
+            return {series: [together(self._pods(unit, census, series, pods, used))]}
+        if not unit or self._is_a_guard(census):
+            among: Collection[int] = census.instances
+        else:
+            among = self._owners.holders(unit, census) or census.instances
+        return {series: self._pods(unit, census, series, None, used) for series in among}
 
-    def _census(self, item: Item, whole: Census) -> Census:
-        premise, condition = whole.premise, whole.premise.condition
-        if INSTANCE in self._labels and item != UNNAMED and any(map(self._is_of_instances, whole.instances)):
-            readings = self._of_instances(item, whole)
-            # The last to recover speaks for all that are well. Every slice must break a tie alike.
-            readings.sort(key=lambda one: (one[1].since, self._seen.numbers.fleet_number(one[0])))
-            return self._counted(premise, {series: [reading] for series, reading in readings[-1:]})
-        if not self._unwell[condition]:
-            return whole
-        if condition == self._first and premise.state == "firing" and item != OTHERS:
-            own = self._counted(
-                premise, {one: self._pods(item, condition, one) for one in self._series[item]}
-            )
-            own.total = own.total if INSTANCE in self._labels else whole.total  # The rest cannot bear it out.
-            return own
-        known = self._known.get((item, condition)) if self._whole.action.undoes else None
-        among = known or whole.instances
-        return self._counted(premise, {one: self._pods(item, condition, one) for one in among})
+    def _is_a_guard(self, census: Census) -> bool:
+        """Such a premise only holds an action back, and is no part of its symptom."""
+        return census.premise.state == "clear" and not self._whole.action.undoes
 
-    def _counted(self, premise: Premise, readings: dict[int, list[Reading]]) -> Census:
-        return Census(self._whole.need, premise, self._seen, readings)
-
-    def _of_instances(self, item: Item, whole: Census) -> list[tuple[int, Reading]]:
-        """An instance's series and its reading. For `OTHERS`, those of all that are heard and clear."""
-        condition = whole.premise.condition
-        if item == OTHERS:
-            every = ((one, it) for one in whole.instances for it in self._pods(item, condition, one))
-            return [
-                (one, it) for one, it in every if it.counts and it.state is CLEAR and it.heard > -math.inf
-            ]
-        series = self._series_of_instance(item, condition)
-        pods = [one for one in self._pods(item, condition, series) if one.counts]
-        return [(series, together([one for one in pods if one.heard > -math.inf] or pods))]
-
-    def _pods(self, item: Item, condition: str, series: int) -> list[Reading]:
-        """As `Observations.pods`, with only the variants that bear on the item."""
-        pods, variants = self._seen.pods(series, condition), self._unwell[condition].get(series, ())
-        own = self._bearing(item, condition, series)
-        if series in self._known.get((item, condition), ()):
-            has_own = {one.variant.reading.pod for one in own}
-            pods = [pod for pod in pods if pod.counts and pod.pod in has_own]
-            if not pods:
-                return [_UNSEEN]
-        for at, pod in enumerate(pods):
-            its = [one for one in variants if one.variant.reading.pod == pod.pod]
-            bearing = [one for one in own if one.variant.reading.pod == pod.pod]
-            if len(bearing) < len(its):
-                readings = [one.variant.reading for one in bearing or its if bearing or one.name is None]
+    def _pods(
+        self,
+        unit: Item,
+        census: Census,
+        series: int,
+        pods: Collection[int] | None,
+        used: set[tuple[int, int]],
+    ) -> list[Reading]:
+        """As `Observations.pods`, with only the variants that bear on the unit. It is never empty."""
+        variants, found = self._owners.variants(series, census.premise.condition), []
+        own = self._owners.bearing(unit, census, series, self._is_a_guard(census))
+        for pod in self._seen.pods(series, census.premise.condition):
+            if not pod.counts or (pods is not None and pod.pod not in pods):
+                continue
+            bearing = [one.variant for one in own if one.variant.reading.pod == pod.pod]
+            used.update((one.variant, pod.pod) for one in bearing)
+            if len(bearing) < sum(one.variant.reading.pod == pod.pod for one in variants):
                 # A healthy variant that has just ended says nothing, as in a whole series' reading.
-                telling = [one for one in readings if one.lost or not one.may_resume]
-                pods[at] = replace(together(telling or [_UNSEEN]), pod=pod.pod, counts=pod.counts)
-        return pods
+                telling = [one.reading for one in bearing if one.reading.lost or not one.reading.may_resume]
+                found += [replace(together(telling or [_UNSEEN]), pod=pod.pod, counts=True)] * bool(bearing)
+            elif bearing or census is not self._first or (not unit and pod.heard > -math.inf):  # A series starts clear, which shows no recovery.
+                found.append(pod)
+        return found or [_UNSEEN]

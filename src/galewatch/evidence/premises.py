@@ -62,7 +62,7 @@ class Premises:
         seen: Observations,
         time: float,
         censuses: list[Census] | None = None,
-        variants: Container[int] | None = None,
+        variants: Container[tuple[int, int]] | None = None,
     ) -> None:
         """The last two narrow it to one item: see `items.py`."""
         self.need, self.seen, self.time, self.variants = need, seen, time, variants

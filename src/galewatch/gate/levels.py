@@ -41,6 +41,18 @@ class DrainCause(NamedTuple):
     persistence: Persistence
 
 
+class Successor(NamedTuple):
+    """An instance that may have taken the place of one that left. The last two are as in `Level`."""
+
+    joined_at: float
+    shows: State
+    ailed_ts: float
+
+    @property
+    def badness(self) -> tuple[bool, float]:
+        return self.shows is not CLEAR, self.ailed_ts
+
+
 class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """All that the evidence and the votes say of one need. The default is that of a healthy target."""
 
@@ -81,10 +93,13 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     ailed_ts: float = -math.inf
     """While those fire: the `ts` of a recent sample that did not meet `clears`. It may lag."""
     items: "dict[Item, Level]" = {}
-    """For a kind that has items, unless all has been well: their levels. See `of`."""
-    born: float = -math.inf
+    """For a kind that has items: their levels. `shard/item_levels.py` says which have one."""
     left_at: float = NEVER
-    """For an item that is an instance: the `ts` of its first sample, and the log time at which it left."""
+    """For an item whose instances have all left: the log time at which they did."""
+    is_past: bool = False
+    """That was too long ago to keep a ladder's episode or a page going."""
+    successors: tuple[Successor, ...] = ()
+    """If that item is an instance."""
     blind_since: float = NEVER
     """For an item that `is_blind`: the log time since which it has been."""
     tally: Tally | None = None
@@ -96,14 +111,19 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     def of(self, item: Item) -> "Level":
         """One item's symptom. Look-alikes and votes are only in the need's own level."""
-        return self.items.get(item) or self.items.get(OTHERS, self) if item else self
+        return self.items.get(item, QUIET) if item else self
 
     def after(self, item: Item, began: float) -> "Level":
         """What an action that began then is judged on. An instance that has left has its successors'."""
-        if (own := self.of(item)).left_at == NEVER:
+        own = self.of(item)
+        if not (successors := [one for one in own.successors if one.joined_at > began]):
             return own
-        successors = [one for one in self.items.values() if one.born > began]
-        return max(successors, key=lambda one: (one.shows is not CLEAR, one.ailed_ts), default=own)
+        worst = max(successors, key=lambda one: one.badness)
+        return Level(shows=worst.shows, ailed_ts=worst.ailed_ts)
+
+    def lasts_after(self, item: Item, began: float) -> bool:
+        """Whether the symptom of an action that began then may still need a remedy."""
+        return not self.of(item).is_past and self.after(item, began).shows is not CLEAR
 
     @property
     def is_quiet(self) -> bool:
@@ -112,7 +132,7 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
             self.has_gone
             and self.symptoms is None
             and self.shows is CLEAR
-            and not self.is_stalled
+            and not (self.is_stalled or self.items)
             and self.ailing_since == NEVER
         )
 

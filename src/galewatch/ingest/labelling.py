@@ -9,7 +9,7 @@ A sample carries its labels:
   keep none of a healthy one. These come from `Series.packed`, since a whole fleet may turn bad at once.
 
 No gateway can tell when a rate will fire. So the fold keeps a counter's labels all along, and gets them again
-within the silence limit, in case it has forgotten the series.
+within the silence limit, in case it has forgotten the series. So it does for `always_labelled_signals`.
 """
 
 from collections.abc import Sequence
@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.ingest import limits
-from galewatch.ingest.series import COUNTED, PLACED, Series, Traits, is_bad, packed_labels
+from galewatch.ingest.series import ALWAYS_LABELLED, PLACED, Series, Traits, is_bad, packed_labels
 from galewatch.native.library import Integers
 
 _unpack_labels = msgspec.msgpack.Decoder(dict[str, str]).decode
@@ -57,7 +57,7 @@ class Labelling:
         has_labels[list(labels)] = has_labels[bad] = True
         labelled_at[bad] = -1
         labels.update(zip(bad.tolist(), map(_unpack_labels, theirs), strict=True))
-        kinships[has_labels & (is_wanted | (traits["flags"] & COUNTED != 0))] |= provenance.LABELLED
+        kinships[has_labels & (is_wanted | (traits["flags"] & ALWAYS_LABELLED != 0))] |= provenance.LABELLED
         kinships[~has_labels & (traits["flags"] & PLACED != 0)] &= ~provenance.OF_LABELS
         details = _with_labels(rows.details, labels) if labels else rows.details
         return replace(

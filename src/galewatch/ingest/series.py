@@ -28,6 +28,7 @@ from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
 from galewatch.ingest.subjects import NOBODY, Reading, Subjects, first
 from galewatch.native.library import Floats, Integers
+from galewatch.policy.items import always_labelled_signals
 from galewatch.policy.label_names import Scrapers
 from galewatch.policy.readers import Readers, calm_values
 from galewatch.policy.schema import Policy, Signal
@@ -52,8 +53,8 @@ SAMPLED = 2
 UP = 4
 """It is Prometheus's own record of each scrape."""
 WRONG = 8
-COUNTED = 16
-"""A signal with `rate_s` or `split_by` reads it."""
+ALWAYS_LABELLED = 16
+"""The fold keeps its labels while it is healthy too."""
 COPIED = 32
 """It has `copies`."""
 UNREAD = 64
@@ -218,6 +219,7 @@ class SeriesReader:
         self._subjects, self.referee = Subjects(policy.labels, directory), Referee(policy.labels, directory)
         self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
         self._calm = calm_values(policy.signals, policy.conditions)
+        self._always_labelled = always_labelled_signals(policy)
         self._kept: dict[int, Series] = {}
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
@@ -233,6 +235,8 @@ class SeriesReader:
         return True
 
     def _reads_alike(self, policy: Policy) -> bool:
+        if self._always_labelled != always_labelled_signals(policy):
+            return False
         ours = self._names, self._signals, self._calm, self._policy.unknown_after_s
         calm = calm_values(policy.signals, policy.conditions)
         return ours == (policy.labels, policy.signals, calm, policy.unknown_after_s)
@@ -396,7 +400,9 @@ class SeriesReader:
         fields.flags |= PLACED | SAMPLED if declared.role == "sample" else PLACED
         fields.size = limits.bytes_in((*named, text))
         if declared.rate_s or declared.split_by:
-            fields.flags, fields.kinship = fields.flags | COUNTED, fields.kinship | provenance.METERED
+            fields.kinship |= provenance.METERED
+        if declared.rate_s or declared.split_by or signal in self._always_labelled:
+            fields.flags |= ALWAYS_LABELLED
             series.labelled_for_s = min(LABELLED_FOR_S, self._policy.unknown_after_s)
         sent = _with_name(sent, name, signal)
         series.sent_bytes = limits.bytes_in(("".join(sent), "".join(sent.values())))

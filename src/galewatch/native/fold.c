@@ -697,9 +697,9 @@ __attribute__((noinline)) static bool measure(struct table *const *tables, int64
 static int name_rows(struct table *const *tables, int64_t slot, const struct sample *s) {
     int news = END;
     for (; *tables; tables++) {
-        const bool is_meter = (*tables)->rule.meter;
-        struct row *row = is_meter || (*tables)->owing[slot] ? find(*tables, slot, s) : NULL;
-        if (row && !(row->flags & NAMED) && (is_meter || row->flags & OWES)) row->flags |= NAMED, news = KEEP_LABELS;
+        const bool names_all = (*tables)->rule.meter || (*tables)->names_all;
+        struct row *row = names_all || (*tables)->owing[slot] ? find(*tables, slot, s) : NULL;
+        if (row && !(row->flags & NAMED) && (names_all || row->flags & OWES)) row->flags |= NAMED, news = KEEP_LABELS;
     }
     return news;
 }

@@ -94,6 +94,7 @@ struct table {
     int64_t further;  // Rows in use that are not the first of their series.
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
     int64_t last_found;
+    int64_t names_all;  // Healthy rows are NAMED too.
 
     // By the slot of the series' subject.
     int64_t slots;
@@ -380,7 +381,7 @@ static inline bool settle(struct table *t, struct row *row, int64_t position) {
     if (fires) row->flags ^= FIRES, t->firing[row->slot] += fires;
     const int owes = now.state == UNKNOWN ? 0 : (now.state == FIRING) - !!(row->flags & OWES);
     if (owes) row->flags ^= OWES, t->owing[row->slot] += owes;
-    if (!(row->flags & OWES)) row->flags &= ~(HEIR | NAMED);
+    if (!(row->flags & OWES)) row->flags &= ~(t->names_all ? HEIR : HEIR | NAMED);
     if (owes > 0) row->flags &= ~POOLED;  // A debt from after the upgrade is its own variant's.
     settle_run(t, row, &now);
     if (state == row->state) return fires || owes;

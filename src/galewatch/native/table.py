@@ -95,6 +95,7 @@ class _Table(ctypes.Structure):
                 "further",
                 "is_full",
                 "last_found",
+                "names_all",
                 "slots",
             )
         ),

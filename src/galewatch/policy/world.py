@@ -17,9 +17,7 @@ from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
 from galewatch.policy.catalog import STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
 from galewatch.policy.inventory import Inventory, Patch
-from galewatch.policy.items import (
-    sources_of,
-)
+from galewatch.policy.items import always_labelled_signals, itemised_signals, sources_of
 from galewatch.policy.patching import Patcher, begin_epoch, check_references, free_slots, slots_wanted
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
@@ -100,14 +98,10 @@ class Needs:
         }
         self.sources = {kind: its for kind, its in sources.items() if its}
         """For each kind that has items: the label behind each parameter that an item fills in."""
-        self.itemised_signals = {
-            policy.conditions[name].signal
-            for kind, one in policy.actions.items()
-            if any(param.label for param in policy.actions[one.undoes or kind].params.values())
-            for premise in one.when
-            for name in policy.members(premise.condition)
-        }
-        """Those that are read by a kind with parameters from labels, or by its undo."""
+        self.itemised_signals, self.always_labelled = (
+            itemised_signals(policy),
+            always_labelled_signals(policy),
+        )
         self.closely_judged = self.patient | self.sources.keys()
         """The kinds whose outcomes lead to pages or further actions, and so must be prompt."""
         self._kinds_on = {of: [k for k, a in policy.actions.items() if a.target == of] for of in targets}

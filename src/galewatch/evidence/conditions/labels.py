@@ -5,6 +5,7 @@ bring them.
 
 A healthy sample brings none, and yet an item's outcome and undo rest on its own healthy samples. So where a
 kind takes parameters from labels, those of a variant that has fired outlast its recovery, and even its row.
+On a signal that is `always_labelled`, those of every variant are kept, and outlast its row in the same way.
 """
 
 from collections.abc import Iterable
@@ -20,6 +21,8 @@ from galewatch.native.table import Table
 
 RECOVERED_MAX = 256
 """How many variants of a series are remembered after they recover. That is as many as it can have at once."""
+FAMILY_BITS = 29
+"""Of `Variant.family`."""
 
 
 class Labelled(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, order=True, gc=False):
@@ -28,7 +31,8 @@ class Labelled(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True,
     packed: bytes
     """Its labels, as MessagePack."""
     owed_ts: float = 0.0
-    """The `ts` of a sample from when it last owed a healthy run. 0 if it never has, or no item needs that."""
+    """The `ts` of a sample from when it last owed a healthy run, or else was `always_labelled`. 0 if no item
+    needs its labels to be remembered."""
     family: int = 0
     """As `Variant.family`, if it has an `owed_ts`."""
 
@@ -37,10 +41,17 @@ Kept = tuple[Labelled, ...]
 """Of one series, in order."""
 
 
-def with_labels(kept: Kept, variant: int, pod: int, labels: dict[str, str]) -> Kept:
+def with_labels(kept: Kept, variant: int, pod: int, labels: dict[str, str], owed_ts: float) -> Kept:
     new = Labelled(identity_of(variant), pod, msgspec.msgpack.encode(labels))
     old = next((one for one in kept if (one.identity, one.pod) == (new.identity, pod)), new)
-    return tuple(sorted([replace(old, packed=new.packed), *(one for one in kept if one is not old)]))
+    return tuple(
+        sorted(
+            [
+                replace(old, packed=new.packed, owed_ts=max(old.owed_ts, owed_ts)),
+                *(one for one in kept if one is not old),
+            ]
+        )
+    )
 
 
 def inherited(own: Kept, left: Kept) -> Kept:

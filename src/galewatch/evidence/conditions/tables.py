@@ -150,6 +150,8 @@ class Tables:
         self.of_silence = {
             name: table for name, table in self.by_condition.items() if table.rule.silent_for_s
         }
+        for signal, _, table in self:
+            table.native.names_all = signal in world.always_labelled
         self.route()
 
     def __iter__(self) -> Iterator[tuple[str, str, Table]]:

@@ -15,8 +15,9 @@ from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.variants import PLAIN, of_text
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog
+from galewatch.policy.items import always_labelled_signals
 from galewatch.policy.readers import Calm, Readers, calm_values
-from galewatch.policy.schema import Condition, Labels, Signal
+from galewatch.policy.schema import Labels, Policy, Signal
 
 _NEVER_CALM = Calm(math.inf, -math.inf)
 
@@ -35,13 +36,14 @@ class Routing:
         self._rates = {name for name, signal in signals.items() if signal.rate_s}
         self._is_rate = np.array([False, *(block.signal in self._rates for block in catalog.blocks)])
         self._has_meters = any(signal.window_s for signal in signals.values())
-        self._conditions: Mapping[str, Condition] | None = None
+        self._policy: Policy | None = None
         self._calm: dict[str, Calm] = {}
 
-    def follow_conditions(self, conditions: Mapping[str, Condition]) -> None:
+    def follow(self, policy: Policy) -> None:
         """Until it is told, any labelled sample may be bad, and the fold is handed the labels of all."""
-        if conditions is not self._conditions:
-            self._conditions, self._calm = conditions, calm_values(self._signals, conditions)
+        if policy is not self._policy:
+            self._policy, self._calm = policy, calm_values(self._signals, policy.conditions)
+            self._calm |= dict.fromkeys(always_labelled_signals(policy), _NEVER_CALM)
 
     def metric_of(self, signal: str) -> str:
         """A series' number stands for its signal's metric, so other signals may read what is sent to it."""

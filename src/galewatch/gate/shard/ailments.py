@@ -76,12 +76,12 @@ def _symptom(found: Premises) -> list[Census]:
     return [census for census in censuses if census.premise.state == "firing"] or censuses
 
 
-def _ailed_ts(table: Table, slot: int, variants: Container[int] | None) -> float:
+def _ailed_ts(table: Table, slot: int, variants: Container[tuple[int, int]] | None) -> float:
     rule, number, newest = table.rule_at(slot), table.first.item(slot), -math.inf
     while number:
         row = table.rows[number]
         samples = zip(row["ts"][-DEPTH:].tolist(), row["value"].tolist(), strict=True)
-        counts = row["flags"] & FIRES and (variants is None or row["variant"] in variants)
+        counts = row["flags"] & FIRES and (variants is None or (row["variant"], row["pod"]) in variants)
         for ts, value in samples if counts else ():
             if value * rule.clears_sign <= rule.clears:
                 newest = max(newest, ts)

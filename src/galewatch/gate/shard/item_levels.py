@@ -1,64 +1,101 @@
-"""The levels of a need's items. The need keeps one watch and one poll, since its items are served in turn."""
+"""The levels of a need's items. The need keeps one watch and one poll, since its items are served in turn.
 
+Invariant: an item that has fired has a level of its action for as long as its own series are not clear, and a
+level of its undo for as long as it has not left. No item ever gets another's.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.conditions.labels import RECOVERED_MAX
 from galewatch.evidence.deploys import redeploys
-from galewatch.evidence.items import Items
+from galewatch.evidence.items import Items, Trace
 from galewatch.evidence.premises import Premises, Symptoms
-from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level
+from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, Successor
 from galewatch.gate.shard import ailments
 from galewatch.gate.timers import NEVER
-from galewatch.policy.items import OTHERS, UNNAMED, Item
-
-Recalled = tuple[tuple[float, int, Item], ...]
-"""Families, each between the log time at which its instances left (or `NEVER`) and its item."""
+from galewatch.policy.items import OTHERS, UNNAMED, Item, unit_of
 
 
-def still_recalled(recalled: Recalled, items: Items, time: float) -> Recalled:
-    """An action may empty a host. Its undo must then know the item in the instances that come later."""
-    left = (
-        (min(left_at, time), family, item)
-        for left_at, family, item in recalled
-        if family not in items.families and time < left_at + AWAY_S_MAX
-    )
-    present = ((NEVER, family, item) for family, item in items.families.items())
-    return tuple(sorted([*left, *present])[-RECOVERED_MAX:])
+class Recalled(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """What the watch of an action's need remembers of its items. Its undo goes by the same."""
+
+    traces: dict[Item, Trace] = {}
+    """Of those that have fired."""
+    left_at: dict[Item, float] = {}
+    """The log times at which some of those left."""
+    joined_at: dict[int, float] = {}
+    """If they are instances: the log times at which others have joined since, by the fleet's slots."""
+
+    def after(self, items: Items, time: float) -> "Recalled":
+        left = sorted((self.left_at.get(item, time), item) for item in items.traces if items.has_left(item))
+        kept = {item: left_at for left_at, item in left[-RECOVERED_MAX:] if time < left_at + AWAY_S_MAX}
+        kept |= {item: left_at for left_at, item in left if time < left_at + items.judged_within_s}
+        forgotten = {item for _, item in left} - kept.keys()
+        traces = {item: items.traces[item] for item in sorted(items.traces.keys() - forgotten)}
+        return Recalled(traces, dict(sorted(kept.items())), self.joined_at if traces else {})
+
+    def with_move(self, left: Iterable[int], joined: Iterable[int], time: float) -> "Recalled":
+        stayed = {slot: self.joined_at[slot] for slot in self.joined_at.keys() - left}
+        return replace(self, joined_at=dict(sorted((stayed | dict.fromkeys(joined, time)).items())))
 
 
-def item_levels(whole: Premises, items: Items, told: dict[Item, Level], position: int) -> dict[Item, Level]:
-    levels = {item: _level(found, items.born(item)) for item, found in items.each().items()}
-    for item, level in levels.items():
+NOTHING = Recalled()
+
+
+def item_levels(
+    whole: Premises, items: Items, recalled: Recalled, told: dict[Item, Level], position: int
+) -> dict[Item, Level]:
+    levels, successors = dict[Item, Level](), dict[Item, tuple[Successor, ...]]()
+    for item in items.known():
         was = told.get(item, QUIET)
-        if level.is_blind and item not in (OTHERS, UNNAMED):
-            levels[item] = replace(level, blind_since=min(was.blind_since, whole.time))
-        elif level.has_gone and not was.has_gone:
-            levels[item] = replace(level, went_at=position)
-    if items.needs_own_series():  # The health of the rest undoes nothing for an item whose series is lost.
-        levels[OTHERS] = Level(has_gone=False, is_blind=True)
-    if whole.action.undoes or not (levels or told):
-        return levels
-    others = levels.get(OTHERS) or _level(whole, items.born(OTHERS))
-    if others.symptoms:  # Something fires whose labels are not known.
-        levels[OTHERS] = replace(others, failing_since=min(whole.time, told.get(OTHERS, QUIET).failing_since))
-    elif levels:
-        levels[OTHERS] = replace(others, failing_since=NEVER)
-    for item in sorted(told.keys() - levels.keys() - {OTHERS, UNNAMED}):
-        was, left_at = told[item], min(told[item].left_at, whole.time)
-        may_be_judged = whole.time < left_at + whole.action.timeout_s + whole.action.settling_s
-        has_left = items.is_forgotten(item) or (was.failing_since < NEVER and items.has_left(item))
-        if may_be_judged and has_left:
-            levels[item] = Level(shows=UNKNOWN, failing_since=was.failing_since, left_at=left_at)
-            levels.setdefault(OTHERS, others)
-        elif others.shows is not CLEAR and not was.went_at and was.failing_since < NEVER:
-            levels[item] = replace(others, symptoms=None, failing_since=was.failing_since)
-        elif not (was.went_at or items.is_forgotten(item)):
-            levels[item] = Level(went_at=position)
+        if items.has_left(item):
+            if item in recalled.left_at and not whole.action.undoes:
+                if (unit := unit_of(item)) not in successors:
+                    successors[unit] = _successors(items, item, recalled) if items.are_instances else ()
+                levels[item] = replace(
+                    _of_one_that_left(whole, items, item, recalled), successors=successors[unit]
+                )
+            continue
+        level = QUIET if not whole.action.undoes and items.is_well(item) else _level(items.of(item))
+        if item == OTHERS:
+            level = replace(
+                level, failing_since=min(whole.time, was.failing_since) if level.symptoms else NEVER
+            )
+        elif level.is_blind and item != UNNAMED:
+            level = replace(level, blind_since=min(was.blind_since, whole.time))
+        elif level.has_gone and (not was.has_gone or was.left_at < NEVER):
+            level = replace(level, went_at=position)
+        if level is not QUIET:
+            levels[item] = level
     return levels
 
 
-def _level(found: Premises, born: float) -> Level:
+def _of_one_that_left(whole: Premises, items: Items, item: Item, recalled: Recalled) -> Level:
+    """Its action's place in a budget comes back. But only the inventory can say that it is gone for good, and
+    nothing less aborts an action that has an undo."""
+    left_at = recalled.left_at[item]
+    is_past = whole.time >= left_at + items.judged_within_s
+    was_listed = items.are_instances and not items.traces[item].pods
+    has_gone = is_past or was_listed or whole.need.kind not in whole.seen.world.undos
+    return Level(has_gone=has_gone, shows=UNKNOWN, left_at=left_at, is_past=is_past)
+
+
+def _successors(items: Items, item: Item, recalled: Recalled) -> tuple[Successor, ...]:
+    """Only those that are worse than every younger one can decide an outcome."""
+    found: list[Successor] = []
+    for joined_at, premises in items.successors(item, recalled.joined_at):
+        level = _level(premises)
+        one = Successor(joined_at, level.shows, level.ailed_ts)
+        if not found or one.badness > found[-1].badness:
+            found.append(one)
+    return tuple(found)
+
+
+def _level(found: Premises) -> Level:
     symptoms = found.symptoms()
     has_gone = symptoms is None and found.has_gone() and not found.is_unobserved()
     shows = CLEAR if found.action.undoes else ailments.shown(found, has_gone)
@@ -70,7 +107,6 @@ def _level(found: Premises, born: float) -> Level:
         failing_since=min(fired, default=NEVER),
         shows=shows,
         ailed_ts=ailments.ailed_ts(found) if shows is FIRING else QUIET.ailed_ts,
-        born=born,
         repeats=tuple(redeploys.repeats(found)) if symptoms else (),
     )
 

@@ -6,6 +6,7 @@ many entries arrive together.
 Invariant: a healthy target has no watch and no timer. The premises of its undos hold all the while, and only
 the arbiter knows if there is anything to undo. So an undo's level is told whenever its evidence changes, or
 that of the action which it undoes, and is then forgotten here. The arbiter keeps those that matter.
+The exception is a need with items, whose watch stays to remember those that have fired.
 """
 
 from functools import partial
@@ -17,6 +18,7 @@ from galewatch.evidence.deploys import backlog
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level, Persistence
+from galewatch.gate.shard.item_levels import NOTHING, Recalled
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
 from galewatch.gate.shard.watches import Watch, is_recovery
 from galewatch.gate.support import Tally, Vote
@@ -171,7 +173,7 @@ class Needs:
         found = Premises(need, shard.seen, shard.time) if reads else None
         if found and found.notices:
             backlog.hurry_if_failing(need, shard.seen)
-        level = watch.read(found, position) if found else told
+        level = watch.read(found, position, self._recalled(found)) if found else told
         if need in shard.dismissals and (
             level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)
         ):
@@ -188,6 +190,7 @@ class Needs:
             is_usual
             and min(counts_at, reads_at, watch.absent_since) == NEVER
             and need not in shard.dismissals
+            and not watch.recalled.traces
         ):
             self._forget(need)
         else:
@@ -195,6 +198,11 @@ class Needs:
         # The arbiter may have dropped an undo's level, when there was nothing to undo.
         may_be_dropped = reads and not level.is_quiet and self._is_undo(need)
         return level if level != told or may_be_dropped or need in self._retold else None
+
+    def _recalled(self, found: Premises) -> Recalled:
+        undoes = found.action.undoes
+        watch = self.watches.get(Need(undoes, found.need.target) if undoes else found.need)
+        return watch.recalled if watch else NOTHING
 
     def _count(self, need: Need, poll: Poll, level: Level, reads: bool) -> tuple[Tally | None, float]:
         """The tally for the level, and when time alone could change it."""
@@ -237,7 +245,7 @@ class Needs:
         """When to look for the items that have gone silent. The longer they are away, the more rarely."""
         time = self._shard.time
         away_s = [time - one.blind_since for one in level.items.values() if one.blind_since < NEVER]
-        away_s += [time - left_at for left_at, _, _ in watch.recalled if left_at < NEVER]
+        away_s += [time - left_at for left_at in watch.recalled.left_at.values()]
         return time + min(max(RUN_EVERY_S, min(away_s) / 30), VANISHED_EVERY_S_MAX) if away_s else NEVER
 
     def _wake(self, need: Need, watch: Watch, time: float) -> None:

@@ -25,7 +25,7 @@ from galewatch.evidence.premises import Premises
 from galewatch.evidence.stored.numbers import SAME
 from galewatch.evidence.stored.observed import Observed
 from galewatch.gate.lasting import Table
-from galewatch.gate.levels import AWAY_S_MAX, Level, joined_targets, needs_touched
+from galewatch.gate.levels import AWAY_S_MAX, QUIET, Level, joined_targets, needs_touched
 from galewatch.gate.news import HostsHeard, News, Silence
 from galewatch.gate.records import Proposal, Report, Withdrawal
 from galewatch.gate.shard.health import health_by_rule
@@ -230,9 +230,12 @@ class Shard:
         ]
 
     def forget_levels(self) -> None:
-        """With the votes. `examine_all` and `retell` work them out again."""
+        """With the votes. `examine_all` and `retell` work them out again, but could not find the items."""
         self.asked.update(self.watches)
-        self._needs = Needs(self, {})
+        recalled = {need: one.recalled for need, one in self.watches.items() if one.recalled.traces}
+        self._needs = Needs(
+            self, {need: Watch(QUIET, Poll(), recalled=its) for need, its in recalled.items()}
+        )
 
     def examine_all(self) -> None:
         """Whatever the evidence shows to be unwell. An undo's level takes `retell`."""
@@ -346,6 +349,8 @@ class Shard:
             # Instances that come and go bear on their host only if its actions read them.
             if of == "service" or (of, need.target) in touched.given or self._reads_across or not is_known:
                 self._needs.patched(need, position)
+        if world.sources:
+            self._note_who_joined(touched)
         if self._away or self._common.unsplit:
             self._await_the_returned(touched)
         self._examine_rollouts(touched.rollouts)
@@ -362,6 +367,16 @@ class Shard:
                 policy.signals[policy.conditions[p.condition].signal].of == "instance" for p in action.when
             ):
                 self.examine(Need(kind, name) for of, name in touched.targets if of == action.target)
+
+    def _note_who_joined(self, touched: Touched) -> None:
+        """An instance that leaves is judged on those that joined after its action was decided."""
+        world, in_fleet, time = self.seen.world, self.seen.fleet_instances, float(self._clock.time)
+        for kind in (kind for kind, one in world.policy.actions.items() if one.aimed_at == "instance"):
+            for move in touched.moves:
+                if (watch := self.watches.get(Need(kind, move.service))) and watch.recalled.traces:
+                    watch.recalled = watch.recalled.with_move(
+                        in_fleet(move.left), in_fleet(move.joined), time
+                    )
 
     def _await_the_returned(self, touched: Touched) -> None:
         """A veto outlasts its target's absence, and the evidence does not. Only the arbiter knows of vetoes,

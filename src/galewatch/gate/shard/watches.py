@@ -101,15 +101,15 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """The log time since which its symptom has fired."""
     looks_at: float = NEVER
     """When it is next read for the sake of an outcome. It is kept until then."""
-    recalled: item_levels.Recalled = ()
-    """For an undo with items, on a signal of instances."""
+    recalled: item_levels.Recalled = item_levels.NOTHING
+    """For a kind with items. The watch is kept while it has any."""
 
-    def read(self, found: Premises, position: int) -> Level:
-        """The level, less the votes."""
-        level = self._read(found, position)
+    def read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
+        """The level, less the votes. `recalled` is its own, or for an undo that of its action's watch."""
+        level = self._read(found, position, recalled)
         return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
 
-    def _read(self, found: Premises, position: int) -> Level:
+    def _read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
         if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
             self.failing_since = self.looks_at = NEVER
             return Level(
@@ -119,12 +119,12 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
                 is_stalled=found.is_stalled(),
                 down_since=self._down_since(found),
             )
-        items = QUIET.items
+        items, self.recalled = QUIET.items, item_levels.NOTHING
         if found.need.kind in found.seen.world.sources:
-            parts = Items(found, {family: item for _, family, item in self.recalled})
-            items = item_levels.item_levels(found, parts, self.told.items, position)
-            if found.action.undoes:
-                self.recalled = item_levels.still_recalled(self.recalled, parts, found.time)
+            parts = Items(found, recalled.traces)
+            if not found.action.undoes:
+                recalled = self.recalled = recalled.after(parts, found.time)
+            items = item_levels.item_levels(found, parts, recalled, self.told.items, position)
         symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms

@@ -335,7 +335,7 @@ class Stances:
         if has_items := need.kind in self._world.sources:
             if need.kind not in standing.turns:
                 return None
-            found = Items(found).of(standing.turns[need.kind].item)
+            found = Items(found).for_a_vote(standing.turns[need.kind].item)
         plan = self._plans.of(need, action, standing, found.notices, time)
         if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
             return None

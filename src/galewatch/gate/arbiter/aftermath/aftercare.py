@@ -136,7 +136,7 @@ class Aftercare:
             ]
             page_at = min(level.unsettled_since for level in levels) + SHOULD_SETTLE_IN_S
             details = {"action": force.action, "target": target}
-            if any(level.is_blind for level in levels):
+            if any(level.is_blind for level in levels) or self._is_stranded(Need(kind, target), force):
                 summary = (
                     f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is well"
                 )
@@ -150,6 +150,13 @@ class Aftercare:
             else:
                 wake_at = min(wake_at, page_at)
         return causes, wake_at
+
+    def _is_stranded(self, need: Need, force: Force) -> bool:
+        """Whether it awaits an undo for an item that has no series left."""
+        undo = self._outline.undos.get(need.kind)
+        if not (force.item and undo and self._outline.knows(need)):
+            return False
+        return force.item not in self._cases[Need(undo, need.target)].level.items
 
     def _is_spent(self, need: Need, force: Force) -> bool:
         """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""

@@ -5,7 +5,6 @@ stops its step from being taken again, and admits the next if it did not help (`
 ends by dropping them.
 """
 
-from galewatch.evidence.conditions.conditions import CLEAR
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.plans import Plans
@@ -23,7 +22,7 @@ class Ladders:
         need, first_steps = Need(trial.kind, target), self._outline.first_steps
         if after := self._outline.policy.actions[trial.kind].after:
             return any(one.kind == after and overlap(one.item, trial.item) for one in earlier)
-        if self._cases[need].level.after(trial.item, trial.began).shows is not CLEAR:
+        if self._cases[need].level.lasts_after(trial.item, trial.began):
             return True
         awaited = [
             (one.kind, one.item) for one in trials if one.outcome is None and trial.shadow >= one.shadow

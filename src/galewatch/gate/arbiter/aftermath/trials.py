@@ -51,11 +51,11 @@ class Trials:
         return [cause for trial in kept if (cause := self._page(trial, target))], wake_at
 
     def _level(self, trial: Trial, target: str) -> Level:
-        return self._cases[Need(trial.kind, target)].level.after(trial.item, trial.began)
+        return self._cases[Need(trial.kind, target)].level
 
     def _outcome(self, trial: Trial, target: str, settling_s: float) -> Judgement | None:
         """None while the symptom fires only on samples from before the settling time."""
-        level = self._level(trial, target)
+        level = self._level(trial, target).after(trial.item, trial.began)
         if level.shows is CLEAR:
             return "helped"
         if level.shows is UNKNOWN:
@@ -82,7 +82,11 @@ class Trials:
 
     def _page(self, trial: Trial, target: str) -> Cause | None:
         kind = trial.kind
-        if trial.shadow or trial.is_cut_short or self._level(trial, target).shows is CLEAR:
+        if (
+            trial.shadow
+            or trial.is_cut_short
+            or not self._level(trial, target).lasts_after(trial.item, trial.began)
+        ):
             return None
         if trial.outcome == "unknown" and kind in self._outline.first_steps:
             summary = f"The agent cannot tell whether {kind} of {target} helped, so it takes no further step"
