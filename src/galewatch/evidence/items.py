@@ -228,6 +228,6 @@ class Items:
                 # A healthy variant that has just ended says nothing, as in a whole series' reading.
                 telling = [one.reading for one in bearing if one.reading.lost or not one.reading.may_resume]
                 found += [replace(together(telling or [_UNSEEN]), pod=pod.pod, counts=True)] * bool(bearing)
-            elif bearing or census is not self._first or (not unit and pod.heard > -math.inf):  # A series starts clear, which shows no recovery.
-                found.append(pod)
+            elif bearing or census is not self._first or (not unit and pod.heard > -math.inf):
+                found.append(pod)  # One that was never heard starts clear, which shows no recovery.
         return found or [_UNSEEN]

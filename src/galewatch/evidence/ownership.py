@@ -1,7 +1,7 @@
 """Which variants of a target's series belong to which *unit*: one set of values of a kind's label parameters.
 
-A variant's labels are known if the fold keeps them (`conditions/labels.py`). Any other is known by its hashes,
-if a variant with the same labels has fired on its subject, or one of its family has anywhere on the target.
+A variant's labels are known if the fold keeps them (`conditions/labels.py`). Any other is known by its
+hashes, if one with the same labels has fired on its subject, or one of its family anywhere on the target.
 """
 
 from collections import defaultdict

@@ -69,7 +69,7 @@ async def post_events(request: web.Request) -> web.Response:
         authorize(request, "send")  # Again, by the copy that the basis speaks of.
         basis, index = backend.basis, backend.names.index
         if backend.configured:
-            index.routing.follow_conditions(backend.settings.policy.conditions)
+            index.routing.follow(backend.settings.policy)
         if backend.names.is_stuck and not is_current:
             basis = msgspec.structs.replace(basis, names_time=math.inf)
         try:
