@@ -218,6 +218,7 @@ class Items:
     ) -> list[Reading]:
         """As `Observations.pods`, with only the variants that bear on the unit. It is never empty."""
         variants, found = self._owners.variants(series, census.premise.condition), []
+        is_first = census.premise.condition == self._first.premise.condition
         own = self._owners.bearing(unit, census, series, self._is_a_guard(census))
         for pod in self._seen.pods(series, census.premise.condition):
             if not pod.counts or (pods is not None and pod.pod not in pods):
@@ -228,6 +229,6 @@ class Items:
                 # A healthy variant that has just ended says nothing, as in a whole series' reading.
                 telling = [one.reading for one in bearing if one.reading.lost or not one.reading.may_resume]
                 found += [replace(together(telling or [_UNSEEN]), pod=pod.pod, counts=True)] * bool(bearing)
-            elif bearing or census is not self._first or (not unit and pod.heard > -math.inf):
+            elif bearing or not is_first or (not unit and pod.heard > -math.inf):
                 found.append(pod)  # One that was never heard starts clear, which shows no recovery.
         return found or [_UNSEEN]

@@ -129,7 +129,7 @@ class Ownership:
         variants = self.variants(series, condition)
         if not unit:
             return variants
-        if census is self._censuses[0]:
+        if condition == self._censuses[0].premise.condition:
             return [one for one in variants if self._owner(one) == unit]
         has_own, values = series in self.holders(unit, census), labels_in(unit).items()
         takes_shared = not has_own and (is_a_guard or not self.is_on_first_signal(condition))
