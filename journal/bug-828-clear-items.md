@@ -20,9 +20,6 @@ Labels leave with their instance, so the first version never undid on a host tha
 **Cost.** Each item that has ever fired is read whenever its need is. A vanished one keeps its need watched, since a healthy return changes no state. The looks slow from one a second to one in 300 s.
 The CPU was not measured.
 
-**Limits.** A label item whose listed instance recovers and is then replaced is forgotten: nothing is undone, but its outcome is read off the rest of the service (bug 881).
-An instance that has left, or that the inventory does not list, is still undone on the health of the others (bug 882). If those never reported, an unlisted one is not undone at all (bug 884).
-An undo on another signal, with no series of its item there, reads the rest. That is right for a series of the whole host, and wrong for another unit's (bug 883). Healthy samples bring no labels to tell which it is.
-`tests/known_bugs/items/` shows each. For 882, making `OTHERS` support no undo was considered and not built. It would also strand each unlisted pod that really recovered, since that has no level of its own.
+**Limits.** An item with no series of its own was still read on the rest. That was [bugs 881 to 884](bug-882-others-series.md), whose fix replaced much of this one.
 
 **Test.** `tests/runbooks/test_clear_items.py`.

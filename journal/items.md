@@ -17,7 +17,7 @@ do not know. So the arbiter picks, and stores its choice with the target. Replic
 "The longest firing first" starves the second unit if the first keeps failing under a hold-down. So one that has had the action since it began to fire goes last.
 
 **What it costs.** No head start: a series' labels are kept only once it fires. A dismissal covers all of a target's items of that kind.
-Items that have never fired share one level, `OTHERS`. At first those that had recovered did too, which was [bug 828](bug-828-clear-items.md).
+At first all healthy items shared one level, which caused bugs [828](bug-828-clear-items.md) and [881 to 884](bug-882-others-series.md).
 
 **A successor that stands in.** An instance that leaves while firing counts against its successor, for rollbacks. With `delete_pod`, that would evict each new pod before its first sample.
 So it is off for conditions that an instance's kind reads, as it already was for hosts' kinds.

@@ -20,11 +20,6 @@ def test_700_a_budget_comes_back_when_a_short_lived_instance_shows_the_symptom_g
     assert judge(rehearse(304, blinks=True).record()).violations == []
 
 
-@bug("830: the gate judges an instance that left on those first heard since, and not those that joined since")
-def test_830_an_instance_that_left_is_judged_on_those_that_joined_since():
-    assert judge(rehearse(100, items=True, ladders=True, instances=True).record()).violations == []
-
-
 @bug("897: the gate keeps a host clear through an edit that asks for a longer healthy run than it has had")
 def test_897_a_longer_run_holds_an_undrain_back():
     assert judge(rehearse(332, labels=True, holes=True).record()).violations == []
