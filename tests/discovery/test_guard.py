@@ -1,13 +1,21 @@
 """Which losses are held back."""
 
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from galewatch.discovery.follower import Follower
 from galewatch.discovery.guard import MISSING_S, REMEMBERED_S, REMEMBERED_STEP_S, Guard
 from galewatch.discovery.table import Table
 from galewatch.errors import InvalidInput
+from galewatch.gate.records import Hold
+from galewatch.gate.view.overview import overview
 from galewatch.policy.inventory import Host, Instance, Inventory, Service, Tenant, parse_inventory
+from tests.gate.rig import Rig
 
 
 def fleet(numbers, version="v1"):
@@ -154,3 +162,14 @@ def test_a_loss_of_more_instances_has_another_name():
 
 def test_the_notes_of_0_7_0_are_read():
     assert Guard(msgspec.msgpack.encode([{1: [4, 3, 2, 1]}, {}])).peak == (4, 3, 2, 1)
+
+
+def test_a_missing_subject_that_a_selector_covers_counts_as_held():
+    rig = Rig()
+    for of, matcher in ("host", "rack=r1"), ("service", "tenant=t1"), ("tenant", "id=t1"):
+        rig.record(Hold(of, "", True, select=(matcher,)))
+    gates = AsyncMock(ask_any=AsyncMock(side_effect=[overview(rig.gate.view), rig.gate.memory]))
+    logged = SimpleNamespace(fleet=Table(rig.gate.world.topology.inventory()), policy=rig.gate.world.policy)
+    held = [("host", "h10"), ("service", "s1"), ("tenant", "t1")]
+    missing = [*held, ("host", "h1"), ("service", "s0"), ("tenant", "t0")]
+    assert asyncio.run(Follower("session", b"", AsyncMock(), gates)._acted_on(logged, missing)) == set(held)

@@ -114,7 +114,7 @@ class Machine:
                     await asyncio.sleep(0)
                 await asyncio.sleep(5 * viewing.STEP_GAP_S)
                 self.begin()
-                await asyncio.wait_for(self.view.confirm("h1", "a-1", objection), 60)
+                await asyncio.wait_for(self.view.confirm("h1", "a-1", objection, "its-host"), 60)
             finally:
                 following.cancel()
 
@@ -167,10 +167,11 @@ def test_a_stop_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch):
     [
         records.Hold("host", "h1", True),
         records.Hold("host", "", True, select=("rack=r1",)),
+        records.Hold("host", "its-host", True),
         records.Approve("a-1", False),
         records.Resolve("a-1", "failed"),
     ],
-    ids=["hold", "selector", "cancel", "resolve"],
+    ids=["hold", "selector", "instance's host", "cancel", "resolve"],
 )
 @pytest.mark.parametrize("step_s", [0.001, 1])
 def test_an_order_that_comes_while_it_waits_for_the_gate_is_seen(monkeypatch, order, step_s):

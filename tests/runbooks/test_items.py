@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.portrait import portray
 from galewatch.gate import records
+from galewatch.gate.view.prospects import explain, hosts_in_turn
 from galewatch.policy.inventory import Instance, Patch, Service
 from tests.runbooks.gateway import Gateway
 from tests.runbooks.site import Site, policy_of
@@ -273,6 +275,20 @@ def test_a_hold_on_a_host_blocks_only_the_instances_on_it():
     site.order(records.Hold("host", "h0", False))
     site.wait(8)
     assert site.did() == ["replace b h2", "replace a h0"]
+
+
+def test_a_selector_blocks_the_instances_on_a_host_while_that_matches():
+    site = Fleet(f"replace: {{{CRASHING}, settles_s: 99}}")
+    site.place(a="h0", b="h2", c="h2")
+    site.order(records.Hold("host", "", True, select=("role=db",), reason="migration"))
+    site.pods(20, a=1, b=0, c=0)
+    view, seen = site._gate.view, site._gate.shards[0].seen
+    hosts = [portray(seen, "host", host) for host in hosts_in_turn(view, "cart")]
+    shown = explain(view, "cart", portray(seen, "service", "cart"), hosts).prospects["replace"]
+    assert (site.did(), shown.state, "migration" in shown.reason) == ([], "held", True)
+    site.relabel("h0", role="web")
+    site.wait(8)
+    assert site.did() == ["replace a h0"]
 
 
 def test_an_instances_undo_waits_for_that_instance():

@@ -26,6 +26,13 @@ RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost somethin
 
 BUGS = [
     Bug(
+        "wake no need when a hold expires",
+        "holds",
+        "a need is blocked by the wrong rule",
+        "gate/arbiter/holds.py",
+        {"self._stir(ended)": "pass"},
+    ),
+    Bug(
         "expire by wall clocks alone",
         "retention",
         "too much expired",

@@ -20,3 +20,9 @@ def test_a_gate_that_is_restored_or_reopened_is_the_same_gate(scope, seed):
         assert outcome.marks["decision: blocked"] and "decision: act" not in outcome.marks
     else:
         assert outcome.marks["decision: act"]
+
+
+def test_holds_cover_what_matches_and_nothing_else():
+    outcomes = [simulate(Scope.HOLDS, seed) for seed in range(2)]
+    assert [one.failure for one in outcomes] == [None] * 2
+    assert {"a hold expired", "a need was held"} <= {mark for one in outcomes for mark in one.marks}

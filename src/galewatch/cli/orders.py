@@ -19,7 +19,7 @@ from galewatch.cli.local import stop_locally
 from galewatch.cli.output import clock, fate, held_subject, say, say_json, say_table
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.matchers import Matchers, canonical
+from galewatch.matchers import canonical
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
 
@@ -168,12 +168,11 @@ def _other_holds(cluster: Path, token: str | None, order: dict[str, Any]) -> str
     same = [hold for hold in holds if (hold["target"], hold["select"]) == (target, order.get("select"))]
     kinds = [f"--kind {hold['kind']}" if hold.get("kind") else "every kind" for hold in same]
     said = f". It is still held for {', '.join(kinds)}" if kinds else ""
-    selectors = [hold for hold in holds if target and hold["select"] and order["of"] in (None, hold["of"])]
-    for of in sorted({hold["of"] for hold in selectors}):
-        with contextlib.suppress(InvalidInput, Unavailable):  # It is not of that sort.
-            labels = ask(cluster, token, "GET", "/v1/why", query={"target": target, "of": of})["labels"]
-            for hold in selectors:
-                if hold["of"] == of and Matchers(hold["select"]).match(labels):
+    sorts = {hold["of"] for hold in holds if target and hold["select"] and order["of"] in (None, hold["of"])}
+    for of in sorted(sorts):
+        with contextlib.suppress(InvalidInput, Unavailable):  # It may not be of that sort.
+            for hold in ask(cluster, token, "GET", "/v1/why", query={"target": target, "of": of})["holds"]:
+                if hold["select"]:
                     said += f". A hold on the {held_subject(hold)} still covers it"
     return said
 

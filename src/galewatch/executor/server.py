@@ -132,7 +132,8 @@ class ExecutorServer:
     async def _call(self, call: Call) -> None:
         # Settling can carry an action forward, as it does a drain, so it too needs the permit.
         attempt = call.attempt
-        permit = partial(self._view.confirm, attempt.target, attempt.id, partial(self._objection, call))
+        objection, host = partial(self._objection, call), str(attempt.params.get("host", ""))
+        permit = partial(self._view.confirm, attempt.target, attempt.id, objection, host)
         reply = (
             await self._targets.call(call, permit) if self._core.still_wants(call) else Reply(Outcome.UNSENT)
         )

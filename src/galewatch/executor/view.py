@@ -57,11 +57,14 @@ class View:
                 self._advanced.ring()
                 await asyncio.sleep(self.gap_s)
 
-    async def confirm(self, target: str, action: str, objection: Callable[[], Awaitable[str | None]]) -> None:
+    async def confirm(
+        self, target: str, action: str, objection: Callable[[], Awaitable[str | None]], host: str = ""
+    ) -> None:
         """Raises `Withheld`, unless `objection` finds nothing once the view includes every order so far.
 
         Waiting for the gate takes time, and other gates can acknowledge an order meanwhile. So the last step
-        asks the log for its newest stop, and its newest order about this target or action.
+        asks the log for its newest stop, and its newest order about this target or action, or about the
+        `host` of the instance that it is for.
         """
         try:
             for _ in range(CHECK_TRIES):
@@ -69,7 +72,7 @@ class View:
                 seen, start, asked = self.index, self._start, time.monotonic()
                 if reason := await objection():
                     raise Withheld(reason)
-                needed = restraints.newest_on(await self._barrier(), target, action)
+                needed = restraints.newest_on(await self._barrier(), target, action, host or target)
                 if needed <= seen and start is self._start and time.monotonic() - asked < CHECK_LIFETIME_S:
                     return
         except Unavailable as error:

@@ -14,6 +14,7 @@ from galewatch.evidence.observations import Observed
 from galewatch.evidence.portrait import Portrait
 from galewatch.evidence.premises import Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
+from galewatch.gate.records import Hold
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.memory import Answer, Retracted
@@ -335,11 +336,15 @@ class Prospect(msgspec.Struct, frozen=True):
     reason: str
     decided_from: int = 0
     """If not 0: a decision at this position or later may say more."""
+    rule: str | None = None
+    """The one that blocks it now. A need that goes from one blocker to another gets no new decision."""
 
 
 class Explanation(msgspec.Struct, frozen=True):
     portrait: Portrait
     prospects: dict[str, Prospect]
+    holds: list[Hold] = []
+    """All that cover the target, as `Controls.with_prefix` gives them."""
 
 
 class WorkerView(msgspec.Struct, frozen=True):

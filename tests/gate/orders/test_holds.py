@@ -5,12 +5,15 @@ from unittest import mock
 
 import pytest
 
+from galewatch.evidence.portrait import portray
 from galewatch.gate.arbiter import holds
 from galewatch.gate.arbiter.outline import Fleet
 from galewatch.gate.gate import Gate
 from galewatch.gate.records import Hold, NewGeneration, Stop
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.coverage import Coverage
+from galewatch.gate.view.prospects import explain
+from galewatch.gateway.api.why_target import as_decided
 from galewatch.matchers import Matchers
 from galewatch.policy.parse import default_policy_text
 from galewatch.policy.world import Need
@@ -99,6 +102,23 @@ def test_coming_under_a_hold_cancels_or_aborts_an_action(rig, cover, is_claimed)
     cover(rig)
     assert act.state == ("claimed" if is_claimed else "cancelled")
     assert "ann put a hold on hosts with " in (act.abort or act.note)
+
+
+def test_why_gives_the_holds_reason_and_then_the_rule_that_blocks_in_its_place(rig):
+    def why():
+        found = explain(rig.gate.view, "h5", portray(rig.gate.shards[0].seen, "host", "h5"))
+        return as_decided(found.prospects[DRAIN], rig.decisions[-1]), [one.select for one in found.holds]
+
+    rig.request(DRAIN, "h1")
+    rig.request(DRAIN, "h8")
+    rig.hold("role=web")
+    rig.hold(expires_s=5, reason="migration")
+    rig.fail("h5")
+    shown, covering = why()
+    assert (shown["state"], "migration" in shown["reason"], covering) == ("held", True, [("role=db",)])
+    rig.wait(5)
+    shown, covering = why()
+    assert (shown["state"], shown["rule"], covering) == ("blocked", "rack_budget", [])
 
 
 def test_a_hold_on_a_kind_binds_only_the_agent(rig):

@@ -193,6 +193,10 @@ class Controls(msgspec.Struct):
         """The earliest prefix that shows a switch as it now stands."""
         return max(self.set_at.get(name, 0), self.generation_at)
 
+    def with_prefix(self, hold: Hold) -> Hold:
+        """As it is shown to people: with the `prefix` by which an order lifts it and no newer one."""
+        return msgspec.structs.replace(hold, prefix=self.prefix_of(hold.name))
+
     def check_prefix(self, order: Stop | Hold | SetMode, clock: Clock) -> None:
         """Refuses an order that would lift something which its sender may not have seen."""
         if order.prefix is None:

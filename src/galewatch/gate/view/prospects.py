@@ -6,8 +6,11 @@ from collections.abc import Sequence
 from galewatch.evidence.portrait import NeedView, Portrait
 from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
+from galewatch.gate.arbiter.rules import OTHER_CAUSE
+from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.view.view import View
+from galewatch.matchers import compiled
 from galewatch.policy.items import HOST, WHOLE, labels_in
 from galewatch.policy.world import Need, target_key
 
@@ -21,7 +24,8 @@ def hosts_in_turn(view: View, service: str) -> set[str]:
 def explain(view: View, target: str, portrait: Portrait, hosts: Sequence[Portrait] = ()) -> Explanation:
     """`hosts` are those in turn. A portrait's shard may have a newer policy, with other kinds."""
     labels = {(one.of, one.labels["id"]): one.labels for one in (portrait, *hosts)}
-    coverage = Coverage(view.memory.controls, lambda of, name: labels.get((of, name)))
+    controls = view.memory.controls
+    coverage = Coverage(controls, lambda of, name: labels.get((of, name)))
     needs = [need for need in view.kinds.needs_on_all([(portrait.of, target)]) if need.kind in portrait.needs]
     return Explanation(
         portrait,
@@ -29,7 +33,14 @@ def explain(view: View, target: str, portrait: Portrait, hosts: Sequence[Portrai
             need.kind: _taken(view, need) or _awaited(view, need, portrait.needs[need.kind], coverage)
             for need in needs
         },
+        [controls.with_prefix(hold) for hold in controls.all_holds if _covers(hold, target, portrait)],
     )
+
+
+def _covers(hold: Hold, target: str, portrait: Portrait) -> bool:
+    if hold.of != portrait.of:
+        return False
+    return compiled(hold.select).match(portrait.labels) if hold.select else hold.target == target
 
 
 def _taken(view: View, need: Need) -> Prospect | None:
@@ -109,4 +120,7 @@ def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> 
         return Prospect("deciding", "the replicas are being asked")
     began = symptoms.since if symptoms else ()
     since = 1 if question and question.parked else max(1, standing.settled_at, *began)
+    if rule := view.blockers.get(need):
+        state = "waiting" if rule == OTHER_CAUSE else "blocked"
+        return Prospect(state, f"the rule {rule} is in its way", since, rule)
     return Prospect("deciding", "the replicas have yet to agree", decided_from=since)

@@ -93,8 +93,8 @@ class HoldView(records.Hold, frozen=True, kw_only=True, tag="hold"):
     expires: float | None
 
     @classmethod
-    def show(cls, hold: records.Hold, prefix: int) -> "HoldView":
-        fields: dict[str, Any] = {"target": hold.target or None, "prefix": prefix}
+    def show(cls, hold: records.Hold) -> "HoldView":
+        fields: dict[str, Any] = {"target": hold.target or None}
         return cls(**msgspec.structs.asdict(hold) | fields)
 
 
@@ -169,7 +169,7 @@ class ControlsView(msgspec.Struct):
             expires_s = order.expires_s if order and mode == "approve" else None
             modes[kind] = KindMode(mode, expires_s, order.author if order else None, _lacking(controls, kind))
         stop = controls.stop and replace(controls.stop, prefix=controls.prefix_of("stop"))
-        holds = [HoldView.show(hold, controls.prefix_of(hold.name)) for hold in controls.all_holds]
+        holds = [HoldView.show(controls.with_prefix(hold)) for hold in controls.all_holds]
         follower = controls.follower.machine if controls.follower else None
         return cls(bool(controls.actuators), stop, holds, modes, follower)
 

@@ -14,6 +14,7 @@ from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.portrait import SeriesView
 from galewatch.gate import api
 from galewatch.gate.decisions import Decision
+from galewatch.gateway.api.controls import HoldView
 from galewatch.gateway.api.decisions import read_action, read_page
 from galewatch.gateway.api.scan import entry_at, read_labels
 from galewatch.gateway.backend.backend import Backend
@@ -57,6 +58,7 @@ async def get_why_target(request: web.Request) -> web.Response:
             "labels": portrait.labels,
             "conditions": portrait.conditions,
             "actions": dict(zip(prospects, states, strict=True)),
+            "holds": list(map(HoldView.show, found[0].holds)),
             "history": history,
         }
     )
@@ -88,12 +90,12 @@ async def _state(backend: Backend, index: int, need: api.Filter, prospect: api.P
 
 
 def as_decided(prospect: api.Prospect, last: Decision | None = None) -> dict[str, object]:
-    """Only its last decision says what stands in a need's way."""
-    is_current = last and 0 < prospect.decided_from <= last.position
+    """A need's last decision has the details of what stands in its way, unless that has changed since."""
+    is_current = last and 0 < prospect.decided_from <= last.position and prospect.rule in (None, last.rule)
     if last and is_current and last.outcome in ("blocked", "no_action", "escalated"):
         state = "waiting" if last.rule in WAITS else "blocked" if last.outcome == "blocked" else "deciding"
         return {"state": state, "rule": last.rule, "reason": f"{last.reason} (decision {last.number})"}
-    return {"state": prospect.state, "rule": None, "reason": prospect.reason}
+    return {"state": prospect.state, "rule": prospect.rule, "reason": prospect.reason}
 
 
 async def _add_labels(backend: Backend, views: list[SeriesView]) -> None:

@@ -78,7 +78,8 @@ class _Judge:
             if case.slot and self._is_held(of, need.target, (None, need.kind), item):
                 raise Broken(f"a slot stayed open under a hold: {need}")
             if isinstance(case.state, Blocked) and case.state.rule != "stop":
-                self._marks["a need was held"] += (is_held := case.state.rule == "hold")
+                if is_held := case.state.rule == "hold":
+                    self._marks["a need was held"] += 1
                 if is_held != self._is_held(of, need.target, (None,), item):
                     raise Broken(f"a need is blocked by the wrong rule: {need}, by {case.state.rule}")
 

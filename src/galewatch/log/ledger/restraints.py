@@ -32,9 +32,9 @@ def after(newest: tuple[int, ...], entry: Entry) -> tuple[int, ...]:
     return (*newest[:place], entry.index, *newest[place + 1 :])
 
 
-def newest_on(head: Head, target: str, action: str) -> int:
-    """No stop, and no order about that target or that action, comes after this index."""
-    return max(head.stop_index, *(head.latest.restraints[_place(name)] for name in (target, action)))
+def newest_on(head: Head, *names: str) -> int:
+    """No stop, and no order about these targets or actions, comes after this index."""
+    return max(head.stop_index, *(head.latest.restraints[_place(name)] for name in names))
 
 
 def _place(name: str) -> int:
