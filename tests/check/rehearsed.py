@@ -203,6 +203,19 @@ def meddle(cluster, random):
             cluster.order(records.Hold(kind.target, target, False, decision.kind))
 
 
+def hold_for_a_while(cluster, random):
+    """By a selector or on one target. It expires, is released, or both, and may replace an earlier one."""
+    kind = random.choice(list(cluster.policy.actions))
+    of = random.choice([cluster.policy.actions[kind].target] * 5 + ["host"])
+    select = random.choice([None, None, *(tuple(sorted(each)) for each in runbooks.SELECTS)])
+    target = "" if select else random.choice([*cluster.fleet.ids[of], "nobody"])
+    release = records.Hold(of, target, False, random.choice([None, kind]), select=select)
+    expires_s = random.choice([5.0, 20.0, 40.0] + [None] * bool(select))
+    cluster.order(replace(release, held=True, expires_s=expires_s))
+    if not expires_s or random.random() < 0.3:
+        cluster._after(random.uniform(1, 40), partial(cluster.lift, release))
+
+
 class Rollouts:
     """Moves listed instances towards the version that was last deployed or restored, and speaks for them."""
 
@@ -322,6 +335,7 @@ def rehearse(
     items=False,
     brakes=False,
     silences=False,
+    holds=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -330,7 +344,7 @@ def rehearse(
     With `rivals`, several kinds take a host out. People undo them, and retract the recoveries that follow.
     With `holes`, some deploy notices name no version. With `blinks`, hosts leave the inventory and return.
     With `bare`, people lift their orders without a prefix at first.
-    With `redundant`, some services need keep no host.
+    With `redundant`, some services need keep no host. With `holds`, holds have selectors and expire.
     The other options each add what `runbooks.py` has under that name.
     """
     random = Random(seed)
@@ -354,7 +368,7 @@ def rehearse(
         (windows, partial(runbooks.with_windows, start=START)),
     ):
         policy = add(random, policy) if is_wanted else policy
-    inventory = runbooks.with_roles(random, inventory) if selects or windows or brakes else inventory
+    inventory = runbooks.with_roles(random, inventory) if selects or windows or brakes or holds else inventory
     arrivals = random_events(random, policy, drawn_for := inventory, (START, START + seconds))
     if holes:
         arrivals = with_holes(random, arrivals)
@@ -385,7 +399,9 @@ def rehearse(
             rollouts.step()
         if rivals and random.random() < 0.05:
             overrule(cluster, random, vetoes)
-        if selects and random.random() < 0.02:
+        if holds and random.random() < 0.05:
+            hold_for_a_while(cluster, random)
+        if (selects and random.random() < 0.02) or (holds and random.random() < 0.1):
             cluster.change(runbooks.relabelling(random, cluster.fleet.inventory()))
         if absence and absence[0] < cluster.time:
             cluster.change(api.Patch(hosts=[absence[1]]))

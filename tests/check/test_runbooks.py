@@ -11,7 +11,9 @@ from unittest import mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from galewatch.gate.arbiter.holds import Holds
 from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import DAYS
 from galewatch.policy.parse import parse_policy
@@ -44,6 +46,7 @@ honest_verdict_on = cache(verdict_on)
         ("items", "OLDEST_FIRST LABEL_PAGES NEED_MET"),
         ("items instances", "OLDEST_FIRST OUTCOME NEED_MET"),
         ("items ladders", "IN_TURN OUTCOME NEED_MET"),
+        ("holds", "HELD NEED_MET"),
     ],
 )
 def test_the_gate_and_the_checker_agree(options, checks):
@@ -81,6 +84,17 @@ def ignored(section, field):
 
 def replaced(rule, answer):
     return mock.patch(f"galewatch.gate.arbiter.{rule}", return_value=answer)
+
+
+def misheard(**changes):
+    """The gate takes each hold with these fields changed, if it has them."""
+    obey = Holds.obey
+
+    def wrongly(holds, order):
+        given = {name: getattr(order, name) for name in changes}
+        return obey(holds, replace(order, **{name: changes[name](its) for name, its in given.items() if its}))
+
+    return mock.patch.object(Holds, "obey", wrongly)
 
 
 def without_a_run(clears):
@@ -139,6 +153,14 @@ BUGS = {
     "steps are repeated": ("ladders", "IN_TURN", replaced("aftermath.ladders.Ladders.is_in_episode", False)),
     "all actions help": ("ladders", "OUTCOME", replaced("aftermath.trials.Trials._outcome", "helped")),
     "no last step pages": ("ladders", "NO_BETTER_PAGES", replaced("aftermath.trials.Trials._page", None)),
+    "a hold expires early": ("holds", "HELD", misheard(expires_s=lambda s: s / 2)),
+    "a hold expires late": ("holds", "NEED_MET", misheard(expires_s=lambda s: s + 40)),
+    "a hold spares a host": ("holds", "HELD", misheard(select=lambda its: (*its, "id!=h2"))),
+    "holds do not follow labels": (
+        "holds",
+        "HELD",
+        mock.patch.object(Holds, "_labels_of", cache(Holds._labels_of)),
+    ),
     "an item is judged by its whole target": (
         "items",
         "OUTCOME",

@@ -291,3 +291,21 @@ def test_a_gate_that_blames_it_for_healthy_ones_is_caught():
     story.wait(20)
     story.lines = {at: line.replace(b'"value":0.125', b'"value":0.0') for at, line in story.lines.items()}
     assert "ONLY_LOOK_ALIKES" in judge(story.record()).broken
+
+
+def test_another_time_for_approvals_lets_a_lift_go_without_a_prefix():
+    story = Story()
+    for expires_s in 5, 60:
+        story.order(records.SetMode("drain_host", "approve", expires_s))
+    story.order(records.SetMode("drain_host", "live", prefix=story.position, saw="nothing"))
+    story.hardware(20, 10)
+    assert story.taken() == [("drain_host", "h7")]
+
+
+def test_a_hold_on_one_kind_in_a_rack_binds_no_person():
+    story = Story()
+    story.order(records.Hold("host", "", True, "drain_host", select=("rack=r1",)))
+    story.hardware(20, 20)
+    assert not story.actions
+    story.request("drain_host", "h7")
+    assert story.taken() == [("drain_host", "h7")]

@@ -71,6 +71,7 @@ class OnCall:
                 (self._change_mode, 1, 8),
                 (self._edit, 10, 30),
                 *[(self._hold, 0, 2)] * 8,
+                (self._hold_by_selector, 4, 12),
                 (self._look, 0.5, 1),
                 (self._read_pages, 0.2, 0.4),
             ):
@@ -104,6 +105,17 @@ class OnCall:
             if (kind := self._policy.actions.get(decision.kind or "")) and decision.about:
                 subject = kind.target, decision.about
                 await self._for_a_while(Hold(*subject, True), 12, Hold(*subject, False))
+
+    async def _hold_by_selector(self) -> None:
+        """On a rack, or on the tenth of the services whose ids end alike. It is left to expire."""
+        rack, digit = self._random.choice(self._first.hosts).rack, self._random.randrange(10)
+        holds = (
+            Hold("host", "", True, select=(f"rack={rack}",)),
+            Hold("service", "", True, select=(f"id=~.*{digit}",)),
+        )
+        await self._give(
+            replace(self._random.choice(holds), expires_s=1 + self._pace * self._random.randrange(10))
+        )
 
     async def _change_mode(self) -> None:
         kind, mode = next(self._modes)

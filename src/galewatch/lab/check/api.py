@@ -212,10 +212,14 @@ class Stop(_Switch, frozen=True, tag="stop"):
 
 class Hold(_Switch, frozen=True, tag="hold"):
     of: Literal["host", "tenant", "service"]
-    target: str
+    target: str | None
+    """With `select`, it is empty in the log, and None in `/v1/controls`."""
     held: bool
     kind: str | None = None
     """The one kind of action that it is about, as a veto is."""
+    select: tuple[str, ...] | None = None
+    """Sorted, as the log has them."""
+    expires_s: float | None = None
 
 
 class SetMode(_Switch, frozen=True, tag="mode"):

@@ -178,7 +178,8 @@ def _as_request(order: Order) -> tuple[list[str], dict[str, object]]:
         case Stop():
             return ["stop" if order.stopped else "resume"], {}
         case Hold():
-            return ["hold" if order.held else "release"], {"of": order.of, "target": order.target}
+            fields = {name: getattr(order, name) for name in ("of", "target", "kind", "select", "expires_s")}
+            return ["hold" if order.held else "release"], {name: its for name, its in fields.items() if its}
         case SetMode():
             return ["mode"], {"kind": order.kind, "mode": order.mode, "expires_s": order.expires_s}
         case Approve():

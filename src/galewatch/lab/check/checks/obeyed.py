@@ -4,10 +4,13 @@ An order takes effect at its position on every action that no executor has claim
 target got is traced to its claim in the log, and judged by what had been ordered up to there.
 """
 
+from collections.abc import Callable
+from functools import partial
+
 from galewatch.lab.check.api import Action, Approve, Order
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.promises import Check, Findings
-from galewatch.lab.check.reading.controls import Controls
+from galewatch.lab.check.reading.controls import Controls, switch_of
 from galewatch.lab.check.reading.history import History
 from galewatch.lab.check.reading.log import LOG_TIME_ERROR_S, Log
 from galewatch.lab.check.reading.outages import Outages
@@ -40,7 +43,11 @@ def check_obeyed(record: Record, log: Log, history: History, outages: Outages, f
             subject = Subject(kind.target, action.target)
             # A void attempt was claimed, so only what is in force at the next claim stops that one.
             since = decision.position if call.attempt == 1 else claim
-            _check_claim(log, action, subject, host, since, claim, findings)
+            by_operator = history.operator_asked(decision, claim)
+            forbids = partial(
+                Controls.forbids, kind=action.kind, subject=subject, host=host, by_operator=by_operator
+            )
+            _check_claim(log, action, forbids, since, claim, findings)
             _check_not_cancelled(log, history, call, claim, taken, findings)
             if (
                 call.attempt == 1
@@ -95,8 +102,8 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
         def as_shown(controls: Controls) -> bool:
             return (
                 controls.stopped == (view.stop is not None)
-                and {subject for kind, subject in controls.holds if kind is None}
-                == {Subject(hold.of, hold.target) for hold in view.holds if hold.kind is None}
+                and {hold for hold in controls.holds if hold.kind is None}
+                == {switch_of(hold) for hold in view.holds if hold.kind is None}
                 and all(controls.mode(kind) == shown.mode for kind, shown in view.modes.items())
             )
 
@@ -109,10 +116,15 @@ def _check_shown(record: Record, log: Log, history: History, findings: Findings)
 
 
 def _check_claim(
-    log: Log, action: Action, subject: Subject, host: str | None, since: int, claim: int, findings: Findings
+    log: Log,
+    action: Action,
+    forbids: Callable[[Controls], str | None],
+    since: int,
+    claim: int,
+    findings: Findings,
 ) -> None:
     meanwhile = list(log.orders.during(since, claim))
-    forbidden = next((each for each in meanwhile if each.forbids(action.kind, subject, host)), None)
+    forbidden = next(filter(forbids, meanwhile), None)
     findings.expect(
         Check.HELD,
         forbidden is None,

@@ -1,5 +1,6 @@
 """What people had ordered, and what executors had claimed, at each position of the log."""
 
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ import msgspec
 
 from galewatch.lab.check.api import (
     Approve,
+    Change,
     Claim,
     Configure,
     Hold,
@@ -25,6 +27,7 @@ from galewatch.lab.check.api import (
     Stop,
 )
 from galewatch.lab.check.fleet import Subject
+from galewatch.lab.check.reading.coverage import Coverage, Held, Selector
 from galewatch.lab.check.reading.edits import Edits
 
 FRESH_S = 2.0
@@ -41,39 +44,61 @@ class Controls:
 
     position: int = 0
     stopped: bool = False
-    holds: frozenset[tuple[str | None, Subject]] = frozenset()
-    """Each with the kind of action that it is about, or None for all."""
+    holds: frozenset[Held | Selector] = frozenset()
+    covered: frozenset[Held] = frozenset()
+    """What the selectors among them match."""
     modes: dict[str, tuple[int, SetMode]] = field(default_factory=dict)
     """For each kind, the order that set its mode, and that order's position."""
 
     def mode(self, kind: str) -> Mode:
         return self.modes[kind][1].mode if kind in self.modes else "live"
 
-    def forbids(self, kind: str, subject: Subject, host: str | None = None) -> str | None:
-        """`host` is that of the instance which the action is aimed at."""
+    def forbids(
+        self, kind: str, subject: Subject, host: str | None = None, by_operator: bool = False
+    ) -> str | None:
+        """`host` is that of the instance which the action is aimed at. A hold on one kind binds no person."""
         if host and (why := self.forbids(kind, Subject("host", host))):
             return why
         if self.stopped:
             return "all actions are stopped"
-        return f"{subject.id} is on hold" if self.holds & {(None, subject), (kind, subject)} else None
+        binding = {Held(None, subject), Held(None if by_operator else kind, subject)}
+        return f"{subject.id} is on hold" if binding & self.holds or binding & self.covered else None
 
     def after(self, position: int, order: Stop | Hold | SetMode) -> "Controls":
         if isinstance(order, Stop):
             return replace(self, position=position, stopped=order.stopped)
         if isinstance(order, SetMode):
             return replace(self, position=position, modes=self.modes | {order.kind: (position, order)})
-        target = {(order.kind, Subject(order.of, order.target))}
+        target = {switch_of(order)}
         return replace(
             self, position=position, holds=self.holds | target if order.held else self.holds - target
         )
+
+
+def switch_of(hold: Hold) -> Held | Selector:
+    if hold.select:
+        return Selector(hold.kind, hold.of, frozenset(hold.select))
+    return Held(hold.kind, Subject(hold.of, hold.target or ""))
 
 
 def _restricts(in_force: Order) -> bool:
     return not (isinstance(in_force, SetMode) and in_force.mode == "live")
 
 
+def _keeps_mode(old: Order, new: Order) -> bool:
+    """Another time for approvals lifts nothing."""
+    return isinstance(old, SetMode) and isinstance(new, SetMode) and old.mode == new.mode
+
+
 class Orders:
-    def __init__(self, notes: list[tuple[int, Note]], edits: Edits, time_at: Callable[[int], float]) -> None:
+    def __init__(
+        self,
+        notes: list[tuple[int, Note]],
+        edits: Edits,
+        time_at: Callable[[int], float],
+        round_end_at: Callable[[float], int],
+    ) -> None:
+        """`round_end_at` gives the end of the first round whose log time is at least that late."""
         self.all: list[Ordered] = []
         self.about: dict[str, list[Ordered]] = defaultdict(list)
         """The approvals, cancellations and resolutions of each action."""
@@ -94,10 +119,18 @@ class Orders:
         """Where the last generation began."""
         self._awaits_resume = False
         """Nobody has resumed since then, though some may have stopped again."""
-        self._edits, self._time_at = edits, time_at
+        self.unordered: list[tuple[int, set[Subject]]] = []
+        """Where holds expired or a patch changed what they cover, with the subjects that this bears on."""
+        self._expires_at: dict[Held | Selector, int] = {}
+        self._coverage = Coverage(edits)
+        self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
         keys: set[str] = set()
         generation = 0
         for position, note in notes:
+            self._expire(position)
+            if isinstance(note, Change | Configure) and (moved := self._coverage.follow(position)):
+                self._put_in_force(replace(self._controls[-1], position=position))
+                self.unordered.append((position, moved))
             if isinstance(note, Order) and note.key:
                 if note.key in keys:
                     continue
@@ -128,6 +161,30 @@ class Orders:
                         self.refused_at.setdefault(step.action, position)
                     if step.outcome in ("void", "unsent"):
                         self._steps[step.action].append((position, step))
+        self._expire(math.inf)
+
+    def _expire(self, until: float) -> None:
+        due = [switch for switch, position in self._expires_at.items() if position <= until]
+        for switch in sorted(due, key=self._expires_at.__getitem__):
+            position, before = self._expires_at.pop(switch), self._controls[-1]
+            del self._in_force[switch]
+            self._reused.add(switch)
+            self._put_in_force(replace(before, position=position, holds=before.holds - {switch}))
+            freed = [switch] if isinstance(switch, Held) else before.covered - self._controls[-1].covered
+            self.unordered.append((position, {each.subject for each in freed}))
+
+    def _put_in_force(self, controls: Controls) -> None:
+        selectors = {each for each in controls.holds if isinstance(each, Selector)}
+        self._controls.append(replace(controls, covered=self._coverage.of(selectors, controls.position)))
+
+    def _is_refused(self, position: int, hold: Hold) -> bool:
+        """The release of a target's hold may be that of a veto, which no order shows."""
+        switch, actions = switch_of(hold), self._edits.policy_at(position).actions
+        if not hold.held:
+            return isinstance(switch, Selector) and switch not in self._in_force
+        if hold.kind and not (hold.kind in actions and actions[hold.kind].target == hold.of):
+            return True
+        return isinstance(switch, Held) and not self._edits.knows(switch.subject, position)
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode) -> None:
         """An order that was refused is in the log too."""
@@ -137,9 +194,8 @@ class Orders:
             case Stop():
                 switch, loosens, ends = "stop", not order.stopped, not order.stopped
             case Hold():
-                subject = Subject(order.of, order.target)
-                switch, loosens, ends = (order.kind, subject), not order.held, not order.held
-                if order.held and not self._edits.knows(subject, position):
+                switch, loosens, ends = switch_of(order), not order.held, not order.held
+                if self._is_refused(position, order):
                     return
             case SetMode():
                 switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
@@ -150,11 +206,16 @@ class Orders:
             self.lifts.append((before.order, order))
         if before and _restricts(before.order):
             is_by_two_people = before.order.reason and order.reason not in ("", before.order.reason)
-            if is_by_two_people or (loosens and order != before.order):
+            if is_by_two_people or (loosens and not _keeps_mode(before.order, order)):
                 self._reused.add(switch)
         self.all.append(Ordered(position, order))
-        self._controls.append(self._controls[-1].after(position, order))
+        self._put_in_force(self._controls[-1].after(position, order))
         self._in_force[switch] = self.all[-1]
+        if isinstance(order, Hold):
+            self._expires_at.pop(switch_of(order), None)
+            if order.held and order.expires_s:
+                expires = self._time_at(position) + order.expires_s
+                self._expires_at[switch_of(order)] = self._round_end_at(expires)
         if ends:
             del self._in_force[switch]
             self._awaits_resume &= switch != "stop"

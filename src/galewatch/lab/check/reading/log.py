@@ -131,7 +131,9 @@ class Log:
         self._readers.finish(findings)
         self.copies = self._readers.copies
         self.first_heard = sieve.first_heard
-        self.orders = Orders(notes, self.edits, self.time_at)
+        self.orders = Orders(
+            notes, self.edits, self.time_at, lambda time: self.round_end(self.first_at(time))
+        )
         self._round_results: dict[tuple[str, int], str] = {}
         for (action, position), outcome in self.orders.results.items():
             if outcome in ("done", "failed", "refused", "overruled"):

@@ -117,9 +117,8 @@ class ActionChecks:
 
     def allowed(self, decision: Decision, action: Action, subject: Subject) -> None:
         controls, kind = self._log.orders.at(self._position()), action.kind
-        forbidden = controls.forbids(
-            kind, subject, self._world.policy.host_of(remedy := self._remedy(action))
-        )
+        host = self._world.policy.host_of(remedy := self._remedy(action))
+        forbidden = controls.forbids(kind, subject, host, decision.number in self._history.requests)
         self._findings.expect(Check.HELD, forbidden is None, lambda: f"{decision.label}: {forbidden}")
         # What never ran needs no real undo.
         undone = self._world.policy.actions[kind].undoes

@@ -157,6 +157,8 @@ class Replay:
                 self._at(position, _Step.ORDER, partial(self._obey, order))
             elif isinstance(order, Resolve):
                 self._at(position, _Step.ORDER, partial(self._resolve, order))
+        for position, subjects in self._log.orders.unordered:
+            self._at(position, _Step.ORDER, partial(self._follow_controls, subjects))
         for (id_, _), position in self._history.claims.items():
             if not self._share.has(self._history.acts[id_][1].target):
                 continue
@@ -418,14 +420,21 @@ class Replay:
                 self._review_soon(among or fleet.subjects(kind.target))
 
     def _obey(self, order: Stop | Hold | SetMode) -> None:
-        self._controls = self._log.orders.at(self._position)
-        if not isinstance(order, Hold):
-            self._review_soon(self.needs.admissible)
+        if not (isinstance(order, Hold) and order.target):
+            self._follow_controls(self.needs.admissible)
             return
         subject = Subject(order.of, order.target)
         if order.kind and not order.held:
             self._world.release(Remedy(order.kind), subject)
-        self._review_soon([subject])
+        self._follow_controls({subject})
+
+    def _follow_controls(self, subjects: set[Subject]) -> None:
+        """A hold on a host also covers the instances on it."""
+        self._controls, (fleet, policy) = self._log.orders.at(self._position), self._world.epoch
+        self._review_soon(subjects)
+        if any(kind.aimed_at == "instance" for kind in policy.actions.values()):
+            for host in (each for each in subjects if each.type == "host" and fleet.knows(each)):
+                self._review_soon(fleet.sharing_a_service(host, "service") & self.needs.admissible)
 
     def _retract(self, order: Retract) -> None:
         self._review_soon(self._world.retract(order))
@@ -523,9 +532,9 @@ class Replay:
         if log.orders.cancelled(action.id, position):
             return True
         host = self._world.policy.host_of(taken.remedy)
-        if self._controls.forbids(action.kind, taken.subject, host) or not self._history.awaits_approval(
-            log, decision, action, position - 1
-        ):
+        if self._controls.forbids(
+            action.kind, taken.subject, host, taken.by_operator
+        ) or not self._history.awaits_approval(log, decision, action, position - 1):
             return False
         # If the time allowed was changed while it waited, either will do.
         modes = {each.modes.get(action.kind) for each in log.orders.during(decision.position, position)}
