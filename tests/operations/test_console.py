@@ -1,97 +1,32 @@
 """The console, in a real headless Chromium."""
 
 import json
-import os
-import shutil
 
 import pytest
-from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.common.by import By
 
 from tests.cluster import samples
+from tests.operations.browser import browser, console  # noqa: F401
 from tests.operations.stage import faulty, healthy, ok
-from tests.programs import eventually, free_port
+from tests.programs import eventually
+
+# ruff: noqa: F811
 
 MARKUP = '<img src=x onerror="document.title=1"></script>&amp;'
-
-
-class Console:
-    def __init__(self, browser):
-        self.browser = browser
-
-    def all(self, selector):
-        return self.browser.find_elements(By.CSS_SELECTOR, selector)
-
-    def shows(self, selector, text, then=lambda element: None):
-        """Waits for an element with this text. The page may rebuild it at any moment."""
-
-        def found():
-            try:
-                element = next((e for e in self.all(selector) if text in e.text), None)
-                return element and [then(element)]
-            except StaleElementReferenceException:
-                return None
-
-        eventually(found, f"{text!r} in {selector}", 60)
-
-    def click(self, selector, text):
-        self.shows(selector, text, lambda element: element.click())
-
-    def sign_in(self, token):
-        self.shows("#sign-in", "Sign in")
-        self.all("#token")[0].send_keys(token + "\n")
-
-    def state(self, selector, text):
-        """The colour of the element that has this text."""
-        states = []
-        self.shows(selector, text, lambda element: states.append(element.get_attribute("data-state")))
-        return states[-1]
-
-    def confirm(self, reason=""):
-        self.await_confirm_button()
-        self.all("#reason")[0].send_keys(reason + "\n")
-
-    def await_confirm_button(self):
-        eventually(lambda: self.all("#confirm-send")[0].is_enabled(), "Confirm to be offered")
-
-
-@pytest.fixture(scope="module")
-def browser():
-    driver = shutil.which("chromedriver") or pytest.skip("this test needs Debian's chromium-driver")
-    options = webdriver.ChromeOptions()
-    for option in (
-        "headless",
-        *["no-sandbox"] * (os.geteuid() == 0),  # Chromium will not start as root with its sandbox.
-        "no-proxy-server",
-        "disable-dev-shm-usage",
-        "window-size=1440,1000",
-    ):
-        options.add_argument(f"--{option}")
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    with webdriver.Chrome(options, webdriver.ChromeService(driver, port=free_port())) as running:
-        yield running
-
-
-@pytest.fixture
-def console(browser, cluster):
-    browser.get(cluster.access["urls"]["n2"])
-    yield Console(browser)
-    browser.execute_script("sessionStorage.clear()")
-    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 
 
 def test_a_decision_arrives_and_is_explained(console, cluster):
     console.sign_in(cluster.access["token"])
     console.shows("#health", "n2 is ready")
-    console.shows("#machines", "leader")
+    console.click("#machines", "n1")
+    console.shows("#list", "leader")
+    console.click("nav a", "Now")
     cluster.send(samples("hw_errors", 0, 4, host="h150") + faulty("h150"))
     decision = cluster.decided("drain_host", "h150")
-    console.click("#decisions a", "h150")
-    console.shows("#decision h2", "drain_host h150")
-    assert console.state("#decision .badge", "done") == "done"
     console.shows("#in-force", "drain_host h150")
+    console.click("#decisions a", "h150")
+    console.shows("#decision h1", "drain_host h150")
+    assert console.state("#decision .badge", "done") == "done"
     assert [len(console.all(f"circle[data-leads={leads}]")) for leads in ("clear", "firing")] == [4, 3]
     owner = decision["slot"].split("/")[0]
     seconds = [v for v in decision["supporters"] + decision["others"] if v["replica"].split("/")[0] != owner]
@@ -128,12 +63,14 @@ def test_other_people_s_text_stays_text(console, cluster):
     cluster.send([{**samples("deploy", None, 1, service="s180")[0], "text": MARKUP}])
     for host in "h180", "h181":
         cluster.send(samples("error_rate", 1, service="s180", host=host))
-    console.shows("#controls", MARKUP)
+    console.shows("#holds", MARKUP)
+    assert console.all("img") == []
     console.click("#decisions a", "s180")
-    console.shows("#decision h2", MARKUP)
+    console.shows("#summary", MARKUP)
     console.shows("#decision figcaption", MARKUP)
-    assert (console.all("img"), console.browser.title) == ([], "Galewatch")
-    console.click("#controls button", "Release")
+    assert (console.all("img"), console.browser.title) == ([], "rollback_deploy s180 · Galewatch")
+    console.browser.back()
+    console.click("#holds button", "Release")
     console.confirm()
     eventually(lambda: not cluster.json("GET", "/v1/controls")["holds"], "the release")
 
@@ -141,12 +78,11 @@ def test_other_people_s_text_stays_text(console, cluster):
 def test_a_wrong_token_and_a_missing_role_are_explained(console, cluster):
     console.sign_in("wrong")
     console.shows("#sign-in-error", "the token is wrong")
-    token = ok(cluster, "token", "create", "viewer", "--role", "read").strip()
-    eventually(lambda: cluster.ask("GET", "/v1/head", token=token, on="n2")[0] == 200, "the token to arrive")
-    console.sign_in(token)
-    console.click("#switch button", "Stop all actions")
-    console.confirm()
-    console.shows("#confirm-error", "does not have the role operate")
+    console.sign_in(ok(cluster, "token", "create", "only-sends", "--role", "send").strip())
+    console.shows("#sign-in-error", "does not have the role read")
+    for given, flaw in ("é" * 50, "only ASCII"), ("   ", "it is empty"), ("two words", "no spaces"):
+        console.sign_in(given)
+        console.shows("#sign-in-error", flaw)
 
 
 HOLD_BACK_ANSWERS = """
@@ -165,13 +101,14 @@ def test_a_slow_answer_to_an_earlier_order_leaves_the_next_dialog_alone(console,
     run = console.browser.execute_script
     console.sign_in(cluster.access["token"])
     ok(cluster, "hold", "h195", "-m", "the old reason")
-    console.shows("#controls", "the old reason")
+    console.shows("#holds", "the old reason")
     run(HOLD_BACK_ANSWERS)
-    console.click("#controls button", "Release")
+    console.click("#holds button", "Release")
     if is_refused:
         ok(cluster, "hold", "h195", "-m", "a new reason")
     console.confirm()
     eventually(lambda: run("return held.length"), "the answer")
+    console.shows("#confirm-send", "Sending")
     console.click("#confirm-back", "Go back")
     console.click("#switch button", "Stop all actions")
     console.await_confirm_button()
@@ -208,11 +145,19 @@ def test_a_lost_quorum_is_shown_and_recovered_from(console, cluster):
     cluster.wait_ready()
 
 
+def test_without_a_quorum_the_form_says_that_the_token_cannot_be_checked(console, cluster):
+    with cluster.paused("log", "n3", "n4", "n5"):
+        console.sign_in(cluster.access["token"])
+        console.shows("#sign-in-error", "The token cannot be checked now")
+        assert console.all("#sign-out") == []
+    cluster.wait_ready()
+
+
 @pytest.mark.parametrize(
     ("order", "panel", "button", "lift"),
     [
         (["stop"], "#banners", "Resume", ["resume"]),
-        (["hold", "h190"], "#controls", "Release", ["release", "h190"]),
+        (["hold", "h190"], "#holds", "Release", ["release", "h190"]),
     ],
 )
 @pytest.mark.parametrize("lifted_between", [False, True])
@@ -225,7 +170,7 @@ def test_an_open_dialog_never_lifts_a_newer_order(
     console.sign_in(cluster.access["token"])
     ok(cluster, *order, "-m", "the old reason")
     console.shows(panel, "the old reason")
-    console.click("#switch button, #controls button", button)
+    console.click("#switch button, #holds button", button)
     if lifted_between:
         ok(cluster, *lift)
     ok(cluster, *order, "-m", "a new reason")
@@ -236,7 +181,7 @@ def test_an_open_dialog_never_lifts_a_newer_order(
     assert "a new reason" in in_force()
 
     console.click("#confirm-back", "Go back")
-    console.click("#switch button, #controls button", button)
+    console.click("#switch button, #holds button", button)
     console.confirm()
     eventually(lambda: "a new reason" not in in_force(), "the order that was seen to be lifted")
 
@@ -256,10 +201,11 @@ def test_a_machine_with_a_hung_process_is_not_green(console, cluster, process):
 def test_only_an_action_that_ran_looks_as_if_it_did(console, cluster, target):
     def looks(decision, words):
         number = decision["number"]
-        in_feed = console.state(f'#decisions a[href="#{number}"] .badge', words)
+        console.open("/")
+        in_feed = console.state(f'#decisions .row:has(a[href="#{number}"]) .badge', words)
         console.click(f'#decisions a[href="#{number}"]', decision["subject"])
-        console.shows("#decision h2", decision["subject"])
-        assert console.state("#decision > .heading .badge", words) == in_feed
+        console.shows("#decision h1", decision["subject"])
+        assert console.state("#decision .heading .badge", words) == in_feed
         return in_feed
 
     def drain(host):
@@ -274,7 +220,8 @@ def test_only_an_action_that_ran_looks_as_if_it_did(console, cluster, target):
         assert looks(drain("h210"), "shadow, not run") == "shadow"
         forces = cluster.json("GET", "/v1/overview")["in_force"]
         assert (forces[-1]["target"], forces[-1]["shadow"]) == ("h210", True)
-        console.shows("#figures .panel", f"{sum(not force['shadow'] for force in forces)}\nIn force")
+        console.open("/")
+        console.shows("#figures a", f"{sum(not force['shadow'] for force in forces)}\nIn force")
         cluster.send(healthy("h210") + healthy("h200"))
         ok(cluster, "mode", "drain_host", "approve")
         waiting = drain("h220")
@@ -301,12 +248,15 @@ def test_an_expired_approval_leaves_a_veto_and_a_resolved_page(console, cluster)
         ok(cluster, "mode", "drain_host", "live")
     console.click(f'#decisions a[href="#{blocked["number"]}"]', "h230")
     console.shows("#decision .check", "nobody approved it in time")
-    console.shows("#controls", "Hold on drain_host of h230\nagent: nobody approved it in time\nA veto, until")
-    console.shows("#pages .row", "Approve drain_host of h230\nresolved")
+    console.open("/pages")
+    console.shows("#list .row:has([data-state=resolved])", "Approve drain_host of h230")
+    console.open("/host?id=h230")
+    console.shows("#timeline .badge", "approval expired")
+    console.shows("#holds", "Hold on drain_host of h230\nagent: nobody approved it in time · A veto, until")
 
     ok(cluster, "hold", "h230", "-m", "all of it")
-    console.shows("#controls", "all of it")
-    console.shows("#controls .row", "A veto", lambda row: row.find_element(By.TAG_NAME, "button").click())
+    console.shows("#holds", "all of it")
+    console.shows("#holds .row", "A veto", lambda row: row.find_element(By.TAG_NAME, "button").click())
     console.confirm()
     eventually(lambda: held() == [None], "the veto alone to be released")
     ok(cluster, "release", "h230")

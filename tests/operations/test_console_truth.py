@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 import pytest
 
 from tests.cluster import running_cluster, small_inventory
+from tests.operations.browser import browser, console  # noqa: F401
 from tests.operations.stage import faulty, galewatch, healthy, ok
-from tests.operations.test_console import browser, console  # noqa: F401
 from tests.programs import eventually
 
 # ruff: noqa: F811
@@ -80,8 +80,8 @@ def test_every_hold_can_be_reached(console, cluster):
     for host in hosts:
         ok(cluster, "hold", host)
     console.sign_in(cluster.access["token"])
-    console.click("#controls button", "more")
-    console.shows("#controls", "Hold on h257")
+    console.click("#holds a", "All")
+    console.shows("#list", "Hold on h257")
     for host in hosts:
         ok(cluster, "release", host)
 
@@ -120,9 +120,7 @@ def test_resume_is_within_reach_on_a_phone_whatever_the_reason(console, cluster)
     try:
         console.sign_in(cluster.access["token"])
         console.click("#switch button", "Resume")
-        box = console.browser.execute_script(
-            "return arguments[0].getBoundingClientRect()", *console.all("#confirm-send")
-        )
+        box = console.box("#confirm-send", "Confirm")
         assert box["bottom"] <= 720 and box["right"] <= 390
     finally:
         console.browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
@@ -145,14 +143,17 @@ def test_the_second_half_of_a_double_tap_confirms_nothing(console, cluster, wait
     console.shows("#waiting", "h260")
     tap_twice = """
         const sent = [], send = fetch;
-        window.fetch = (path) => sent.push(path) && new Promise(() => {});
+        window.fetch = (path, options) =>
+          options.method === "POST" ? sent.push(path) && new Promise(() => {}) : send(path, options);
         const buttons = [...document.querySelectorAll("#waiting button")];
         buttons.findLast((one) => one.textContent === "Cancel").click();
-        document.getElementById("confirm-send").click();
-        window.fetch = send;
-        return sent;
+        return Promise.resolve().then(() => { // By now the dialog has been drawn, and no timer has run.
+          for (const button of document.querySelectorAll("#confirm button")) button.click();
+          window.fetch = send;
+          return [sent, document.getElementById("confirm").open];
+        });
     """
-    assert console.browser.execute_script(tap_twice) == []
+    assert console.run(tap_twice) == [[], True]
     console.await_confirm_button()
     console.click("#confirm-send", "Confirm")
     assert cluster.ended({"action": {"id": action}}) == "cancelled"
@@ -177,15 +178,36 @@ def test_a_filter_covers_every_decision_and_the_list_says_whether_it_is_whole(co
         assert decide("drain_host", "h280", f"held {number}")["outcome"] == "blocked"
     decide("drain_host", "h290", "last")
     console.sign_in(cluster.access["token"])
-    console.shows("#extent", "The newest 60. There are more")
+    console.click("#figures a", "Decisions")
     console.click("#outcome option", "act")
     eventually(lambda: listed() == numbers("act"), "every action")
-    console.shows("#extent", f"All {len(numbers('act'))}.")
+    console.shows(".extent", f"All {len(numbers('act'))}.")
     console.click("#outcome option", "blocked")
-    console.click("#decisions button", "Show older")
-    eventually(lambda: listed() == numbers("blocked")[:120], "two pages")
+    blocked = numbers("blocked")
+    eventually(lambda: listed() == blocked[:25], "the first page")
+    steps = {
+        "Older": blocked[25:50],
+        "Oldest": blocked[-25:],
+        "Newer": blocked[-50:-25],
+        "Newest": blocked[:25],
+    }
+    for step, page in steps.items():
+        console.click("#decisions button", step)
+        eventually(lambda page=page: listed() == page, step)
     decide("drain_host", "h280", "one more")
-    eventually(lambda: listed() == numbers("blocked")[:120], "the newest on top")
+    eventually(lambda: listed() == numbers("blocked")[:25], "the newest on top")
     console.click("#outcome option", "escalated")
-    console.shows("#extent", "No decision has this outcome")
+    console.shows("#decisions", "No decision matches")
     ok(cluster, "release", "h280")
+
+
+def test_no_machine_is_green_while_the_pages_own_gateway_hangs(console, cluster):
+    console.sign_in(cluster.access["token"])
+    eventually(lambda: console.state(".machine", "n1") == "ready", "green")
+    # With no time limit on requests, the warning cannot be one that waited for it.
+    console.run("AbortSignal.timeout = () => (window.isPatient = true) && undefined")
+    eventually(lambda: console.run("return window.isPatient"), "the next poll")
+    with cluster.paused("gateway", "n2"):
+        console.shows("#banners", "This page is out of date: this machine has yet to answer")
+        assert console.all("[data-state=ready]") == []
+    console.shows("#health", "n2 is ready")

@@ -1,16 +1,18 @@
-"""The web console: a few static files, served as they are. They hold no data, so they need no token."""
+"""The web console: a few static files, served as they are. They hold no data, so they need no token.
+
+`console.js` is where the page starts, and `shell.js` lists its views. There is no build step: the `lib.*`
+files are unchanged copies of Preact and htm.
+"""
 
 from importlib import resources
 
 from aiohttp import web
 
+TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 FILES = {
-    "index.html": "text/html",
-    "console.css": "text/css",
-    **dict.fromkeys(
-        ("console.js", "dom.js", "api.js", "actions.js", "overview.js", "feed.js", "decision.js", "plot.js"),
-        "text/javascript",
-    ),
+    file.name: TYPES[ending]
+    for file in resources.files(__package__).iterdir()
+    if (ending := file.name.rpartition(".")[2]) in TYPES
 }
 HEADERS = {
     # Trusted Types with no policy: the browser itself refuses to turn any string into markup or script.

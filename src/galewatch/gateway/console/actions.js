@@ -1,32 +1,23 @@
-// What has become of actions. A decision to act does not say whether anything ran.
+// What has become of an action. A decision to act does not say whether anything ran, or whether it helped.
 
-import { get } from "./api.js";
-import { badge } from "./dom.js";
+import { Badge } from "./parts.js";
+import { html } from "./ui.js";
 
-const UNFINISHED = ["pending", "claimed", "unknown"];
-const WORDS = { pending: "not started", claimed: "running", unknown: "outcome unknown", shadow: "shadow, not run" };
-const READS_PER_POLL = 20;
+const STATES = { pending: "not started", claimed: "running", unknown: "may have run", shadow: "shadow, not run" };
+export const OUTCOMES = { helped: "helped", did_not_help: "did not help", unknown: "effect unknown" };
 
-let known = new Map();
-
-export const actionOf = (decision) => known.get(decision.action?.id)?.action;
-export const isFinished = (action) => Boolean(action) && !UNFINISHED.includes(action.state);
-export const readAction = (id) => get(`/v1/actions/${encodeURIComponent(id)}`);
-
-// Follows these decisions' actions, and forgets the rest. Those that were read longest ago go first.
-export async function followActions(decisions) {
-  const ids = decisions.flatMap((decision) => decision.action?.id ?? []);
-  known = new Map(ids.map((id) => [id, known.get(id) ?? { readAt: 0 }]));
-  const due = [...known].filter(([, { action }]) => !isFinished(action)).sort(([, a], [, b]) => a.readAt - b.readAt);
-  await Promise.allSettled(due.slice(0, READS_PER_POLL).map(async ([id, entry]) => {
-    entry.readAt = performance.now();
-    entry.action = await readAction(id);
-  }));
+function stateOf({ state, approve_by, abort, note }) {
+  if (state === "pending" && approve_by) return ["pending", "awaits approval"];
+  if (state === "claimed" && abort) return ["pending", "aborting"];
+  if (state === "cancelled" && note === "nobody approved it in time") return [state, "approval expired"];
+  return [state, STATES[state]];
 }
 
-export function outcomeBadge(decision, action) {
-  if (!action) return badge(decision.outcome, decision.action ? "decided" : decision.outcome);
-  if (action.approve_by !== null) return badge("pending", "awaits approval");
-  if (action.state === "claimed" && action.abort) return badge("pending", "aborting");
-  return badge(action.state, WORDS[action.state]);
+export function Outcome({ decision, action }) {
+  const [state, words] = action ? stateOf(action) : [decision.outcome];
+  const outcome = action?.state === "done" && action.outcome;
+  return html`<span class="badges">
+    <${Badge} state=${state}>${words}<//>
+    ${outcome && html`<${Badge} state=${outcome === "unknown" ? "unjudged" : outcome}>${OUTCOMES[outcome]}<//>`}
+  </span>`;
 }

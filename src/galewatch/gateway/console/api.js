@@ -2,33 +2,43 @@
 
 const PATIENCE_MS = 10000;
 
-export const token = {
-  get: () => sessionStorage.getItem("token"),
-  set: (value) => sessionStorage.setItem("token", value),
-  forget: () => sessionStorage.removeItem("token"),
+export const session = {
+  get: () => JSON.parse(sessionStorage.getItem("session")),
+  set: (value) => sessionStorage.setItem("session", JSON.stringify(value)),
 };
 
-export class Refused extends Error {
-  constructor(status, { error, message }) {
-    super(message);
-    this.status = status;
-    this.code = error;
+// Leaves out empty values.
+export function withQuery(path, query = {}) {
+  const text = String(new URLSearchParams(Object.entries(query).filter(([, value]) => value)));
+  return text ? `${path}?${text}` : path;
+}
+
+// An error has a `status` and a `code` only if the machine answered.
+async function request(path, { token = session.get()?.token, headers, ...options }) {
+  let response, text;
+  try {
+    response = await fetch(path, {
+      headers: { Authorization: `Bearer ${token}`, ...headers }, signal: AbortSignal.timeout(PATIENCE_MS), ...options,
+    });
+    text = await response.text();
+  } catch {
+    throw new Error("this machine does not answer");
   }
+  const type = response.headers.get("Content-Type") ?? "";
+  if (!response.ok) {
+    const { error, message = `HTTP ${response.status}` } = type.includes("/json") ? JSON.parse(text) : {};
+    throw Object.assign(new Error(message), { status: response.status, code: error });
+  }
+  return type.includes("ndjson") ? text.split("\n").filter(Boolean).map((line) => JSON.parse(line)) : JSON.parse(text);
 }
 
-async function request(path, options, more = {}) {
-  const headers = { Authorization: `Bearer ${encodeURI(token.get())}`, "Content-Type": "application/json", ...more };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS), ...options });
-  if (!response.ok) throw new Refused(response.status, await response.json().catch(() => ({ message: `HTTP ${response.status}` })));
-  return response;
-}
+export const get = (path, query, token) => request(withQuery(path, query), { token });
 
-export const get = async (path) => (await request(path)).json();
 // An order names the generation that the page shows, so that it cannot apply to a cluster recovered since.
-export const post = (path, body, generation) =>
-  request(path, { method: "POST", body: JSON.stringify(body) }, generation === null ? {} : { "Galewatch-Generation": generation });
+export const post = (path, body, generation) => request(path, {
+  method: "POST",
+  body: JSON.stringify(body),
+  headers: { "Content-Type": "application/json", ...(generation !== null && { "Galewatch-Generation": generation }) },
+});
 
-export async function getLines(path) {
-  const text = await (await request(path)).text();
-  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
-}
+export const actionPath = (id) => `/v1/actions/${encodeURIComponent(id)}`;

@@ -1,129 +1,65 @@
-// Signing in, polling, and sending orders.
+// Where the page starts: signing in and out.
 
-import { get, post, token } from "./api.js";
-import { showDecision } from "./decision.js";
-import { byId, html } from "./dom.js";
-import { chosen, filterFeed, readFeed, showFeed } from "./feed.js";
-import { forgetStop, rowsWanted, showHealth, showOverview, showSwitch } from "./overview.js";
+import { get, session } from "./api.js";
+import { Health } from "./health.js";
+import { usePoll } from "./poll.js";
+import { Shell } from "./shell.js";
+import { html, render, useEffect, useRef, useState } from "./ui.js";
 
-const POLL_MS = 1000;
-// Longer than the half second within which systems count two taps as a double one.
-const CONFIRM_AFTER_MS = 700;
 const TOKEN_CHARACTERS_MAX = 1000;
-const OVERTAKEN = "Nothing was lifted: someone has set this again since you opened the dialog. Go back and look.";
 
-let generation = null;
-let wake = () => {};
-let dialogsOpened = 0;
+function flawOf(token) {
+  if (!token) return "it is empty";
+  if (token.length > TOKEN_CHARACTERS_MAX) return `it has ${token.length} characters`;
+  return /[^!-~]/.test(token) && "a token has only ASCII characters, and no spaces";
+}
 
-// Asks for a reason, and sends one order. If that fails, the dialog stays open with the cause.
-// `body` is fixed when the dialog opens, so its `prefix` is that of the stop or hold that the person saw.
-// `shortfall` says from the answer what an order that was taken has not achieved.
-function order(title, path, body = {}, shortfall = () => "") {
-  const opening = ++dialogsOpened;
-  // Every order uses the one dialog, so an answer may touch it only while it still shows this order.
-  const isShown = () => opening === dialogsOpened && byId("confirm").open;
-  // Confirm may appear under the finger that opened the dialog, and Enter both opens and confirms. So the second
-  // half of a double tap or key press must do nothing. Someone who types a reason has seen the dialog.
-  const arm = () => {
-    clearTimeout(arming);
-    if (!isShown()) return;
-    byId("reason").oninput = null;
-    byId("confirm-send").disabled = false;
-  };
-  const arming = setTimeout(arm, CONFIRM_AFTER_MS);
-  byId("reason").oninput = arm;
-  byId("confirm-send").disabled = true;
-  byId("confirm-title").textContent = title;
-  byId("reason").value = byId("confirm-error").textContent = "";
-  byId("confirm-form").onsubmit = async (event) => {
+function SignIn({ cause, onSignIn }) {
+  const [message, setMessage] = useState(cause);
+  const [isChecking, setChecking] = useState(false);
+  const { data: status, error } = usePoll((read) => read("/v1/status"), [], 2000);
+  const field = useRef();
+  useEffect(() => {
+    document.title = "Galewatch";
+    field.current.focus();
+  }, []);
+
+  async function submit(event) {
     event.preventDefault();
-    byId("confirm-send").disabled = true;
-    let cause;
+    const token = field.current.value.trim();
+    field.current.value = "";
+    if (flawOf(token)) return setMessage(`That is no token: ${flawOf(token)}.`);
+    setMessage("");
+    setChecking(true);
     try {
-      cause = shortfall(await (await post(path, { ...body, reason: byId("reason").value }, generation)).json());
-    } catch (error) {
-      const doubt = error.status < 500 ? "" : ". It may or may not have taken effect.";
-      cause = error.code === "stale" ? OVERTAKEN : error.message + doubt;
+      onSignIn({ token, ...(await get("/v1/whoami", {}, token)) });
+    } catch (refusal) {
+      const isJudged = refusal.status < 500;
+      if (!isJudged) field.current.value = token;
+      setMessage(`${isJudged ? "Refused" : "The token cannot be checked now"}: ${refusal.message}.`);
+      setChecking(false);
     }
-    if (isShown()) {
-      byId("confirm-error").textContent = cause;
-      byId("confirm-send").disabled = false;
-      if (!cause) byId("confirm").close();
-    } else if (cause) showLateFailure(title, cause);
-    wake();
-  };
-  byId("confirm").showModal();
-}
-
-function showLateFailure(title, cause) {
-  const banner = html("p", { "data-state": "down" }, `The order “${title}” failed: ${cause} `,
-    html("button", { click: () => banner.remove() }, "Dismiss"));
-  byId("late-failures").append(banner);
-}
-
-async function refresh() {
-  let status = null;
-  try {
-    status = await get("/v1/status");
-    if (!token.get()) return showHealth(status, null, null);
-    const overview = await get(`/v1/overview?limit=${rowsWanted()}`);
-    if (!token.get()) return;
-    // After a restore, the numbers and positions that this page remembers may stand for other things.
-    if (status.ready && (generation ??= status.generation) !== status.generation) return location.reload();
-    showHealth(status, overview, null);
-    showOverview(status, overview, order, () => wake());
-    showSignedIn(true);
-    await readFeed(overview.decisions, () => wake());
-    showDecision(chosen());
-  } catch (error) {
-    if (error.status === 401 || error.status === 403) signOut(error.message);
-    else showHealth(status, null, error.message);
-  } finally {
-    // A stop needs only the log, so its button does not wait for an overview.
-    byId("sign-out").hidden = byId("switch").hidden = !token.get();
-    showSwitch(order);
   }
+
+  return html`<form id="sign-in" class="card" onSubmit=${submit}>
+    <div class="heading"><h1 class="grow">Galewatch</h1><${Health} status=${status} error=${error} /></div>
+    <label>Token <input id="token" ref=${field} type="password" autocomplete="current-password" /></label>
+    <p class="quiet">One that may read, approve or operate. The first is in the cluster's client.json.</p>
+    <button class="primary" disabled=${isChecking}>${isChecking ? "Checking…" : "Sign in"}</button>
+    <p id="sign-in-error" class="bad" role="alert">${message}</p>
+  </form>`;
 }
 
-function showSignedIn(signedIn) {
-  byId("sign-in").hidden = signedIn;
-  byId("sign-out").hidden = byId("switch").hidden = document.querySelector("main").hidden = !signedIn;
+// Signing out removes the shell, and with it every dialog, message and poll.
+function Console() {
+  const [{ me, cause }, setState] = useState({ me: session.get() });
+  const become = (next, why) => {
+    session.set(next);
+    setState({ me: next, cause: why });
+  };
+  return me
+    ? html`<${Shell} me=${me} signOut=${(why) => become(null, why)} />`
+    : html`<${SignIn} cause=${cause} onSignIn=${become} />`;
 }
 
-function signOut(cause) {
-  token.forget();
-  forgetStop();
-  byId("sign-in-error").textContent = cause;
-  showSignedIn(false);
-}
-
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  const given = byId("token").value.trim();
-  byId("token").value = byId("sign-in-error").textContent = "";
-  if (given.length > TOKEN_CHARACTERS_MAX) return signOut(`That is no token: it has ${given.length} characters.`);
-  token.set(given);
-  wake();
-});
-byId("sign-out").addEventListener("click", () => signOut(""));
-byId("confirm-back").addEventListener("click", () => byId("confirm").close());
-byId("confirm").addEventListener("keydown", (event) => {
-  if (event.repeat && event.key === "Enter") event.preventDefault(); // It has been held since it opened the dialog.
-});
-byId("outcome").addEventListener("change", () => {
-  filterFeed(byId("outcome").value);
-  wake();
-});
-addEventListener("hashchange", () => {
-  showFeed();
-  if (token.get()) showDecision(chosen());
-});
-
-byId("sign-in").hidden = Boolean(token.get());
-byId("sign-out").hidden = byId("switch").hidden = !token.get();
-showSwitch(order);
-for (;;) {
-  await refresh();
-  await new Promise((resolve) => setTimeout((wake = resolve), POLL_MS));
-}
+render(html`<${Console} />`, document.getElementById("app"));

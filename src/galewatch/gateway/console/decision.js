@@ -1,118 +1,69 @@
-// One decision: its evidence, the gate's checks, and each replica's reasoning.
+// One decision: what came of it, its evidence, and the gate's checks.
 
-import { isFinished, outcomeBadge, readAction } from "./actions.js";
-import { get } from "./api.js";
-import { badge, clock, html, number, quiet, show } from "./dom.js";
-import { plot } from "./plot.js";
+import { Outcome } from "./actions.js";
+import { actionPath } from "./api.js";
+import { Card, Empty, Heading, Loaded } from "./parts.js";
+import { Plot } from "./plot.js";
+import { usePoll } from "./poll.js";
+import { targetHref } from "./route.js";
+import { html } from "./ui.js";
+import { Votes } from "./votes.js";
+import { Answers } from "./waiting.js";
+import { clock, expiry, joined, number, pairs } from "./words.js";
 
-const REPLICAS = ["r1", "r2", "r3", "r4", "r5"];
+// A decision never changes, so only its action is read again.
+const load = (id) => async (read, last) =>
+  !last ? read(`/v1/decisions/${encodeURIComponent(id)}/why`) : last.action ? { ...last, action: await read(actionPath(last.action.id)) } : last;
 
-let current = { number: null };
+export const Decision = ({ query }) => html`<div id="decision"><${Loaded} poll=${usePoll(load(query.id), [], 1500)}>${(why) => html`
+  <${Summary} ...${why} />
+  <div class="columns even">
+    <div>
+      <${Card} title="Evidence">
+        ${why.evidence.map((found) => html`<${Evidence} ...${found} decision=${why.decision} />`)}
+        ${!why.evidence.length && html`<${Empty}>It rests on no symptom.<//>`}
+        ${why.expired && html`<${Empty}>Some or all of its samples and votes are gone: they were older than retention_s.<//>`}
+        ${why.policy === "today's" && html`<${Empty}>Thresholds and rules are today's: the policy of its time is not known.<//>`}
+      <//>
+      <${Card} title="The gate's checks"><div class="body">${why.checks.map(check)}</div><//>
+    </div>
+    <${Votes} ...${why} />
+  </div>`}<//></div>`;
 
-// Called at every poll. A decision never changes, so only an unfinished action is read again.
-export async function showDecision(wanted) {
-  if (current.number !== wanted) current = { number: wanted };
-  const view = current;
-  if (wanted && !view.loading) {
-    view.loading = true;
-    try {
-      if (!view.why && !view.trouble) render(view);
-      view.why ??= await get(`/v1/decisions/${wanted}/why`);
-      const { action } = view.why.decision;
-      view.action ??= view.why.action;
-      if (action && !isFinished(view.action)) view.action = await readAction(action.id);
-    } catch (error) {
-      view.trouble = error.message;
-    }
-    view.loading = false;
-  }
-  if (view === current) render(view);
+function Summary({ decision, action }) {
+  const note = (text) => html`<p class="note">${text}</p>`;
+  return html`
+    <${Heading} over="Decision ${decision.number} · ${clock(decision.time)}" title="${decision.kind} ${decision.subject}">
+      <${Outcome} decision=${decision} action=${action} />
+    <//>
+    <${Card} id="summary"><div class="row">
+      <div class="grow">
+        ${pairs(action?.params) && note(pairs(action.params))}
+        <p>${decision.by}: ${decision.reason}</p>
+        ${action?.abort && !action.finished && note(`To be aborted: ${action.abort}`)}
+        ${action?.note && note(`${action.state === "cancelled" ? "It never ran" : "The action"}: ${action.note}`)}
+        ${action?.state === "pending" && action.approve_by && note(expiry(action.approve_by))}
+        <p class="quiet">${joined(action && `Action ${action.id}`,
+          `slot ${decision.slot}, open for ${(decision.time - decision.opened).toFixed(1)} s`, `position ${number(decision.position)}`)}</p>
+        <a class="onward" href=${targetHref(null, decision.subject)}>How ${decision.subject} is now</a>
+      </div>
+      ${action && html`<${Answers} action=${action} />`}
+    </div><//>`;
 }
 
-function render({ number: wanted, why, action, trouble }) {
-  show("decision", [wanted, Boolean(why), action, trouble], () => {
-    if (!wanted) return quiet("A decision's evidence and reasoning will be shown here.");
-    if (!why) return quiet(trouble ?? `Reading decision ${wanted}…`);
-    return [
-      summary(why.decision, action),
-      html("div", { class: "sides" },
-        html("div", {},
-          html("h3", {}, "Evidence"),
-          why.evidence.length ? why.evidence.map((e) => evidence(e, why.decision)) : quiet("It rests on no symptom."),
-          why.expired && quiet("Some or all of its samples and votes are gone: they were older than retention_s."),
-          why.policy === "today's" && quiet("Thresholds and rules are today's: the policy of its time is not known."),
-          html("h3", {}, "The gate's checks"),
-          why.checks.map(check)),
-        html("div", {},
-          html("h3", {}, "Replicas"),
-          replicas(why),
-          why.votes.length ? quiet("Each replica has one vote: its newest answer.") : null,
-          reasonedAhead(why) && quiet("Some began before the premises held, asking what to do if they did."))),
-    ];
-  });
-}
-
-function summary(decision, action) {
-  const params = Object.entries(decision.action?.params ?? {}).map(([name, value]) => ` ${name} ${value}`);
-  return [
-    html("div", { class: "heading" },
-      html("h2", { class: "name" }, `${decision.kind} ${decision.subject}`, html("span", { class: "quiet" }, params)),
-      outcomeBadge(decision, action)),
-    html("p", {}, `${decision.by}: ${decision.reason}`),
-    action?.abort && !isFinished(action) && html("p", { class: "note" }, `To be aborted: ${action.abort}`),
-    action?.note && html("p", { class: "note" }, `${action.state === "cancelled" ? "It never ran" : "The action"}: ${action.note}`),
-    quiet([
-      `Decision ${number(decision.number)}`,
-      `${clock(decision.time)} UTC`,
-      `slot ${decision.slot}, open for ${(decision.time - decision.opened).toFixed(1)} s`,
-      `position ${number(decision.position)}`,
-    ].join(" · ")),
-  ];
-}
-
-function evidence(found, decision) {
-  const { premise, series } = found;
+function Evidence({ premise, signal, fires, clears, series, series_total, decision }) {
   const claim = premise.condition ? `${premise.condition} is ${premise.state}` : `${premise.deploy} was deployed`;
-  const share = found.series_total > series.length ? `, ${series.length} of ${number(found.series_total)} series` : "";
-  const plotted = premise.condition && series.some((one) => one.samples.some((sample) => sample.value !== null));
-  return html("figure", {},
-    html("figcaption", {}, html("strong", {}, claim), plotted && html("span", { class: "quiet" }, ` ${found.signal}${share}`)),
-    plotted ? plot(found, decision) : quiet(`Since position ${number(premise.since)}.`));
+  const share = series_total > series.length ? `, ${series.length} of ${number(series_total)} series` : "";
+  const lines = series.map((one) => ({ ...one, samples: one.samples.filter((sample) => sample.value !== null) }));
+  const isPlotted = premise.condition && lines.some((line) => line.samples.length);
+  return html`<figure class="body">
+    <figcaption><strong>${claim}</strong> ${isPlotted && html`<span class="quiet">${signal}${share}</span>`}</figcaption>
+    ${isPlotted ? html`<${Plot} ...${{ signal, fires, clears, lines }} from=${decision.opened} to=${decision.time} />`
+      : html`<p class="quiet">Since position ${number(premise.since)}.</p>`}
+  </figure>`;
 }
 
-const reasonedAhead = ({ votes, decision }) =>
-  votes.some((vote) => decision.premises.some((premise) => vote.reasoned_at < premise.since));
-
-const check = ({ name, passed, detail }) =>
-  html("div", { class: "check" },
-    html("span", { "data-state": passed ? "done" : "failed", "aria-label": passed ? "passed" : "failed" }, passed ? "✓" : "✕"),
-    html("span", { class: "name" }, html("strong", {}, name), " ", html("span", { class: "quiet" }, detail)));
-
-// All five of the group that owns the slot, then those of a second group that voted.
-function replicas({ votes, decision }) {
-  if (decision.by !== "agent") return quiet("A person's own action needs no votes.");
-  const owner = decision.slot.slice(0, decision.slot.lastIndexOf("/") + 1);
-  const own = REPLICAS.map((name) => owner + name);
-  return [
-    ...REPLICAS.map((name) => replica(name, votes.find((vote) => vote.replica === owner + name), decision, owner)),
-    ...votes.filter((vote) => !own.includes(vote.replica)).map((vote) => replica(vote.replica, vote, decision)),
-  ];
-}
-
-function replica(name, vote, decision, owner = "") {
-  if (!vote) {
-    const voter = [...decision.supporters, ...decision.others].find((one) => one.replica === owner + name);
-    const words = voter ? `Its reasoning has expired. It concluded: ${voter.summary}` : "No vote before the decision.";
-    return html("article", { class: "replica silent" }, html("strong", {}, name), quiet(words));
-  }
-  // A no always counts. An aye does not if its replica lagged, or meant other parameters.
-  const passedOver = decision.outcome === "act" && vote.act && !vote.counted;
-  const basis = `${passedOver ? "Not counted. Reasoned" : "Reasoned"} from position ${number(vote.reasoned_at)}`;
-  const belief = ({ claim, first, last }) => html("li", {}, `${claim} (positions ${number(first)} to ${number(last)})`);
-  return html("article", { class: "replica", "data-state": vote.act ? "for" : "against" },
-    html("div", { class: "heading" },
-      html("strong", {}, name), html("span", { class: "name" }, vote.summary),
-      badge(vote.act ? "for" : "against")),
-    html("ol", {}, vote.trace.map((step) => html("li", {}, step))),
-    html("details", {}, html("summary", {}, basis), html("ol", {}, vote.lineage.map(belief))));
-}
+const check = ({ name, passed, detail }) => html`<p class="check">
+  <span role="img" data-state=${passed ? "done" : "failed"} aria-label=${passed ? "passed" : "failed"}>${passed ? "✓" : "✕"}</span>
+  <span class="grow"><strong>${name}</strong> <span class="quiet">${detail}</span></span>
+</p>`;

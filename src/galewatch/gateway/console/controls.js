@@ -1,0 +1,59 @@
+// The stop switch, and the page of modes and holds.
+
+import { HoldButton } from "./holds.js";
+import { OverviewRows } from "./lists.js";
+import { Badge, Card, Heading, Row } from "./parts.js";
+import { href } from "./route.js";
+import { html, useShared, useState } from "./ui.js";
+import { joined, signed, span } from "./words.js";
+
+const MODES = { live: "It runs by itself", approve: "It waits for a person's approval", shadow: "It is decided, and never run" };
+
+// Resume needs the stop's position. A stop that is only remembered may have been lifted, so Stop is offered then.
+export function Switch() {
+  const { may, order, stop, error } = useShared();
+  const resume = () => order({ title: `Lift this stop? ${signed(stop)}`, path: "/v1/resume", body: { prefix: stop.prefix } });
+  const halt = () => order({ title: "Stop all actions, fleet-wide?", path: "/v1/stop" });
+  return may("operate") && html`<span id="switch">${!error && stop?.prefix !== undefined
+    ? html`<button class="primary" onClick=${resume}>Resume</button>`
+    : html`<button class="danger" onClick=${halt}>Stop all<span class="wide"> actions</span></button>`}</span>`;
+}
+
+function ModeFields({ mode, expires_s }) {
+  const [chosen, setChosen] = useState(mode);
+  return html`
+    <label>Mode <select name="mode" value=${chosen} onChange=${(event) => setChosen(event.target.value)}>
+      ${Object.entries(MODES).map(([name, meaning]) => html`<option value=${name}>${name}: ${meaning.toLowerCase()}</option>`)}
+    </select></label>
+    ${chosen === "approve" && html`<label>Minutes that an approval may take
+      <input name="minutes" type="number" step="any" min="0" required defaultValue=${(expires_s ?? 900) / 60} />
+    </label>`}`;
+}
+
+function ModeRow({ kind, mode, expires_s, author, lacks }) {
+  const { may, order, overview } = useShared();
+  const change = () => order({
+    title: `Change the mode of ${kind}, fleet-wide?`,
+    path: "/v1/mode",
+    body: { kind, prefix: overview.head },
+    fields: html`<${ModeFields} mode=${mode} expires_s=${expires_s} />`,
+    read: (values) => ({ mode: values.mode, ...(values.minutes && { expires_s: values.minutes * 60 }) }),
+    shortfall: (answer) => answer.lacks && `It was taken, but ${kind} stays in shadow until the setting ${answer.lacks} is set.`,
+  });
+  return html`<${Row} to=${href("decisions", { kind })} title=${html`<strong>${kind}</strong>`}
+    note=${joined(MODES[mode] + (expires_s ? `, for ${span(expires_s)}` : ""), lacks && `${lacks} is not set`, author && `set by ${author}`)}>
+    <${Badge} state=${mode} />
+    ${may("operate") && html`<button aria-label="Change the mode of ${kind}" onClick=${change}>Change…</button>`}
+  <//>`;
+}
+
+export function Controls({ query }) {
+  const { modes } = useShared().overview.controls;
+  return html`<${Heading} title="Controls"><${HoldButton} /><//>
+    <div id="controls" class="columns even">
+      <${Card} id="holds" title="Holds"><${OverviewRows} name="holds" query=${query} /><//>
+      <${Card} id="modes" title="Modes">
+        ${Object.entries(modes).map(([kind, its]) => html`<${ModeRow} key=${kind} kind=${kind} ...${its} />`)}
+      <//>
+    </div>`;
+}

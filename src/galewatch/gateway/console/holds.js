@@ -1,0 +1,63 @@
+// Placing, listing and lifting holds.
+
+import { Row } from "./parts.js";
+import { targetHref } from "./route.js";
+import { html, useShared, useState } from "./ui.js";
+import { expiry, joined, signed } from "./words.js";
+
+const LENGTHS = { "30 minutes": 1800, "2 hours": 7200, "8 hours": 28800, "1 day": 86400, "1 week": 604800, "Until released": "" };
+const VETO_ENDS = { recovery: "A veto, until its symptom has gone", deploy: "A veto, until the next deploy" };
+
+export const inRack = (rack) => ({ select: [`rack="${rack}"`], of: "host" });
+const covered = ({ of, target, select }) => target ?? `${of}s with ${select.join(", ")}`;
+
+function Scope() {
+  const [by, setBy] = useState("target");
+  const plain = { required: true, autocomplete: "off", autocapitalize: "off", spellcheck: false };
+  return html`
+    <label>Hold <select name="by" onChange=${(event) => setBy(event.target.value)}>
+      <option value="target">One host, service or tenant</option>
+      <option value="rack">A rack</option>
+      ${["host", "service", "tenant"].map((of) => html`<option value=${of}>Every ${of} with certain labels</option>`)}
+    </select></label>
+    ${by === "target" || by === "rack"
+      ? html`<label>Its id <input name="which" ...${plain} /></label>`
+      : html`<label>Matchers, one a line <textarea name="which" rows="2" placeholder=${"role=db\nid=~web-.*"} ...${plain} /></label>`}`;
+}
+
+const scopeFrom = ({ by, which }) => by === "target" ? { target: which.trim() }
+  : by === "rack" ? inRack(which.trim())
+  : { of: by, select: which.split("\n").filter((line) => line.trim()) };
+
+// With no `scope`, the dialog asks for one. `kinds` are those that it offers, and by default all.
+export function HoldButton({ scope, name, kinds }) {
+  const { may, order, overview } = useShared();
+  const open = () => order({
+    title: scope ? `Keep actions off ${name}?` : "Place a hold?",
+    path: "/v1/hold",
+    fields: html`${!scope && html`<${Scope} />`}
+      <label>For <select name="seconds">${Object.entries(LENGTHS).map(([words, seconds]) =>
+        html`<option value=${seconds} defaultSelected=${words === "2 hours"}>${words}</option>`)}</select></label>
+      <label>Against <select name="kind">
+        <option value="">Every kind of action</option>
+        ${(kinds ?? Object.keys(overview.controls.modes)).map((kind) => html`<option>${kind}</option>`)}
+      </select></label>`,
+    read: (values) => ({ ...(scope ?? scopeFrom(values)), kind: values.kind || null, expires_s: Number(values.seconds) || null }),
+  });
+  return may("operate") && html`<button id="hold" onClick=${open}>${scope ? "Hold…" : "Place a hold…"}</button>`;
+}
+
+function HoldRow({ hold }) {
+  const { may, order } = useShared();
+  const { of, target, select, kind, prefix, until, expires } = hold;
+  const what = kind ? `${kind} of ${covered(hold)}` : covered(hold);
+  const rack = of === "host" && select?.length === 1 && /^rack=([^~"].*)$/.exec(select[0])?.[1];
+  const release = () =>
+    order({ title: `Release the hold on ${what}? ${signed(hold)}`, path: "/v1/release", body: { of, target, select, kind, prefix } });
+  return html`<${Row} to=${target ? targetHref(of, target) : rack && targetHref("rack", rack)} title=${html`Hold on <strong>${what}</strong>`}
+    note=${joined(signed(hold), VETO_ENDS[until] ?? (expires ? expiry(expires) : "Until released"))}>
+    ${may("operate") && html`<button aria-label="Release the hold on ${what}" onClick=${release}>Release</button>`}
+  <//>`;
+}
+
+export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.kind, hold.until])} hold=${hold} />`;
