@@ -122,4 +122,4 @@ def test_old_evidence_goes_and_all_else_outlasts_a_wipe_and_a_recovery(tmp_path,
         assert_all_else_stays()
         succeeds("resume", *here)
         drain(cluster, clocks, "h21")
-        assert b"galewatch_disk_days_left" in cluster.ask("GET", "/metrics")[1]
+        assert b"galewatch_disk_left_seconds" in cluster.ask("GET", "/metrics")[1]

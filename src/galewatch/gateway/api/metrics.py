@@ -171,7 +171,7 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
     if status.free_bytes is not None:
         yield _gauge("disk_free_bytes", "Room left on the disk of the data folder.", status.free_bytes)
         days = float("inf") if status.disk_days_left is None else status.disk_days_left
-        yield _gauge("disk_days_left", "Until that disk is full, at the rate of the last hour.", days)
+        yield _gauge("disk_left_seconds", "Until that disk is full, at the last hour's rate.", days * 86_400)
     troubles = {trouble.key: 1.0 for trouble in status.troubles}
     yield _gauge("troubles", "Things on this machine that a person must put right.", len(troubles))
     yield _gauge("archive_failing", "Whether archiving keeps failing.", "archive_failing" in troubles)
