@@ -8,6 +8,7 @@ from galewatch.evidence.facts import early
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.policy import slots
 from galewatch.policy.inventory import Host, Inventory, Service, Tenant
+from galewatch.policy.schema import Clearing
 from tests.evidence.rationing import limit, neighbours
 from tests.evidence.stage import Stage, edited, fleet
 
@@ -266,3 +267,40 @@ def test_nothing_grows_while_every_instance_is_replaced(monkeypatch):
         sizes.append((len(stage.saved()), stage.seen.tables.by_condition["service_errors"].native.used))
     early_on, later = (np.max(some, axis=0) for some in (sizes[:6], sizes[6:]))
     assert (later <= 1.1 * early_on).all(), sizes
+
+
+def with_condition(policy, **changes):
+    changed = replace(policy.conditions["host_faulty"], **changes)
+    return replace(policy, conditions=policy.conditions | {"host_faulty": changed})
+
+
+@pytest.mark.parametrize("was_edited", [False, True])
+@pytest.mark.parametrize(
+    ("values", "change", "state"),
+    [
+        ([50] * 3 + [0] * 4, {"samples": 6}, "unknown"),
+        ([50] * 3 + [None, 0, 0, 0], {"samples": 4}, "unknown"),
+        ([50] * 3 + [0] * 4, {"for_s": 8}, "unknown"),
+        ([50] * 3 + [0] * 4, {"out_of": 6}, "unknown"),
+        ([50] * 3 + [0] * 4, {"clears": Clearing(below=1, samples=6)}, "unknown"),
+        ([50] * 3 + [0.5] * 3 + [None] * 3 + [0], {"clears": Clearing(below=0.1)}, "unknown"),
+        ([50] * 3 + [0] * 4, {"samples": 4}, "clear"),
+        ([0] * 4, {"samples": 6}, "clear"),
+    ],
+)
+def test_a_recovery_outlasts_an_edit_only_if_it_meets_the_new_terms(values, change, state, was_edited):
+    stage = Stage()
+    stage.hardware(*values)
+    if was_edited:
+        stage.edit(edited(("above: 10", "above: 20")))
+    stage.edit(with_condition(stage.world.policy, **change))
+    assert stage.state() == state
+    stage.hardware(*[0] * 9)
+    assert stage.state() == "clear"
+
+
+def test_a_healthy_run_that_is_longer_than_the_buffer_counts_in_full_after_an_edit():
+    stage = Stage()
+    stage.hardware(*[50] * 3, *[0] * 6)
+    stage.edit(with_condition(stage.world.policy, samples=6))
+    assert stage.state() == "clear"

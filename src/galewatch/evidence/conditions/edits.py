@@ -11,6 +11,7 @@ import math
 from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.evidence.conditions.forerunners import forerunners_of, with_debts
 from galewatch.evidence.conditions.tables import (
@@ -162,9 +163,15 @@ def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, p
     if new.rule.out_of:
         rows["bad"] = 0
     values, limits = rows["value"], _limits(new, rows)
-    fires_sign, fires, clears_sign, clears = limits
+    fires_sign, fires, clears_sign, clears, clears_samples, clears_for_s = limits
     is_clear = ((values.T * clears_sign > clears) | np.isnan(values.T)).all(axis=0)
     is_clear &= (was["state"] == CLEAR) | (~np.isnan(values).all(axis=1) & (not is_its_successor))
+    has_recovered = is_clear & _has_recovered(was) & is_its_successor
+    is_no_stricter = (clears_sign == old_limits[2]) & (clears <= old_limits[3])
+    has_new_run = (was["leads"] == CLEAR) & (was["count"] >= clears_samples)
+    has_new_run &= rows["ts"][:, -1] - was["first_ts"] >= clears_for_s
+    # A recovery that may not meet the new terms is left to the buffer to prove.
+    is_clear &= ~has_recovered | (is_no_stricter & (has_new_run | (limits[4:] <= old_limits[4:]).all(axis=0)))
     is_clear |= new.rule.fires == math.inf  # No condition reads the signal.
     for name in layouts.MACHINE.names or ():
         rows[f"base_{name}"] = layouts.BLANK_MACHINE.get(name, 0)
@@ -180,6 +187,9 @@ def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, p
     failing &= (values[:, -1] * fires_sign > fires) | (old_limits[:2] == limits[:2]).all(axis=0)
     for name in "fired_ts", "proof_first", "proof_last":
         rows[f"base_{name}"][failing] = was[name][failing]
+    rows["base_fired_ts"][has_recovered] = rows["base_cleared_ts"][has_recovered] = was["cleared_ts"][
+        has_recovered
+    ]
     for which in "older", "reset":
         rows["base_resets_owed"] += old.series[f"{which}_ts"][rows["slot"]] >= np.maximum(oldest_ts, 1)
     if new is old:
@@ -189,6 +199,14 @@ def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, p
     new.refresh(np.unique(rows["slot"][unsettled]).astype(np.int64), position)
 
 
+def _has_recovered(machines: Records) -> NDArray[np.bool_]:
+    """Whether each has fired and then had a healthy run. An edit forgets that run, and leaves equal dates to
+    say that there was one."""
+    had_a_run = (machines["proof_first"] != 0) | (machines["fired_ts"] == machines["cleared_ts"])
+    found: NDArray[np.bool_] = had_a_run & (machines["cleared_ts"] < math.inf)
+    return found
+
+
 def _oldest_ts(rows: Records) -> Floats:
     buffered = rows["ts"][:, -DEPTH:]
     oldest: Floats = np.where(buffered > -math.inf, buffered, rows["born"][:, None]).min(axis=1)
@@ -196,5 +214,7 @@ def _oldest_ts(rows: Records) -> Floats:
 
 
 def _limits(table: Table, rows: Records) -> Floats:
-    """The signs and thresholds that begin each row's `Rule`, as four columns. One item may stand for all."""
-    return np.array([rule[:4] for rule in table.rules])[rows["choice"] if len(table.rules) > 1 else [0]].T
+    """Of each row's `Rule`, as columns: its signs and thresholds, and the samples and the span of its healthy
+    run. One item may stand for all."""
+    each = np.array([(*rule[:4], rule.clears_samples, rule.clears_for_s) for rule in table.rules])
+    return each[rows["choice"] if len(table.rules) > 1 else [0]].T
