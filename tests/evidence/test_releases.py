@@ -8,6 +8,7 @@ import pytest
 from galewatch.evidence.deploys.releases import Notice, Release, Rollback, Verdict, current_release
 from galewatch.evidence.deploys.timeline import STINTS_MAX as NOTICES_MAX
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.variants import Origin, variant
 from tests.evidence.rationing import limit, neighbours
 from tests.evidence.stage import Stage, fleet
 
@@ -207,3 +208,15 @@ def test_a_step_judges_only_so_many_services_and_first_those_that_fail(monkeypat
     for judged in [a, "cart"], [a, b, c, "cart"], list(services):
         stage.expire()
         assert [one for one in services if stage.seen.notices(one)[-1].before] == judged
+
+
+@pytest.mark.parametrize(("route", "last_good"), [("health", None), ("pay", "v2")])
+def test_bad_samples_too_few_to_fire_are_outweighed_only_by_another_view_of_the_same_series(route, last_good):
+    stage, hosts = Stage(), ("h0", "h1", "h2")
+    stage.deploy("v2")
+    for _ in range(2):
+        stage.errors(0.5, hosts=hosts, variant=variant(Origin.SCRAPE, {"route": "pay"}, "a"))
+        stage.errors(0, hosts=hosts, variant=variant(Origin.SCRAPE, {"route": route}, "b"))
+    stage.deploy("v3")
+    stage.errors(0.5, 0.5, 0.5, hosts=hosts, variant=variant(Origin.SCRAPE, {"route": "pay"}, "a"))
+    assert versions(stage.release()) == ("v3", last_good)

@@ -211,9 +211,14 @@ class Word(NamedTuple):
     """`calm_to` is of a stretch whose samples led several ways, so those in the period may all be bad."""
 
     @property
-    def rank(self) -> tuple[bool, bool, Standing, float]:
-        """Of several variants of one instance, the greatest counts."""
-        return self.standing is Standing.FAILING, self.is_forgotten, self.standing, self.last
+    def rank(self) -> tuple[bool, bool, bool, float]:
+        """Of several variants of one instance, the greatest counts. So it is well only if all are."""
+        return (
+            self.standing is Standing.FAILING,
+            self.is_forgotten,
+            self.standing is Standing.UNCLEAR,
+            self.last,
+        )
 
 
 def word_of(

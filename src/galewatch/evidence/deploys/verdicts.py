@@ -42,6 +42,7 @@ from galewatch.evidence.deploys.traces import (
     traces_at,
     word_of,
 )
+from galewatch.evidence.frames.variants import labels_of
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
 from galewatch.native.library import Integers
@@ -513,7 +514,7 @@ class Judge:
             )
             return
         last = max(word.last for its in by_pod.values() for word, _ in its)
-        words = {pod: max(its, key=lambda one: one[0].rank) for pod, its in by_pod.items()}
+        words = {pod: _worst(its) for pod, its in by_pod.items()}
         pods = [pod for pod, (word, trace) in words.items() if not _had_gone(word, trace, rule, last)]
         pods = pods or [max(words, key=lambda pod: words[pod][0].last)]
         for pod in [pod for pod in pods if pod > 0] or [max(pods)]:
@@ -523,6 +524,17 @@ class Judge:
             if is_overdue and (stay.is_lost or self._misfiled_from < stay.left):
                 until = math.inf  # Its last samples may be known only by names that left with it.
             yield Testimony(word, until, stay.version is None and (stay.is_named or pod > 0), pod == DROPPED)
+
+
+def _worst(variants: list[tuple[Word, Trace]]) -> tuple[Word, Trace]:
+    """One server of an HA pair may have seen only bad samples of a series that the other saw well."""
+    well = {labels_of(trace.variant) for word, trace in variants if word.standing is Standing.WELL}
+    telling = (
+        (word, trace)
+        for word, trace in variants
+        if word.standing is not Standing.UNCLEAR or word.is_forgotten or labels_of(trace.variant) not in well
+    )
+    return max(telling, key=lambda one: one[0].rank)
 
 
 def _suspects(silent: list[Proof], unwell: list[Proof], start: float) -> list[Proof]:
