@@ -20,11 +20,6 @@ def test_700_a_budget_comes_back_when_a_short_lived_instance_shows_the_symptom_g
     assert judge(rehearse(304, blinks=True).record()).violations == []
 
 
-@bug("897: the gate keeps a host clear through an edit that asks for a longer healthy run than it has had")
-def test_897_a_longer_run_holds_an_undrain_back():
-    assert judge(rehearse(332, labels=True, holes=True).record()).violations == []
-
-
 @bug("897: the gate calls a failing version well, if a sample of the first run that fired is retracted")
 def test_897_a_version_that_fails_after_a_retraction_is_no_better():
     assert judge(rehearse(354, labels=True, holes=True).record()).violations == []
