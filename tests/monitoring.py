@@ -33,12 +33,13 @@ def prometheus(folder, config):
     return _serving(folder, [program, "--config.file=config.yml", "--storage.tsdb.path=data"], "/-/ready")
 
 
-def node_exporter(folder):
-    """Exports only what `report` writes."""
+def node_exporter(folder, *more, under=()):
+    """Exports only what `report` writes, unless `more` options add collectors. `under` is a launcher."""
     folder.mkdir(exist_ok=True)
     program = debian("prometheus-node-exporter") / "usr/bin/prometheus-node-exporter"
     options = ["--collector.disable-defaults", "--collector.textfile", "--web.disable-exporter-metrics"]
-    return _serving(folder, [program, *options, f"--collector.textfile.directory={folder}"], "/metrics")
+    options += [f"--collector.textfile.directory={folder}", *more]
+    return _serving(folder, [*under, program, *options], "/metrics")
 
 
 def report(folder, text):

@@ -1,0 +1,3 @@
+commands:
+  reboot_thrashing:
+    argv: [/usr/bin/ssh, "{target}", sudo, shutdown, -r, "+1"]

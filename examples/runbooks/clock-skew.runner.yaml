@@ -1,0 +1,3 @@
+commands:
+  restart_time_service:
+    argv: [/usr/bin/ssh, "{target}", sudo, systemctl, restart, systemd-timesyncd.service]

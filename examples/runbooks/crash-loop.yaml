@@ -1,0 +1,19 @@
+# Delete a pod that has been crash-looping for 15 minutes.
+# Source: KubePodCrashLooping (kubernetes-monitoring/kubernetes-mixin), and Robusta's delete_pod (robusta-dev/robusta).
+# Needs: kube-state-metrics, by query, and Kubernetes as the inventory's source and as the actuator.
+format: 1
+signals:
+  backing_off:
+    of: instance
+    # A healthy pod has no reason to wait, so `or` gives it a 0. The inventory has no DaemonSets or Jobs.
+    query: >-
+      max by (namespace, pod) (
+      max_over_time(kube_pod_container_status_waiting_reason{reason="CrashLoopBackOff"}[5m])
+      or 0 * kube_pod_container_status_waiting)
+      and on (namespace, pod) kube_pod_owner{owner_kind=~"ReplicaSet|StatefulSet"}
+conditions:
+  crash_looping: {signal: backing_off, fires: {above: 0.5}, for_s: 900, clears: {below: 0.5, for_s: 60}}
+actions:
+  delete_pod: {target: instance, when: [{condition: crash_looping, is: firing}], settles_s: 1200}
+rules:
+  few_pods: {type: rate, actions: [delete_pod], times: 2, per_s: 7200}

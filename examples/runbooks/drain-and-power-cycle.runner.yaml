@@ -1,0 +1,3 @@
+commands:
+  power_cycle:
+    argv: [/usr/local/bin/power-cycle, "{target}"]  # Your own wrapper of ipmitool, or of your cloud's reset.

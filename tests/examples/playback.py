@@ -1,0 +1,187 @@
+"""Plays hours of a fleet's metrics to an unchanged example, in a fraction of a second.
+
+Every story's samples are backfilled into one real Prometheus, which answers the example's own PromQL. Those
+answers, and the samples that remote write or discovery would bring, go through the gateway's decoders into a
+gate and five replicas, on a simulated clock. Every action succeeds, and a story says whether it cures.
+"""
+
+import json
+import re
+import subprocess
+from collections import defaultdict
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from datetime import datetime
+from urllib.parse import urlencode
+
+from galewatch.discovery.node_conditions import NodeConditions
+from galewatch.evidence.event import Event
+from galewatch.gate import records
+from galewatch.ingest.queries import Element, decode_answer
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.remote_write import decode_remote_write
+from galewatch.ingest.series import SeriesReader
+from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.lab.replay.reread import directory_of
+from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Service, Tenant, Update
+from galewatch.policy.parse import parse_policy
+from galewatch.policy.schema import QUERY_EVERY_S
+from tests.examples.files import policy_text
+from tests.ingest.decoding import write_request
+from tests.monitoring import fetch, prometheus
+from tests.programs import debian
+
+SCRAPE_S = 15
+STORED_FROM, STORED_APART_S = 1_700_006_400, 4 * 3600
+"""In Prometheus, each story has a stretch of time to itself."""
+HOSTS = [Host(f"h{n}", "r1", labels={"role": "db" if n == 0 else "worker"}) for n in range(7)]
+PODS = [Instance(f"shop/web-{n}", f"h{n % 7}", "v1") for n in range(10)]
+FLEET = Inventory(
+    HOSTS, [Tenant("shop")], [Service("shop/web", "g", "shop", version="v1", instances=tuple(PODS))]
+)
+
+
+@dataclass
+class Story:
+    """Times are minutes from its start."""
+
+    runbook: str
+    name: str
+    minutes: int
+    metrics: dict = field(default_factory=dict)
+    """For each series, its value, or its values by the time from which each holds. See also `Rising`."""
+    nodes: dict = field(default_factory=dict)
+    """The same for a Kubernetes node's condition, such as `h1 Ready`. Other nodes are healthy."""
+    steps: dict = field(default_factory=dict)
+    """By time: what a person does, as a function of the `Playback`."""
+    acts: list = field(default_factory=list)
+    """Every action, as `MINUTE KIND TARGET PARAMETER=VALUE...`."""
+    pages: list = field(default_factory=list)
+    """The key of every page."""
+    withheld: list = field(default_factory=list)
+    """What each decision not to act names: its rule, or else its outcome."""
+    starts: str = "2027-01-06T12:00Z"
+
+
+class Rising(dict):
+    """A counter's increases per second, by the time from which each holds."""
+
+
+def _at(values, second):
+    if not isinstance(values, dict):
+        return values
+    if isinstance(values, Rising):
+        starts = [minute * 60 for minute in values if minute * 60 < second]
+        return sum(
+            rate * (end - start)
+            for rate, start, end in zip(values.values(), starts, [*starts[1:], second], strict=False)
+        )
+    return values[max(minute for minute in values if minute * 60 <= second)]
+
+
+def _seconds(story):
+    return range(0, story.minutes * 60 + 1, SCRAPE_S)
+
+
+@contextmanager
+def prometheus_with(stories, folder):
+    """Yields a function that plays one of the stories, and returns the `Playback`."""
+    lines = [
+        f"{series} {value} {STORED_FROM + number * STORED_APART_S + second}\n"
+        for number, story in enumerate(stories)
+        for second in _seconds(story)
+        for series, values in story.metrics.items()
+        if (value := _at(values, second)) is not None
+    ]
+    (folder / "samples").write_text("".join(lines) + "# EOF\n")
+    backfill = "tsdb create-blocks-from --max-block-duration=1000h openmetrics samples data"
+    promtool = debian("prometheus") / "usr/bin/promtool"
+    subprocess.run([promtool, *backfill.split()], cwd=folder, check=True)
+    with prometheus(folder, {}) as address:
+        yield lambda story: Playback(story, address, STORED_FROM + stories.index(story) * STORED_APART_S)
+
+
+class Playback(Rehearsal):
+    def __init__(self, story, address, stored_from):
+        self.policy = parse_policy(policy_text(story.runbook))
+        self.began = datetime.fromisoformat(story.starts).timestamp()
+        super().__init__(self.policy, FLEET, self.began)
+        self.heard = 0
+        """How many samples of the story reached a signal."""
+        self._directory = directory_of(self._gate.world.topology)
+        self._reader = SeriesReader(self.policy, self._directory)
+        self._rules, self._discovery = RuleDetector(), NodeConditions()
+        answers = self._ask(address, stored_from, story.minutes * 60)
+        for second in _seconds(story):
+            self.run_until(self.began + second)
+            if step := story.steps.get(second / 60):
+                step(self)
+            self._write(story.metrics, second)
+            self._discover(story.nodes, second)
+            for signal, elements in answers[second].items():
+                self._store(decode_answer(signal, elements, self._reader, self.time), len(elements))
+
+    def _ask(self, address, start, length_s):
+        """The elements of each answer, by second and signal."""
+        answers = defaultdict(dict)
+        for name, signal in self.policy.signals.items():
+            if not signal.query:
+                continue
+            step = round(signal.every_s or QUERY_EVERY_S)
+            for second in range(0, length_s + 1, step):
+                answers[second][name] = []
+            query = urlencode({"query": signal.query, "start": start, "end": start + length_s, "step": step})
+            for series in json.loads(fetch(f"http://{address}/api/v1/query_range?{query}"))["data"]["result"]:
+                for ts, value in series["values"]:
+                    answers[ts - start][name].append(Element(dict(series["metric"]), (ts, value)))
+        return answers
+
+    def _write(self, metrics, second):
+        read = {signal.metric for signal in self.policy.signals.values()}
+        sent = [
+            (name, dict(re.findall(r'(\w+)="([^"]*)"', series)), [_at(values, second)])
+            for series, values in metrics.items()
+            if (name := series.partition("{")[0]) in read
+        ]
+        if sent:
+            body = write_request(*sent, start=self.time)
+            self._store(decode_remote_write(body, self._reader, self._rules), len(sent))
+
+    def _discover(self, nodes, second):
+        if not nodes:
+            return
+        statuses = {host.id: {"Ready": "True", "KernelDeadlock": "False"} for host in HOSTS}
+        for key, values in nodes.items():
+            host, condition = key.split()
+            statuses[host][condition] = str(_at(values, second))
+        self.send(self._discovery.due(statuses, self.time))
+
+    def _store(self, collected, count):
+        rows = collected.rows(self.series, self._directory)
+        assert not rows.unmatched and not collected.notices
+        self.heard += count
+        collected.labelling.confirm(self.position + 1)
+        self.send_rows(rows)
+
+    # What a person or Kubernetes does
+
+    def deploy(self, pods):
+        """So many of the service's pods go to v2."""
+        self.send([Event(self.time, "deploy", service="shop/web", text="v2")])
+        self.replace_pods(pods, "v2")
+
+    def replace_pods(self, pods, version):
+        moved = tuple(Instance(pod.id, pod.host, version) for pod in PODS[:pods])
+        self.order(
+            records.Change(records.pack_patch(Patch(updates=[Update("shop/web", moved, version=version)])))
+        )
+
+    def announce_launch(self):
+        self.send([Event(self.time, "launch", tenant="shop", value=1)])
+
+    def ask_first(self):
+        self.order(records.SetMode("reboot_thrashing", "approve"))
+
+    def answer(self, approved):
+        (action,) = self.actions
+        self.order(records.Approve(action, approved))
