@@ -8,11 +8,12 @@ conditions:
   deadlocked: {signal: kernel_deadlock, fires: {above: 0.5}, clears: {below: 0.5, for_s: 120}}
 actions:
   drain_for_reset: {target: host, verb: drain_host, when: [{condition: deadlocked, is: firing}], settles_s: 30}
-  # This also follows a drain that failed, as one of a deadlocked node may.
+  # This also follows a drain that failed or was refused, so it has a budget of its own.
   power_cycle:
     {target: host, after: drain_for_reset, when: [{condition: deadlocked, is: firing}], actuator: scripts, settles_s: 900}
   undrain_for_reset:
     {target: host, verb: undrain_host, undoes: drain_for_reset, when: [{condition: deadlocked, is: clear}]}
 rules:
   reset_budget: {type: budget, action: drain_for_reset, per: fleet, share: 0.1, at_least: 1, page: true}
+  few_cycles: {type: budget, action: power_cycle, per: fleet, share: 0.1, at_least: 1}
   reset_keep: {type: keep, action: drain_for_reset, hosts: 1}
