@@ -1,8 +1,10 @@
 """Reads a policy, and refuses a wrong one with the place and the cause."""
 
+import difflib
 import re
 from collections.abc import Iterable, Iterator
 from importlib import resources
+from typing import Any, get_args
 
 import msgspec
 from ruamel.yaml import YAML
@@ -82,7 +84,8 @@ def parse_accepted_policy(text: bytes) -> Policy:
     try:
         document = load_yaml(text)
     except YAMLError as error:
-        raise InvalidInput(f"policy: {error}") from None
+        advice = "\nPut a query that has braces in single quotes." * ("but got '{'" in str(error))
+        raise InvalidInput(f"policy: {error}{advice}") from None
     if document is None:
         raise InvalidInput("policy: the file is empty")
     # Named parts go first and one by one, since a whole-file error would not say which name is wrong.
@@ -137,7 +140,23 @@ def _convert(part: object, shape: object, place: str) -> object:
         msgspec.msgpack.encode(converted)  # YAML can spell text that is not Unicode.
         return converted
     except (msgspec.ValidationError, OverflowError, UnicodeError) as error:
-        raise InvalidInput(f"{place}: {error}") from None
+        raise InvalidInput(f"{place}: {error}{_advice(str(error), shape)}") from None
+
+
+def _advice(error: str, shape: object) -> str:
+    """What to write instead, for a misspelling or a habit from Prometheus's rules."""
+    if unknown := re.fullmatch(r"Object contains unknown field `(\w{1,40})`", error):
+        shapes: Iterable[Any] = get_args(shape) or [shape]
+        fields = {field.encode_name for one in shapes for field in msgspec.structs.fields(one)}
+        meant = difflib.get_close_matches("query" if unknown[1] == "expr" else unknown[1], fields, 1, 0.7)
+        return f". Did you mean `{meant[0]}`?" if meant else ""
+    if re.search(r"got `str` - at `.*_s`$", error):
+        return ". A duration is a number of seconds, such as 300"
+    if re.search(r"Expected `array.* - at `.*\.(where|select)`$", error):
+        return ". Give a list of matchers, such as [state=failed, name=~app-.*]"
+    if re.search(r"Expected `object`.* - at `\$\.params\[\.\.\.\]`$", error):
+        return ". Give each parameter as {value: VALUE} or {label: LABEL}"
+    return ""
 
 
 def _unreadable_names(policy: Policy) -> Iterator[tuple[str, str, str]]:
