@@ -100,6 +100,10 @@ def bench(
     keep: Annotated[Path | None, Option(help="Work in this new folder, and keep it.")] = None,
     json: Json = None,
     program: Program = None,
+    policy: Annotated[
+        Path | None,
+        Option(exists=True, dir_okay=False, help="The default policy with your additions, as JSON."),
+    ] = None,
     reasoner_median: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.median_s,
     reasoner_p99: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.p99_s,
     reasoner_error: Annotated[float, Option(rich_help_panel=_REASONING)] = REASONER.error,
@@ -126,7 +130,7 @@ def bench(
 ) -> None:
     """Drive a cluster with a simulated fleet, check every answer, and print the figures."""
     reasoner = ReasonerSettings(reasoner_median, reasoner_p99, reasoner_error, reasoner_correlation)
-    share, layout = _parse_shard(shard), Layout(nodes, tls, program)
+    share, layout = _parse_shard(shard), Layout(nodes, tls, program, policy)
     if columns and avoid_members:
         raise InvalidInput("with --columns the Python client chooses the machines: leave out --avoid-members")
     if client is None and (share.count > 1 or start_at or target or avoid_members):
@@ -134,7 +138,7 @@ def bench(
     if client is not None and reasoner != REASONER:
         raise InvalidInput("a running cluster's reasoner was set by `galewatch init`, and cannot be set here")
     if client is not None and layout != Layout():
-        raise InvalidInput("--program, --nodes and --tls shape a new cluster: leave out --client")
+        raise InvalidInput("--policy, --program, --nodes and --tls shape a new cluster: leave out --client")
     if tls and program:
         raise InvalidInput("--tls rewrites the cluster's settings, which another build may not read")
     if client is not None and scenario.has_faults:

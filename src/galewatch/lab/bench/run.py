@@ -30,6 +30,7 @@ from galewatch.lab.bench.usage import (
     timer_delays,
 )
 from galewatch.lab.check.observe import Observer
+from galewatch.lab.check.policy import REFERENCE, Policy
 from galewatch.lab.check.record import Run, start_record, write_seen
 from galewatch.lab.fleet.blame import Blame
 from galewatch.lab.fleet.intent import scripted
@@ -102,6 +103,16 @@ class Layout(msgspec.Struct, frozen=True):
     tls: bool = False
     program: Path | None = None
     """Another build's `galewatch`."""
+    policy: Path | None = None
+
+    def checked_policy(self) -> Policy:
+        """The checker's own reading of it."""
+        try:
+            return msgspec.json.decode(self.policy.read_bytes(), type=Policy) if self.policy else REFERENCE
+        except msgspec.DecodeError as error:
+            raise InvalidInput(
+                f"{self.policy} is not a JSON policy that the checker knows: {error}"
+            ) from None
 
 
 _USUAL_LAYOUT = Layout()
@@ -114,7 +125,8 @@ async def run_local(
     record, workload = folder / "record", plan.workload
     inventory = Script.of(workload).fleet.inventory()
     cluster = LocalCluster(folder / "cluster", layout.program, layout.nodes)
-    start_record(record, Run(1, inventory, mode.kind, cluster.names[:ZONES], pager=workload.dependencies))
+    members, policy = cluster.names[:ZONES], layout.checked_policy()
+    start_record(record, Run(1, inventory, mode.kind, members, pager=workload.dependencies, policy=policy))
     load = Load(
         workload,
         cluster.client,
@@ -131,9 +143,9 @@ async def run_local(
         cluster,
     ):
         say(f"Starting {layout.nodes} machines for {len(inventory.services):,} services.")
-        await cluster.init(
-            inventory, target.url, plan.reasoner or REASONER, ["--pager", pager.url] * workload.dependencies
-        )
+        extra = ["--pager", pager.url] * workload.dependencies
+        extra += ["--policy", str(layout.policy)] if layout.policy else []
+        await cluster.init(inventory, target.url, plan.reasoner or REASONER, extra)
         if layout.tls:
             cluster.use_tls()
         began = time.time()
