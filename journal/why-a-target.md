@@ -6,4 +6,4 @@ The target's shard describes its evidence, and the history adds what earlier act
 checking its rules can change its state, as when a brake latches. So `blocked` and its `rule` come from the need's last decision.
 A gate keeps no labels of healthy series, so the gateway reads those from the log, at each one's newest sample.
 
-**Cost.** Decisions have no index by target. For one with fewer than 20 actions, a question reads back through all of them. That was not measured.
+**Cost.** [Searching the history](searching-the-history.md) has the figures.

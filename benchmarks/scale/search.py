@@ -13,6 +13,7 @@ import os
 import random
 import shutil
 import statistics
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -34,6 +35,7 @@ from galewatch.gateway.api import why_target
 from galewatch.gateway.api.decisions import read_page
 from galewatch.gateway.backend.polls import DecisionPolls
 from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.policy.inventory import Host, Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 
@@ -151,6 +153,7 @@ def main() -> None:
     parser.add_argument("--decisions", type=int, default=10_000_000)
     parser.add_argument("--hosts", type=int, default=100_000)
     given = parser.parse_args()
+    sys.setswitchinterval(SWITCH_INTERVAL_S)  # As a gate does.
     if not (saved := given.folder / f"history-{given.decisions}-{given.hosts}").exists():
         saved.write_bytes(msgspec.msgpack.encode(write(Files(given.folder), given.decisions, given.hosts)))
     asyncio.run(measure(given.folder, msgspec.msgpack.decode(saved.read_bytes(), type=History), given.hosts))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from galewatch.cluster.config import PORTS_PER_MACHINE, load_cluster
 from galewatch.lab.bench.ports import free_ports
 from tests.cluster import samples, webhook
+from tests.formats.checks import check_filters
 from tests.formats.fixtures import rewrite, started, unpack
 from tests.formats.freeze_0_4_0 import BATCH, digest
 
@@ -24,6 +25,7 @@ def test_the_machines_start_and_remember_everything(tmp_path):
             assert digest(cluster.lines(f"/v1/log?limit={expected['entries']}")) == expected["log"]
             for name in "n1", "n2":
                 assert cluster.decisions(on=name)[: len(expected["decisions"])] == expected["decisions"]
+            check_filters(cluster, expected["decisions"])
             assert cluster.json("POST", "/v1/events?producer=frozen&seq=1", BATCH) == expected["stored"]
             assert cluster.json("POST", "/v1/actions", expected["request"]) in expected["decisions"]
             cluster.json("POST", "/v1/resume")  # At other addresses, it takes itself for a copy.

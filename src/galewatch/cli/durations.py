@@ -1,5 +1,6 @@
 """Durations and times on the command line."""
 
+import time
 from typing import Any
 
 import typer
@@ -17,15 +18,15 @@ def duration_option(help: str) -> Any:
     return typer.Option(parser=seconds_in, metavar="DURATION", help=f"{help} Such as 90, 15m, 2h or 30d.")
 
 
-def _time_in(text: str) -> str:
-    """As the API takes it. A duration stays one, so that it counts back from the cluster's clock."""
+def _time_in(text: str) -> float:
+    """A Unix time, so that it stays the same from one request to the next."""
     if (seconds := duration_s(text)) is not None:
-        return f"{seconds:f}s"
-    if unix_time(text) is None:
+        return max(0.0, time.time() - seconds)
+    if (moment := unix_time(text)) is None:
         raise typer.BadParameter(
             f"{text!r} is neither a duration like 2h nor a time like 2027-01-08T03:00:00Z"
         )
-    return text
+    return max(0.0, moment)
 
 
 def time_option(help: str) -> Any:

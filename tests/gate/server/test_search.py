@@ -8,6 +8,7 @@ from functools import wraps
 from itertools import product
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -17,7 +18,7 @@ from galewatch.gate.history import index, reader, rows
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.reader import Reader
 from galewatch.gate.history.rows import History, Row
-from galewatch.gateway.api import decisions
+from galewatch.gateway.api import decisions, why_target
 from galewatch.gateway.backend.polls import DecisionPolls
 
 FILTERS = [
@@ -54,12 +55,14 @@ def in_a_loop(test):
 
 
 class Past:
-    """A history whose actions end, and are judged, late and out of order. It plays a gateway's gates."""
+    """A history whose actions end, and are judged, late and out of order. It plays a gateway's backend."""
 
     def __init__(self, data, count=300):
         self.data, self.files, self.history, self.random = data, Files(data), History(), random.Random(1)
         self.truth, self.live, self.unjudged, self.opened, self.lost = [], {}, [], [], set()
-        self.on_read = lambda: None
+        self.on_read, self.disk_answers = lambda: None, asyncio.Event()
+        self.disk_answers.set()
+        self.gates, self.decisions, self.decision_readers = self, DecisionPolls(self), asyncio.Lock()
         self.grow(count)
         self.restart()
 
@@ -92,6 +95,7 @@ class Past:
     async def content(self, name):
         self.opened.append(name)
         await asyncio.sleep(0)
+        await self.disk_answers.wait()
         self.on_read()
         if name in self.lost:
             raise Unavailable(name)
@@ -102,9 +106,8 @@ class Past:
         return api.Decisions(lines, total, 0, looked_to)
 
     async def page(self, wanted, after=0, limit=1000, before=0, with_actions=True):
-        backend = SimpleNamespace(gates=self, decisions=DecisionPolls(self), decision_readers=asyncio.Lock())
         read = api.Read(0, after, limit, 0, None if wanted == api.Filter() else wanted, before, with_actions)
-        return [json.loads(line) for line in (await decisions.read_page(backend, read))[0]]
+        return [json.loads(line) for line in (await decisions.read_page(self, read))[0]]
 
     def expected(self, wanted, after=0, limit=1000, before=0):
         return [
@@ -215,3 +218,31 @@ async def test_a_lost_chunk_fails_only_the_searches_that_it_could_answer(tmp_pat
             await past.page(wanted, **asked)
     past.lost.clear()
     await past.check()
+
+
+@in_a_loop
+async def test_searches_that_hang_on_the_disk_hold_back_no_new_decision(tmp_path):
+    past, wanted = Past(tmp_path), api.Filter("h1")
+    await past.reader.index.catch_up()
+    past.opened.clear()
+    past.disk_answers.clear()
+    hanging = asyncio.gather(*(past.page(wanted, after) for after in (0, 50, 100)))
+    while len(past.opened) < reader.THREADS:
+        await asyncio.sleep(0)
+    newest = api.Filter(past.truth[-1]["subject"]), 299
+    assert await asyncio.wait_for(past.page(*newest), 20) == [past.truth[-1]]
+    assert len(past.opened) == reader.THREADS
+    past.disk_answers.set()
+    assert (await hanging)[0] == past.expected(wanted)
+
+
+@in_a_loop
+async def test_a_targets_last_actions_leave_out_those_of_a_namesake(tmp_path, monkeypatch):
+    past = Past(tmp_path, 600)
+    action = msgspec.defstruct("Ordered", ["id"])
+    brief = msgspec.defstruct("Decision", ["number", "kind", ("action", action)])
+    monkeypatch.setattr(why_target, "Decision", brief)
+    monkeypatch.setattr(why_target, "read_action", lambda *_: asyncio.sleep(0, api.Filter()))
+    drains = [one["number"] for one in past.expected(api.Filter("h1", "drain", "act"), before=api.NEWEST)]
+    found = await why_target.last_actions(past, 0, "h1", {"restart"})
+    assert len(drains) > 20 and [one["decision"] for one in found] == drains[:20]

@@ -6,6 +6,7 @@ Invariant: a reader gets the true rows or `Unavailable`, never a list with a gap
 """
 
 import asyncio
+import contextlib
 import math
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -103,7 +104,7 @@ class Reader:
             rest = numbers[numbers.index(runs[CHUNKS_PER_STEP][1][0]) :]
 
         async def matching(chunk: Chunk | None, its: list[int]) -> list[bytes]:
-            async with self._threads:
+            async with self._threads if chunk else contextlib.nullcontext():
                 return [line for line in await self._lines(chunk, its) if _matches(line, wanted)]
 
         found = await asyncio.gather(*(matching(*run) for run in runs[:CHUNKS_PER_STEP]))

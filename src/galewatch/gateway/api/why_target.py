@@ -38,17 +38,22 @@ async def get_why_target(request: web.Request) -> web.Response:
     if of not in (None, *get_args(Target)):
         raise InvalidInput(f"of must be one of {', '.join(get_args(Target))}")
     index = await backend.head_index()
-    found = await backend.gates.ask_any(api.EXPLAIN, api.TargetLookup(index, target))
+    # Each question to a gate may wait for a pass of the fold or for marks, so they wait together.
+    found, history = await asyncio.gather(
+        backend.gates.ask_any(api.EXPLAIN, api.TargetLookup(index, target)),
+        last_actions(backend, index, target, ()),
+    )
     if not (found := [one for one in found if of in (None, one.portrait.of)]):
         raise web.HTTPNotFound(text=f"the inventory has no {of or 'host, tenant or service'} {target!r}")
     if len(found) > 1:
         sorts = " and a ".join(one.portrait.of for one in found)
         raise InvalidInput(f"{target!r} is a {sorts}, so say which with `of`")
     portrait, prospects = found[0].portrait, found[0].prospects
-    # Each of these may wait for a pass of the fold or for marks, so they wait together.
-    _, history, states = await asyncio.gather(
+    others = backend.settings.policy.actions.keys() - prospects.keys()
+    if any(one["kind"] in others for one in history):
+        history = await last_actions(backend, index, target, others)
+    _, states = await asyncio.gather(
         _add_labels(backend, [one for its in portrait.conditions.values() for one in its.series]),
-        last_actions(backend, index, target, backend.settings.policy.actions.keys() - prospects.keys()),
         asyncio.gather(*(_state(backend, index, api.Filter(target, k), one) for k, one in prospects.items())),
     )
     return json_response(
@@ -72,7 +77,9 @@ async def _latest(
     return [msgspec.json.decode(line, type=Decision) for line in lines]
 
 
-async def last_actions(backend: Backend, index: int, target: str, others: Collection[str]) -> list[object]:
+async def last_actions(
+    backend: Backend, index: int, target: str, others: Collection[str]
+) -> list[dict[str, object]]:
     """`others` are the kinds for other sorts of target, one of which may have the same id."""
     wanted, before, ids = api.Filter(target, None, "act"), api.NEWEST, dict[int, str]()
     while before and (most := HISTORY_MAX - len(ids)):
