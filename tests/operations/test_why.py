@@ -52,34 +52,34 @@ def test_a_declared_look_alike_is_the_gates_own_check(cluster):
 
 def test_a_target_is_explained_as_it_goes_from_unheard_to_drained(cluster):
     def asked():
-        return cluster.json("GET", "/v1/why?target=h130")
+        return cluster.json("GET", "/v1/why?target=h125")
 
     def states():
         found = asked()
         return found["conditions"]["host_faulty"]["state"], found["actions"]["drain_host"]["state"]
 
     def disk(name, value, count):
-        cluster.send(samples("hw_errors", value, count, host="h130", labels={"disk": name}))
+        cluster.send(samples("hw_errors", value, count, host="h125", labels={"disk": name}))
 
     assert states() == ("never", "not_needed")
     disk("a", 0, 3)
     assert states() == ("clear", "not_needed")
     disk("b", 50, 1)
     assert states() == ("pending", "not_needed")
-    ok(cluster, "hold", "h130", "-m", "cable swap")
-    cluster.send(samples("burn_in", 1, 1, host="h130"))
+    ok(cluster, "hold", "h125", "-m", "cable swap")
+    cluster.send(samples("burn_in", 1, 1, host="h125"))
     disk("c", 60, 3)
     assert states() == ("firing", "look_alike")
     assert [
         (one["labels"], one["state"], one["value"]) for one in asked()["conditions"]["host_faulty"]["series"]
     ] == [({"disk": "c"}, "firing", 60), ({"disk": "b"}, "pending", 50), ({"disk": "a"}, "clear", 0)]
-    cluster.send(samples("burn_in", 0, 1, host="h130"))
-    assert states() == ("firing", "held") and "cable swap" in ok(cluster, "why", "h130")
-    ok(cluster, "release", "h130")
-    drain = cluster.decided("drain_host", "h130")
+    cluster.send(samples("burn_in", 0, 1, host="h125"))
+    assert states() == ("firing", "held") and "cable swap" in ok(cluster, "why", "h125")
+    ok(cluster, "release", "h125")
+    drain = cluster.decided("drain_host", "h125")
     eventually(lambda: states() == ("firing", "in_force"), "the drain's end")
     assert [(one["decision"], one["state"]) for one in asked()["history"]] == [(drain["number"], "done")]
-    assert f"Decision {drain['number']}, drain_host" in ok(cluster, "why", "h130", "--of", "host")
+    assert f"Decision {drain['number']}, drain_host" in ok(cluster, "why", "h125", "--of", "host")
     assert "rollback_deploy: not_needed" in ok(cluster, "why", "s1")
     assert "throttle_tenant: not_needed" in ok(cluster, "why", "t1")
 
