@@ -1,5 +1,7 @@
-"""`galewatch machine bundle` and `renew`, which work on the folder alone and need no running cluster."""
+"""`galewatch machine bundle`, `secrets` and `renew`, which need only the folder, and no running cluster."""
 
+import base64
+import json
 from pathlib import Path
 from typing import Annotated
 
@@ -7,12 +9,15 @@ import typer
 from typer import Argument
 
 from galewatch.cli.connection import HERE, ClusterOption, folder_of
-from galewatch.cluster.bundle import write_bundle
+from galewatch.cluster.bundle import pack_bundle, write_bundle
 from galewatch.cluster.certificates import is_fit
 from galewatch.cluster.config import Site, load_cluster
 from galewatch.cluster.folder import prepare_certificates
 from galewatch.cluster.rotation import Rotation
 from galewatch.errors import InvalidInput
+
+SECRET_BYTES_MAX = 1 << 20
+"""Kubernetes refuses a larger one."""
 
 
 def bundle(
@@ -23,6 +28,25 @@ def bundle(
     """Write the folder that one machine needs: its own key, no other's, and no token."""
     write_bundle(Site.load(folder_of(cluster), name), out)
     typer.echo(f"Wrote {out}. Copy it to {name}, and there run `galewatch node BUNDLE {name}`.")
+
+
+def secrets(cluster: ClusterOption = HERE) -> None:
+    """Print the bundles as the Secrets that the Helm chart mounts, for `kubectl apply --server-side`."""
+    folder = folder_of(cluster)
+    settings, items = load_cluster(folder), []
+    if not settings.chart:
+        raise InvalidInput(f"{folder} is not for the Helm chart: make one with `galewatch init --chart`")
+    for machine in settings.key_holders:
+        packed = pack_bundle(Site(folder, settings, machine, folder))
+        if len(packed) > SECRET_BYTES_MAX:
+            raise InvalidInput(
+                f"{machine.name}'s bundle has {len(packed):,} bytes, and a Secret holds {SECRET_BYTES_MAX:,}:"
+                " give `init` no inventory, and apply it once the cluster runs"
+            )
+        metadata = {"name": machine.name, "namespace": settings.chart.namespace}
+        data = {"bundle": base64.b64encode(packed).decode()}
+        items.append({"apiVersion": "v1", "kind": "Secret", "metadata": metadata, "data": data})
+    typer.echo(json.dumps({"apiVersion": "v1", "kind": "List", "items": items}))
 
 
 def renew(cluster: ClusterOption = HERE) -> None:

@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.table import Table
 from typer import Argument, Option
 
-from galewatch.cli.bundle import bundle, renew
+from galewatch.cli.bundle import bundle, renew, secrets
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect, folder_of
 from galewatch.cli.rotate import rotate
 from galewatch.client import Client
@@ -134,7 +134,7 @@ def replace(
     _warn_of_copy(folder, old)
 
 
-for command in bundle, renew, rotate:
+for command in bundle, secrets, renew, rotate:
     app.command()(command)
 
 
@@ -179,6 +179,7 @@ def _rewrite(folder: Path, machines: dict[str, Machine]) -> None:
     cluster = msgspec.structs.replace(
         load_cluster(folder), actuator=None, pager=None, archive=None, reasoner=ReasonerSettings()
     )
+    machines = {name: one for name, one in machines.items() if not cluster.is_chart_worker(name)}
     if gone := [known for known in cluster.machines if known.name not in machines]:
         write_file(folder / FORMER, msgspec.json.encode(list(dict.fromkeys(_former(folder) + gone))))
     for known in cluster.machines:

@@ -14,6 +14,7 @@ from galewatch.cli.machines import Folder
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,
     Calls,
+    Chart,
     Cluster,
     ReasonerSettings,
 )
@@ -62,6 +63,13 @@ def init(
     node: Annotated[
         list[str] | None, Option(metavar="NAME=HOST:PORT", help="The first five hold the log.")
     ] = None,
+    chart: Annotated[
+        str | None,
+        Option(
+            metavar="NAMESPACE/RELEASE",
+            help="The machines are that Helm release's pods. Without --inventory, the fleet starts empty.",
+        ),
+    ] = None,
     reasoner: Annotated[
         list[str] | None,
         Option(metavar="URL", help="An OpenAI-compatible API, or python:NAME. Repeat it for each zone's."),
@@ -81,9 +89,12 @@ def init(
     """Write a new cluster's configuration and secrets, and DIR/client.json."""
     if (folder / "cluster.json").exists():
         raise InvalidInput(f"{folder} already holds a cluster: choose another folder")
-    if (nodes is None) == (not node):
+    pods = None if chart is None else Chart.parse(chart, base_port)
+    if pods and (node or nodes is not None):
+        raise InvalidInput("--chart names the machines, so give neither --nodes nor --node with it")
+    if not pods and (nodes is None) == (not node):
         raise InvalidInput("give either --nodes N, or --node NAME=HOST:PORT once for each machine")
-    if (inventory and source) or not (inventory or source or prometheus):
+    if (inventory and source) or not (inventory or source or prometheus or pods):
         raise InvalidInput("give either --inventory FILE, or --from SOURCE, or just --prometheus URL")
     p99_s = reasoner_median * _USUAL.p99_s / _USUAL.median_s if reasoner_p99 is None else reasoner_p99
     if not 0 < reasoner_median <= p99_s <= 3600:
@@ -99,9 +110,14 @@ def init(
     if prometheus and not (inventory or source):
         source = _targets_of(prometheus, parsed)
     addresses = node or [f"n{n + 1}=127.0.0.1:{base_port + n * PORTS_PER_MACHINE}" for n in range(nodes or 0)]
-    machines = parse_machines(addresses)
+    machines = pods.members if pods else parse_machines(addresses)
     check_machines(machines)
-    inventory_text = inventory.read_bytes() if inventory else _first_inventory(source or "", parsed)
+    if inventory:
+        inventory_text = inventory.read_bytes()
+    elif pods:  # The source may be in reach of the pods alone.
+        inventory_text = msgspec.json.encode(Inventory([], [], []))
+    else:
+        inventory_text = _first_inventory(source or "", parsed)
     fleet = parse_inventory(inventory_text)
     check_tenants([actuator], source, any(one.by_label for one in fleet.tenants))
     stand_in = ReasonerSettings(reasoner_median, p99_s, reasoner_error, reasoner_correlation, seed)
@@ -120,6 +136,7 @@ def init(
         inventory=settings.prepare(folder, "inventory", source, parsed),
         prometheus=settings.prepare(folder, "prometheus", prometheus, parsed) or msgspec.UNSET,
         shadow=shadow or msgspec.UNSET,
+        chart=pods or msgspec.UNSET,
     )
     folder.mkdir(parents=True, exist_ok=True)
     write_file(folder / "policy.yaml", policy_text, mode=0o644)

@@ -16,7 +16,9 @@ def stop_locally(cluster: Path, reason: str) -> None:
     """Raises `Unavailable` if none of the folder's machines runs here. Exits 1 if others may still act."""
     folder = folder_of(cluster)
     settings, halted, refusal = load_cluster(folder), {}, None
-    for machine in settings.machines:
+    # No folder lists the Helm chart's workers, but a pod's host name is its machine's name.
+    worker = settings.chart.worker(socket.gethostname()) if settings.chart else None
+    for machine in [worker] if worker else settings.machines:
         try:
             answer = _ask(settings, machine, reason[: local_stop.REASON_MAX])
         except TimeoutError:

@@ -7,6 +7,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
+from galewatch.cluster.bundle import unpack_bundle
 from galewatch.cluster.config import PROCESSES, Site, load_cluster
 from galewatch.node import supervisor
 from galewatch.node.logs import start_logging
@@ -36,8 +37,13 @@ def node(
     name: Annotated[str, Argument(help="The machine's name in DIR.")],
     data: Annotated[Path | None, Option(help="Its data folder, if not DIR/data/NAME.")] = None,
     processes: Processes = "",
+    bundle: Annotated[
+        Path | None, Option(help="A bundle from `machine secrets`, to unpack over DIR first.")
+    ] = None,
 ) -> None:
     """Run one machine's processes."""
+    if bundle:
+        unpack_bundle(bundle, folder)
     os.environ[PROCESSES] = processes
     site = Site.load(folder, name, data)
     # Leaving the terminal's foreground group would put the machine out of the reach of Ctrl-C.

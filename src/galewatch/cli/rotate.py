@@ -13,8 +13,8 @@ import typer
 
 from galewatch.cli.connection import HERE, ClusterOption, TokenOption, connect, folder_of
 from galewatch.client import Client
-from galewatch.cluster.config import load_cluster
-from galewatch.cluster.folder import write_cluster
+from galewatch.cluster.config import Machine, Site, load_cluster
+from galewatch.cluster.folder import gateway_url, write_cluster
 from galewatch.cluster.rotation import LAST_STEP, Rotation
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Role
@@ -45,7 +45,7 @@ async def _rotate(folder: Path, token: str | None) -> None:
     rotation = Rotation(folder)
     if not rotation.step:
         async with connect(folder, token) as client:
-            await _check_machines(client, rotation)
+            await _check_machines(client, folder)
             order = {"name": f"{FIRST_TOKEN}-{secrets.token_hex(4)}", "roles": get_args(Role)}
             made = await client.call("POST", "/v1/tokens", order)
         write_cluster(folder, load_cluster(folder), made["token"])
@@ -54,29 +54,40 @@ async def _rotate(folder: Path, token: str | None) -> None:
         typer.echo(f"Step {step} of {LAST_STEP}: {_STEPS[step]}")
         typer.echo("Give every machine a new bundle, and restart them in turn.")
         async with connect(folder, None) as client:
-            await _await_restarts(client, rotation)
-            await _check_machines(client, rotation)
+            cluster = load_cluster(folder)
+            await _await_restarts(client, folder, cluster.machines)
+            if cluster.chart:
+                await _await_restarts(client, folder, await _listed(client))
+            await _check_machines(client, folder)
             if step == LAST_STEP:
                 await _revoke_old_tokens(client)
         rotation.advance()
     typer.echo("Rotated. Give clients the final ca.pem, and look for strangers in `galewatch token list`.")
 
 
-async def _check_machines(client: Client, rotation: Rotation) -> None:
+async def _listed(client: Client) -> list[Machine]:
     listed = msgspec.convert(await client.call("GET", "/v1/machines", expect_s=2), list[Listed])
-    if odd := {one.machine.name for one in listed} ^ {site.machine.name for site in rotation.sites}:
+    return [one.machine for one in listed]
+
+
+async def _check_machines(client: Client, folder: Path) -> None:
+    cluster = load_cluster(folder)
+    differing = {one.name for one in await _listed(client)} ^ {one.name for one in cluster.machines}
+    if odd := [name for name in differing if not cluster.is_chart_worker(name)]:
         raise InvalidInput(
             f"the cluster and this folder disagree about {', '.join(sorted(odd))}: "
             "finish that change of machines here, and then run this again"
         )
 
 
-async def _await_restarts(client: Client, rotation: Rotation) -> None:
-    wanted, told = {site.machine.name: site.fingerprint() for site in rotation.sites}, None
+async def _await_restarts(client: Client, folder: Path, machines: list[Machine]) -> None:
+    cluster = load_cluster(folder)
+    wanted, told = {one.name: Site(folder, cluster, one, folder).fingerprint() for one in machines}, None
+    urls = {one.name: gateway_url(cluster, one) for one in machines}
     async with client.access.session(ANSWER_S) as session:
 
         async def is_current(name: str) -> bool:
-            url = f"{client.access.urls[name]}/v1/credentials"
+            url = f"{client.access.urls.get(name, urls[name])}/v1/credentials"
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
                 async with session.get(url, raise_for_status=True) as response:
                     found = msgspec.json.decode(await response.read(), type=Credentials)

@@ -1,12 +1,16 @@
 """One machine's share of a cluster's folder: all that it needs, and nothing that opens more than itself."""
 
+import io
+import lzma
 import shutil
+import tempfile
+import zipfile
 from pathlib import Path
 
 import msgspec
 
 from galewatch.cluster.config import Site, load_cluster
-from galewatch.cluster.folder import copy_tree, sync, write_json
+from galewatch.cluster.folder import copy_tree, sync, write_client, write_file, write_json
 from galewatch.errors import InvalidInput
 
 
@@ -34,6 +38,41 @@ def write_bundle(site: Site, target: Path) -> None:
         target / "cluster.json",
         msgspec.structs.replace(cluster, token="", token_digest=cluster.first_token_digest),
     )
+
+
+def pack_bundle(site: Site) -> bytes:
+    """A bundle as one file. Its `client.json` has no token, and lets a person who has one work in the pod."""
+    packed = io.BytesIO()
+    with tempfile.TemporaryDirectory() as scratch, zipfile.ZipFile(packed, "w", zipfile.ZIP_LZMA) as archive:
+        write_bundle(site, bundle := Path(scratch))
+        write_client(bundle, site.cluster, token="")
+        # A packed bundle is unpacked at every start, and a recovered log must be taken only once.
+        shutil.rmtree(site.cluster.recovered_in(bundle).parent, ignore_errors=True)
+        for path in sorted(bundle.rglob("*")):
+            archive.write(path, path.relative_to(bundle))
+    return packed.getvalue()
+
+
+def unpack_bundle(packed: Path, folder: Path) -> None:
+    """Copies it over the machine's folder, whose witness and data it leaves alone."""
+    with tempfile.TemporaryDirectory() as scratch:
+        try:
+            with zipfile.ZipFile(packed) as archive:
+                archive.getinfo("cluster.json")
+                archive.extractall(scratch)
+        except (OSError, KeyError, zipfile.BadZipFile, lzma.LZMAError) as error:
+            raise InvalidInput(
+                f"{packed} is not a bundle from `galewatch machine secrets`: {error}"
+            ) from None
+        if (folder / "cluster.json").exists() and load_cluster(folder).id != load_cluster(Path(scratch)).id:
+            raise InvalidInput(
+                f"{folder} holds another cluster's files: use that cluster's bundle, or an empty volume"
+            )
+        for path in sorted(filter(Path.is_file, Path(scratch).rglob("*"))):
+            copy = folder / path.relative_to(scratch)
+            copy.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not copy.exists() or copy.read_bytes() != path.read_bytes():  # The disk may be full.
+                write_file(copy, path.read_bytes())
 
 
 def _check_holds_no_more(site: Site, target: Path) -> None:

@@ -1,6 +1,7 @@
 """A private certificate authority, and one certificate from it for each machine."""
 
 import ipaddress
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 
 from cryptography import x509
@@ -38,7 +39,9 @@ def _self_signed(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> bytes:
     return certificate.public_bytes(serialization.Encoding.PEM)
 
 
-def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: bytes) -> bytes:
+def make_identity(
+    machine: Machine, authority_pem: bytes, authority_key_pem: bytes, aliases: Sequence[str] = ()
+) -> bytes:
     """The machine's private key and certificate in one PEM. It serves both as a server and as a client.
 
     Of several authorities, the first is the one that signs.
@@ -46,9 +49,10 @@ def make_identity(machine: Machine, authority_pem: bytes, authority_key_pem: byt
     signer = _signer(authority_key_pem)
     key = ec.generate_private_key(ec.SECP256R1())
     purposes = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
+    names = [_address(machine), *map(x509.DNSName, aliases)]
     certificate = (
         _draft(_name(machine.name), x509.load_pem_x509_certificate(authority_pem).subject, key)
-        .add_extension(x509.SubjectAlternativeName([_address(machine)]), critical=False)
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .add_extension(purposes, critical=False)
         .add_extension(
             x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False

@@ -4,6 +4,7 @@ import enum
 import hashlib
 import ipaddress
 import os
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Literal
@@ -66,6 +67,52 @@ class Machine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             return self.host == "localhost"
 
 
+class Chart(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The names that one release of the Helm chart in `deploy/` gives its pods.
+
+    Its workers come and go, so no folder lists them. Each one's name says where it is, and all share one key.
+    """
+
+    namespace: str
+    release: str
+    port: int
+
+    @classmethod
+    def parse(cls, text: str, port: int) -> "Chart":
+        match = re.fullmatch(r"([a-z0-9][a-z0-9-]{0,62})(?<!-)/([a-z][a-z0-9-]{0,39})(?<!-)", text)
+        if match is None:
+            raise InvalidInput(
+                f"{text!r} is not NAMESPACE/RELEASE: each is lower-case letters, digits and '-',"
+                " and the release starts with a letter and has at most 40"
+            )
+        return cls(match[1], match[2], port)
+
+    @property
+    def service(self) -> str:
+        """The host name that leads to any machine that is ready."""
+        return f"{self.release}.{self.namespace}.svc"
+
+    @property
+    def members(self) -> list[Machine]:
+        names = (f"{self.release}-member-{zone}" for zone in range(ZONES))
+        return [
+            Machine(name, self._host(name, "member"), self.port, zone, True)
+            for zone, name in enumerate(names)
+        ]
+
+    @property
+    def any_worker(self) -> Machine:
+        """Stands for all the workers, in their certificate and their bundle."""
+        return Machine(f"{self.release}-worker", self._host("*", "worker"), self.port, 0, False)
+
+    def worker(self, name: str) -> Machine | None:
+        match = re.fullmatch(rf"{self.release}-worker-([0-9]{{1,9}})", name)
+        return match and Machine(name, self._host(name, "worker"), self.port, int(match[1]) % ZONES, False)
+
+    def _host(self, pod: str, role: str) -> str:
+        return f"{pod}.{self.release}-{role}.{self.namespace}.svc"
+
+
 Calls = Literal["eager", "moderate", "thrifty"]
 
 
@@ -113,10 +160,11 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     token_digest: str = ""
     generation: int = 0
     """The one that `recover` began when it last rewrote this folder. The log may be in a later one."""
-    # These two are written only if they were given, since earlier releases refuse a field that they lack.
+    # These three are written only if they were given, since earlier releases refuse a field that they lack.
     prometheus: str | msgspec.UnsetType = msgspec.UNSET
     shadow: bool | msgspec.UnsetType = msgspec.UNSET
     """The first policy's kinds start in shadow mode."""
+    chart: Chart | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not (self.token or self.token_digest):
@@ -135,6 +183,15 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def log_machines(self) -> list[Machine]:
         return [machine for machine in self.machines if machine.holds_log]
 
+    @property
+    def key_holders(self) -> list[Machine]:
+        """One for each key and bundle."""
+        named = [machine for machine in self.machines if not self.is_chart_worker(machine.name)]
+        return [*named, self.chart.any_worker] if self.chart else named
+
+    def is_chart_worker(self, name: str) -> bool:
+        return bool(self.chart and self.chart.worker(name))
+
     def recovered_in(self, folder: Path) -> Path:
         return folder / "recovered" / str(self.generation)
 
@@ -142,6 +199,8 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for machine in self.machines:
             if machine.name == name:
                 return machine
+        if self.chart and (worker := self.chart.worker(name)):
+            return worker
         raise InvalidInput(
             f"no machine is named {name!r}: there are {', '.join(m.name for m in self.machines)}"
         )
@@ -212,7 +271,14 @@ class Site:
     @property
     def identity(self) -> Path:
         """This machine's private key and certificate."""
-        return self.folder / "machines" / f"{self.machine.name}.pem"
+        chart = self.cluster.chart
+        holder = chart.any_worker if chart and chart.worker(self.machine.name) else self.machine
+        return self.folder / "machines" / f"{holder.name}.pem"
+
+    @property
+    def aliases(self) -> list[str]:
+        """The other host names by which clients may reach this machine."""
+        return [self.cluster.chart.service] if self.cluster.chart else []
 
     def fingerprint(self) -> str:
         """Changes when the folder's certificates for this machine do."""

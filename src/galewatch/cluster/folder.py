@@ -62,13 +62,17 @@ def write_cluster(folder: Path, cluster: Cluster, token: str | None = None) -> N
     folder.mkdir(parents=True, exist_ok=True)
     if (folder / "ca.key").exists() or not (folder / "ca.pem").exists():
         prepare_certificates(folder, cluster)
+    write_client(folder, cluster, token or client_token(folder, cluster))
+    write_json(folder / "cluster.json", cluster)
+
+
+def write_client(folder: Path, cluster: Cluster, token: str) -> None:
     client = {
         "urls": {m.name: gateway_url(cluster, m) for m in cluster.machines},
-        "token": token or client_token(folder, cluster),
+        "token": token,
         "ca": "ca.pem" if cluster.tls else None,
     }
     write_json(folder / "client.json", client)
-    write_json(folder / "cluster.json", cluster)
 
 
 def gateway_url(cluster: Cluster, machine: Machine) -> str:
@@ -90,7 +94,7 @@ def prepare_certificates(folder: Path, cluster: Cluster, renew: bool = False) ->
 
     If that takes the authority's key, and the folder has none, it makes a new authority and returns True.
     """
-    sites = [Site(folder, cluster, machine, folder) for machine in cluster.machines if cluster.tls]
+    sites = [Site(folder, cluster, machine, folder) for machine in cluster.key_holders if cluster.tls]
     # Every process imports this module, and the library behind certificates would cost each of them 8 MB.
     from galewatch.cluster import certificates
 
@@ -110,9 +114,10 @@ def prepare_certificates(folder: Path, cluster: Cluster, renew: bool = False) ->
     if new or renew:
         (folder / "ca.old.pem").unlink(missing_ok=True)  # That ends any rotation that was under way.
     for site in sites if new else wanting:
-        write_file(
-            site.identity, certificates.make_identity(site.machine, authority.read_bytes(), key.read_bytes())
+        made = certificates.make_identity(
+            site.machine, authority.read_bytes(), key.read_bytes(), site.aliases
         )
+        write_file(site.identity, made)
     return new
 
 

@@ -25,7 +25,7 @@ LAST_STEP = 3
 class Rotation:
     def __init__(self, folder: Path) -> None:
         cluster = load_cluster(folder)
-        self.sites = [Site(folder, cluster, machine, folder) for machine in cluster.machines]
+        self.sites = [Site(folder, cluster, machine, folder) for machine in cluster.key_holders]
         self._trusted, self._key, self._old = folder / "ca.pem", folder / "ca.key", folder / "ca.old.pem"
 
     @property
@@ -48,7 +48,8 @@ class Rotation:
                 write_file(self._trusted, certificate + trusted, mode=0o644)
             case 1:
                 for site in self.sites:
-                    write_file(site.identity, make_identity(site.machine, trusted, self._key.read_bytes()))
+                    made = make_identity(site.machine, trusted, self._key.read_bytes(), site.aliases)
+                    write_file(site.identity, made)
             case 2:
                 write_file(self._trusted, trusted.removesuffix(self._old.read_bytes()), mode=0o644)
             case _:

@@ -21,7 +21,7 @@ from galewatch.cluster.config import STARTED_WITH, Port, Site
 from galewatch.gate.upgrade import old_folder
 from galewatch.gate.upgrade.from_0_4 import old_settings
 from galewatch.log.archive import sightings
-from galewatch.node import children
+from galewatch.node import children, pod
 from galewatch.node.children import Child, Crew
 from galewatch.node.lookout import WorkersLookout
 from galewatch.node.peers import REVIEW_EVERY_S, Peers
@@ -45,6 +45,8 @@ async def serve(site: Site) -> None:
         old_folder.check(site)
         supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))
         await _until_signal(supervisor.run())
+        if site.cluster.is_chart_worker(site.machine.name):
+            await pod.leave(site)
 
 
 async def serve_all(sites: list[Site]) -> None:
@@ -75,6 +77,8 @@ class Supervisor:
         """Where earlier releases noted that they stood down."""
 
     async def run(self) -> None:
+        if self._site.cluster.chart:
+            await pod.until_name_leads_here(self._site.machine)
         with contextlib.suppress(FileNotFoundError):
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
         self._server.on(machine.STATUS, self._status)
@@ -101,7 +105,9 @@ class Supervisor:
                     "%s takes part again: that was a copy, at a retired address", self._site.machine.name
                 )
                 self._switch = StopSwitch(self._site)
-            running = self._clear_old_files(), self._discover_if_wanted(), self._run_children()
+            running = [self._clear_old_files(), self._discover_if_wanted(), self._run_children()]
+            if self._site.cluster.is_chart_worker(self._site.machine.name):
+                running.append(pod.stay_listed(self._site))
             await _first(self._until_superseded_is(True), self._switch.serve(), *running)
 
     async def _until_superseded_is(self, wanted: bool) -> None:

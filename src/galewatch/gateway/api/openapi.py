@@ -111,6 +111,7 @@ OPERATIONS = {
         "send", "Alertmanager's webhook", (Body(bytes_max=limits.ALERTS_BYTES_MAX),)
     ),
     "GET /v1/status": Operation(None, "This machine's own view, even without a quorum", gives=Body(Status)),
+    "GET /v1/ready": Operation(None, "200 if this machine is ready, and otherwise 503"),
     "GET /v1/head": _read("The last committed position"),
     "GET /v1/log": _read(
         "Entries, one a position",

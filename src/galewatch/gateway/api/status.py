@@ -165,6 +165,15 @@ async def get_status(request: web.Request) -> web.Response:
     return json_response(status)
 
 
+@routes.get("/v1/ready")
+async def get_ready(request: web.Request) -> web.Response:
+    """For probes and load balancers, which read only the status code."""
+    status = await read_status(request.app[BACKEND])
+    if not status.ready:
+        raise Unavailable(f"{status.node} is waiting for {status.waiting_for}")
+    return json_response({"ready": True})
+
+
 def _may_read(request: web.Request) -> bool:
     try:
         return bool(authorize(request, "read"))

@@ -33,11 +33,11 @@ MESSAGE_CHARACTERS_MAX = 2000
 OWN_VIEW_PATIENCE_S = 0.5
 
 _CHECK_FOR_THEMSELVES = frozenset(
-    {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /metrics"}
+    {"POST /v1/events", "PATCH /v1/inventory", "GET /v1/status", "GET /v1/ready", "GET /metrics"}
 )
 """The first two come too often for a barrier each, and the others need no quorum."""
 _NEED_ONLY_THE_LOG = frozenset(
-    {"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/whoami", "/v1/status", "/metrics"}
+    {"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/whoami", "/v1/status", "/v1/ready", "/metrics"}
 )
 _HEAD = web.RequestKey[Head | str]("head")
 
