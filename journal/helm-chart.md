@@ -34,3 +34,5 @@ cannot start, so a person does it.
 The real StatefulSet controller, disruption controller and scheduler make and place the pods. Each runs in a private mount namespace,
 so its paths and names are used unchanged. At first the test bound claims while the scheduler ran, and one pod stayed pending.
 It now binds them first. On loopback a stale address can still be bound, so that wait is tested with a mock. The file takes 100 s on four cores.
+
+A whole key rotation with two workers, and a member's restart on an empty data volume, passed once on the same rig. They take three minutes, so the suite leaves them out.
