@@ -46,3 +46,6 @@ The simulated fleet sends none of the examples' metrics, so `benchmarks/runbooks
 
 The last stores a copy of each event for each signal, and both the gateway and the checker run Python for each copy. It no longer has the workload's rate of events, so it is not the default.
 Its answers were not checked: the checker was stopped after about a minute.
+
+At `--scale 0.3`, the default policy took 1.94 cores and 673 MB a machine, with a p99 of 2.7 s. The script's default took 3.70 cores and 1,755 MB.
+That filled the four cores, and its p99 was 12.9 s. The growth is in the gates and the replicas, and has not been profiled.
