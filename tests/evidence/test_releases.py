@@ -220,3 +220,11 @@ def test_bad_samples_too_few_to_fire_are_outweighed_only_by_another_view_of_the_
     stage.deploy("v3")
     stage.errors(0.5, 0.5, 0.5, hosts=hosts, variant=variant(Origin.SCRAPE, {"route": "pay"}, "a"))
     assert versions(stage.release()) == ("v3", last_good)
+
+
+def test_no_rollback_goes_to_a_failing_version_that_may_have_been_a_fresh_deploy():
+    stage, hosts = Stage(), ("h0", "h1", "h2")
+    for version, values in ("bad", [0.5]), ("good", [0] * 9), ("bad", [0.5] * 6), ("good", [0.5] * 6):
+        stage.deploy(version)
+        stage.errors(*values, hosts=hosts)
+    assert versions(stage.release()) == ("good", None)

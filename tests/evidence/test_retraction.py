@@ -113,3 +113,24 @@ def test_no_state_outlasts_two_retractions_that_take_all_its_samples(ranges, was
     assert stage.state() == "unknown"
     stage.hardware(*[value] * 3)
     assert stage.state() == state
+
+
+@pytest.mark.parametrize(
+    ("last_host", "left", "last_good"),
+    [(0, 0, "v2"), (0.5, 0, None), (0, 2, None)],
+    ids=["well", "failing", "few"],
+)
+def test_retracted_samples_are_no_healthy_ones_in_a_verdict(last_host, left, last_good):
+    stage = Stage()
+    stage.deploy("v2")
+    stage.errors(*[last_host] * 9, hosts=["h2"])
+    stage.errors(*[0.5] * left)
+    first = stage.head + 1
+    stage.errors(*[0.5] * 9)
+    last = stage.head
+    stage.errors(last_host, hosts=["h2"])
+    stage.deploy("v3")
+    stage.errors(*[0.5] * 9, hosts=["h0", "h1", "h2"])
+    stage.expire()
+    stage.retract([stage.series("error_rate", host) for host in ("h0", "h1")], first, last)
+    assert stage.release().last_good == last_good

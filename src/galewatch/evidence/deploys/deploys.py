@@ -229,7 +229,12 @@ class Deploys:
         if proofs == verdict.proofs:
             return notice
         failing = tuple(failures(proofs, verdict.headcounts, self.shares))
-        return replace(notice, before=replace(verdict, failing=failing, proofs=proofs))
+        # Those that lose their proofs have not shown that they were well. Traces that are left may yet.
+        may_tell = not verdict.is_final and self._seen.time <= verdict.end + KEPT_S
+        fallen = tuple(one for one in verdict.failing if one not in failing) if proofs or may_tell else ()
+        return replace(
+            notice, before=replace(verdict, failing=failing, doubted=verdict.doubted + fallen, proofs=proofs)
+        )
 
     def _store(self, series: int, history: History, position: int | None) -> None:
         if history != self._histories.by_series.get(series, ()):

@@ -269,6 +269,8 @@ class _Walk:
         """If that version came again: by when. Merged repeats may have lost the moment."""
         self._dated = self.release
         """The last that had a date."""
+        self._may_be_a_deploy: float | None = None
+        """The `ts` of the last return to a version in doubt. It was a rollback only if that one was good."""
 
     def roll_back(self, rollback: Rollback) -> None:
         old, undone = self.release, self._versions.get(rollback.position, self.release.version)
@@ -356,6 +358,7 @@ class _Walk:
         if notice.version == UNKNOWN:
             return new
         if notice.version == old.last_good:  # A person's rollback.
+            self._may_be_a_deploy = ts if old.in_doubt else None
             return replace(new, skipped=skipped)
         if (failing and is_fresh) or has_crashed or heard is False or not was_ready:
             return replace(
@@ -365,6 +368,8 @@ class _Walk:
                 skipped=skipped,
                 in_doubt=old.in_doubt,
             )
+        if failing and self._may_be_a_deploy == old.ts and notice.ts <= fresh_until:
+            return replace(new, last_good=old.version, in_doubt=old.version)
         if not is_fresh:  # Its failure only holds a rollback back, so that need not wait to be sure.
             failing = failing or self._conditions(verdict, verdict.seeming)
         is_doubted = not (notice.before and heard) or bool(may_have_failed or owed)

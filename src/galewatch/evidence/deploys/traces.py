@@ -209,6 +209,8 @@ class Word(NamedTuple):
     by_alert: bool = False
     is_blurred: bool = False
     """`calm_to` is of a stretch whose samples led several ways, so those in the period may all be bad."""
+    is_retracted: bool = False
+    """All its samples in the period are. They show that the version ran, and outweigh no other's failure."""
 
     @property
     def rank(self) -> tuple[bool, bool, bool, float]:
@@ -235,13 +237,27 @@ def word_of(
         word = word._replace(last=-math.inf)  # It is no sign that the version ran.
     else:
         is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
-        return Word(Standing.WELL, trace.heard, trace.heard) if is_retracted else Word(Standing.UNHEARD)
-    if word.standing is Standing.FAILING and any(
-        one.undermines(word.proof, word.dated) for one in retractions
-    ):
-        is_heard = trace.is_alert or word.last > -math.inf
-        return Word(Standing.WELL if is_heard else Standing.UNHEARD, word.last, word.last)
-    return word
+        return _retracted(trace.heard) if is_retracted else Word(Standing.UNHEARD)
+    if not retractions:
+        return word
+    is_failing = word.standing is Standing.FAILING
+    if is_failing and not any(one.undermines(word.proof, word.dated) for one in retractions):
+        return word
+    if word.last == -math.inf:
+        return Word(Standing.WELL if trace.is_alert else Standing.UNHEARD) if is_failing else word
+    if all(_is_retracted(one, end[0], retractions) for one in before if (one.last, one.position) >= start):
+        return _retracted(word.last)
+    if is_failing and word.calm_to == -math.inf:  # Only bad samples are left, and they make no run.
+        return Word(Standing.UNCLEAR, word.last)
+    return Word(Standing.WELL, word.last, word.last) if is_failing else word
+
+
+def _retracted(last: float) -> Word:
+    return Word(Standing.WELL, last, last, is_retracted=True)
+
+
+def _is_retracted(stretch: Stretch, end: float, retractions: Sequence[Retraction]) -> bool:
+    return any(one.undermines((stretch.position,) * 2, min(stretch.last, end)) for one in retractions)
 
 
 def _fires_on(trace: Trace, last: Stretch, rule: Rule, end: float) -> bool:
@@ -276,13 +292,12 @@ def _word_of_samples(
             continue
         count = one.samples_within(start[0], end)
         run = run + count if one.leads == (CLEAR if fired is not None else FIRING) else 0
-        is_retracted = any(its.undermines((one.position,) * 2, min(one.last, end)) for its in retractions)
         if one.state == FORGOTTEN:
             bad, calm_to = 0, -math.inf
         elif one.leads == FIRING or (one.leads == MIXED and one.state == FIRING):
             bad += count
-            if is_retracted and fired is None:
-                calm_to, run = min(one.last, end), 0
+            if fired is None and _is_retracted(one, end, retractions):
+                calm_to, run = min(one.last, end) if calm_to > -math.inf else calm_to, 0
         elif count >= (rule.samples if one.leads == MIXED and count < one.count else 1):
             calm_to, is_blurred = min(one.last, end), one.leads == MIXED
     gap_s = before[-1].gap_s or (before[-1].first - before[-2].last if len(before) > 1 else 0)

@@ -226,7 +226,7 @@ class Judge:
                             (dropped if is_dropped else lasting).append(proof)
                     elif word.standing is Standing.FAILING:
                         proofs.append(proof)
-                    elif word.standing is Standing.UNHEARD:
+                    elif word.standing is Standing.UNHEARD or word.is_retracted:
                         unheard.append(proof)
                     if keeps_version and word.fired_ts < start[0]:
                         is_old = True
