@@ -1,13 +1,17 @@
 """An item is judged and undone on its own series, and on no other's."""
 
 import pytest
+from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises
+from galewatch.gate import records
+from galewatch.policy.inventory import Patch
 from galewatch.policy.items import item_of
 from galewatch.policy.world import Need
 from tests.runbooks.gateway import ROUTES, Gateway
+from tests.runbooks.site import SERVICES
 from tests.runbooks.test_clear_items import ISOLATES
 from tests.runbooks.test_items import CRASHING, MASKS, UNIT, Fleet, text_of
 
@@ -169,3 +173,37 @@ def test_another_units_health_does_not_end_a_second_symptom_that_has_fallen_sile
     site.report("slow", 5, h1=0)
     site.units(200, web=1, slow={"db": 0})
     assert site.judged() == ["unknown"]
+
+
+def test_a_sample_that_only_holds_an_action_back_gives_no_outcome():
+    guarded = UNIT.replace("}]", "}, {condition: dire, is: clear}]")
+    dire = "conditions:\n  dire: {signal: failed, fires: {above: 5}, clears: {below: 5}}"
+    site = Fleet(text=text_of([f"restart: {{{guarded}, settles_s: 20}}"]).replace("conditions:", dire))
+    site.units(10, web=1)
+    site.report("failed", 150, labels={"device": "sda"}, h1=9)
+    assert site.judged() == ["unknown"]
+
+
+@pytest.mark.parametrize(("relapse", "undone"), [({"db": 1}, []), ({"web": 1}, ["unmask web"])])
+def test_a_veto_of_an_undo_ends_only_when_its_own_unit_fails_again(relapse, undone):
+    site = Fleet(*MASKS)
+    site.order(records.SetMode("unmask", "approve", 600))
+    site.units(10, web=1, db=0)
+    site.units(10, web=0, db=0)
+    site.order(records.Approve(list(site.actions.values())[-1].id, False)).raise_if_refused()
+    site.order(records.SetMode("unmask", "live"))
+    site.units(4, **relapse)
+    site.units(30, web=0, db=0)
+    assert site.did()[1:] == undone
+
+
+def test_other_units_health_in_a_new_instance_ends_no_veto():
+    site = Fleet(*(one.replace("down,", "crashing, on_more_than: 0,") for one in MASKS))
+    site.order(records.Change(records.pack_patch(Patch(services=[replace(SERVICES[1], hosts=("h4",))]))))
+    site.place(a="h0")
+    crashes(site, 10, "name", "a", mail=1)
+    site.act("unmask", "h0", unit="mail")
+    site.place(b="h0")
+    crashes(site, 30, "name", "b", sms=0)
+    crashes(site, 20, "name", "b", mail=1)
+    assert site.did() == ["mask mail", "unmask mail"]

@@ -178,13 +178,14 @@ class Items:
     # Reading
 
     def _narrowed(self, unit: Item, place: _Place | None) -> Premises:
-        whole, censuses, used = self._whole, [], set[tuple[int, int]]()
+        whole, censuses, variants = self._whole, [], dict[str, set[tuple[int, int]]]()
         for census in whole.censuses:
+            used = variants.setdefault(census.premise.condition, set())
             own = Census(whole.need, census.premise, self._seen, self._readings(unit, place, census, used))
             if census.premise.state == "firing" and not self.are_instances and own.unknown < own.total:
                 own.total = census.total  # A share is of all instances, and the rest cannot bear it out.
             censuses.append(own)
-        return Premises(whole.need, whole.seen, whole.time, censuses, used or None)
+        return Premises(whole.need, whole.seen, whole.time, censuses, variants)
 
     def _readings(
         self, unit: Item, place: _Place | None, census: Census, used: set[tuple[int, int]]

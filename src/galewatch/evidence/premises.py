@@ -6,7 +6,7 @@ computes the first and the arbiter the second.
 """
 
 import math
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -62,7 +62,7 @@ class Premises:
         seen: Observations,
         time: float,
         censuses: list[Census] | None = None,
-        variants: Container[tuple[int, int]] | None = None,
+        variants: Mapping[str, Container[tuple[int, int]]] | None = None,
     ) -> None:
         """The last two narrow it to one item: see `items.py`."""
         self.need, self.seen, self.time, self.variants = need, seen, time, variants

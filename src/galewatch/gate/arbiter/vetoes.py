@@ -26,6 +26,7 @@ from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, EndedVeto
 from galewatch.gate.state.memory import remember
+from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
     WHOLE,
     Item,
@@ -77,9 +78,11 @@ class Vetoes:
         if not (action and hold):
             return
         if hold.until == "recovery":
-            if level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold):
+            went = level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold)
+            own = map(level.of, self._items(need))  # The target's health says nothing of one that has left.
+            if went and all(one.has_gone or one.left_at == NEVER for one in own):
                 self.end_by_recovery(need)
-            elif self._items(need) and self._clock.position not in self._controls.policies_at[-1:]:
+            if self._items(need) and self._clock.position not in self._controls.policies_at[-1:]:
                 for item in level.named:
                     if level.items[item].went_at == self._clock.position and item in self._items(need):
                         self.lift(need, item)
@@ -92,6 +95,8 @@ class Vetoes:
                 self.lift(need)
 
     def end_by_recovery(self, need: Need) -> None:
+        if self._outline.policy.actions[need.kind].undoes and self._items(need):
+            return  # Any one item's failure ends the whole target's health, and says nothing of these.
         veto = self._controls.holds[self._name(need)]
         since, cast_at = self._since(veto), self._controls.set_at[veto.name]
         self._end(veto)

@@ -61,10 +61,9 @@ def ailed_ts(found: Premises) -> float:
                 return found.time
         firing = [one for its in census.instances.values() for one in its if one.state is FIRING]
         cut = max(sorted(one.since for one in firing)[:SERIES_EXAMINED_MAX], default=0)
+        own = None if found.variants is None else found.variants[census.premise.condition]
         for series in {one.series for one in firing if one.since <= cut}:
-            newest = max(
-                newest, *(_ailed_ts(table, tables.slots.item(series), found.variants) for table in members)
-            )
+            newest = max(newest, *(_ailed_ts(table, tables.slots.item(series), own) for table in members))
     return newest
 
 

@@ -51,7 +51,7 @@ def item_levels(
 ) -> dict[Item, Level]:
     levels, successors = dict[Item, Level](), dict[Item, tuple[Successor, ...]]()
     for item in items.known():
-        was = told.get(item, QUIET)
+        was = told.get(item, Level(has_gone=not whole.action.undoes))  # An undo's premises usually hold.
         if items.has_left(item):
             if item in recalled.left_at and not whole.action.undoes:
                 if (unit := unit_of(item)) not in successors:

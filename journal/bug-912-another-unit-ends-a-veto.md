@@ -1,0 +1,9 @@
+# Bug 912: one unit's samples end another's veto
+
+**Found by** the checker's author, while mirroring the rules of [bug 882](bug-882-others-series.md).
+
+**Cause.** A veto also ended when the whole target's premises went. For an undo that takes only one other unit's failure. For an action it took only the health of the rest, once the item's instances had left.
+
+**Fix.** The veto of an item's undo ends only when that item fails again. That of an action with an undo outlasts the item's instances, by the kind's `timeout_s` and settling time.
+
+**Test.** `tests/runbooks/test_own_series.py`. **Cost.** None that matters.
