@@ -184,7 +184,7 @@ def test_a_sample_that_only_holds_an_action_back_gives_no_outcome():
     assert site.judged() == ["unknown"]
 
 
-@pytest.mark.parametrize(("relapse", "undone"), [({"db": 1}, []), ({"web": 1}, ["unmask web"])])
+@pytest.mark.parametrize(("relapse", "undone"), [({"db": 1}, ["mask db", "unmask db"]), ({"web": 1}, ["unmask web"])])
 def test_a_veto_of_an_undo_ends_only_when_its_own_unit_fails_again(relapse, undone):
     site = Fleet(*MASKS)
     site.order(records.SetMode("unmask", "approve", 600))
