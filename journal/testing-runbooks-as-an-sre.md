@@ -25,7 +25,7 @@ with mock receivers and a mock Prometheus. Cases that need minutes ran in the on
 | [860](bug-860-notices-omit-parameters.md) | Notices did not name the unit | Fixed |
 | [861](bug-861-undone-step.md) | A step was undone while it settled, and its symptom came back. Nothing was done, and nobody was paged | Fixed: it pages |
 | [862](bug-862-a-host-that-is-back-is-escalated.md) | A ladder went on though its silent host was back | Fixed |
-| 863 | A later step that cures only its own symptom leaves the first one unpaged | Open |
+| [863](bug-863-a-step-cures-only-its-own-symptom.md) | A later step that cures only its own symptom leaves the first one unpaged | Fixed |
 
 Each feature did right by itself, and nothing was found in tokens or failovers. The wrong actions needed two features at once.
 

@@ -8,7 +8,7 @@ from tests.executor.receiver import running_receiver
 from tests.known_bugs.test_what_fixes_left import still_open
 from tests.programs import eventually
 from tests.runbooks.site import policy_of
-from tests.runbooks.test_items import DOWN, MASKS, Fleet, text_of
+from tests.runbooks.test_items import MASKS, Fleet, text_of
 
 
 @still_open("bug 856: the series of an edited signal are unknown, which is taken for a silence")
@@ -21,15 +21,6 @@ def test_856_renaming_a_signal_does_not_page_a_target_as_silent():
     site.order(records.Configure(site._gate.world.version, "replay", policy_of(text))).raise_if_refused()
     site.wait(2)
     assert site.pages == []
-
-
-@still_open("bug 863: a step that was followed never pages, and the next is judged on its own symptom")
-def test_863_a_ladder_that_ends_with_its_first_symptom_firing_pages():
-    reboot = f"reboot: {{{DOWN.replace('down', 'slow')}, after: restart, settles_s: 10}}"
-    site = Fleet(f"restart: {{{DOWN}, settles_s: 10}}", reboot)
-    site.units(22, web=1, slow={"web": 1})
-    site.units(300, web=1, slow={"web": 0})
-    assert site.pages
 
 
 @still_open("bug 858: a resolve goes only to a receiver's present setting")

@@ -320,3 +320,11 @@ def test_an_instances_undo_waits_for_that_instance():
 def test_what_cannot_work_is_refused(kind, place):
     with pytest.raises(InvalidInput, match=f"actions.it.{place}"):
         policy_of(text_of([MASKS[0], f"it: {{{kind}}}"]))
+
+
+def test_a_ladder_that_ends_with_its_first_symptom_firing_pages():
+    reboot = f"reboot: {{{DOWN.replace('down', 'slow')}, after: restart, settles_s: 10}}"
+    site = Fleet(f"restart: {{{DOWN}, settles_s: 10}}", reboot)
+    site.units(22, web=1, slow={"web": 1})
+    site.units(300, web=1, slow={"web": 0})
+    assert (site.did(), site.paged()) == (["restart", "reboot"], ["no better restart"])

@@ -41,9 +41,13 @@ class Ladders:
         if (act := state.unfinished) and act.kind == kind and overlap(act.item, trial.item):
             return True
         taken = {one.item: one for one in state.trials if one.kind == kind and not one.shadow}
-        if any(one.number > trial.number and overlap(item, trial.item) for item, one in taken.items()):
-            return True
         level = self._cases[need].level
+        for one in (
+            one for one in taken.values() if one.number > trial.number and overlap(one.item, trial.item)
+        ):
+            # A step with a symptom of its own may cure only that, and then pages for nothing.
+            if one.outcome is None or (one.outcome != "helped" and level.lasts_after(one.item, one.began)):
+                return True
         items = level.named if kind in self._outline.sources else [WHOLE]
         is_needed = any(
             level.of(one).symptoms and one not in taken and overlap(one, trial.item) for one in items
