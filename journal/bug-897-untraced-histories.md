@@ -13,4 +13,9 @@
 **Seed 324** is of [bug 622's kind](bug-620-gate-and-checker-disagree.md). The checker did try v0's last pods, but without those that they had replaced. It now tries those too, if the last left within two minutes of the inventory's change.
 The manual could also be read to call v0 unknown there. Neither reading rolls back, so the checker allows both.
 
-**Tests.** Seed 324 is in `tests/check/test_random_policies.py`. The gate's two are expected failures in `tests/known_bugs/test_disagreements.py`.
+**Seed 332's fix.** A series that has recovered stays clear through an edit only if its healthy run meets the new terms. One that never fired is left alone, or an edit would make a whole fleet unknown.
+
+**Seed 354's fix.** The smallest history above was a second wrong guess. It fails only with a retraction that has no log time, which the test sent and no gateway does.
+With that time given, the seed showed a real fault: an instance whose samples were all retracted counted as well, and outweighed one that was failing. It now counts as silent, and too few bad samples that remain leave it in doubt.
+
+**Tests.** `tests/check/test_random_policies.py` (seed 324), `tests/evidence/test_edits.py` and `tests/evidence/test_retraction.py`.

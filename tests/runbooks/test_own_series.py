@@ -98,7 +98,9 @@ def test_an_instance_that_returns_is_undone_on_its_own_samples_and_not_on_a_succ
     site.place(b="h2", new="h0")
     site.pods(30, b=0, new=0)
     site.place(a="h0", b="h2")
-    site.pods(30, b=0)
+    site.pods(15, b=0)
+    site.pods(1, a=1, b=0)
+    site.pods(15, b=0)
     assert site.did() == ["isolate a h0"]
     site.pods(20, a=0, b=0)
     assert site.did() == ["isolate a h0", "rejoin a h0"]
@@ -184,7 +186,9 @@ def test_a_sample_that_only_holds_an_action_back_gives_no_outcome():
     assert site.judged() == ["unknown"]
 
 
-@pytest.mark.parametrize(("relapse", "undone"), [({"db": 1}, ["mask db", "unmask db"]), ({"web": 1}, ["unmask web"])])
+@pytest.mark.parametrize(
+    ("relapse", "undone"), [({"db": 1}, ["mask db", "unmask db"]), ({"web": 1}, ["unmask web"])]
+)
 def test_a_veto_of_an_undo_ends_only_when_its_own_unit_fails_again(relapse, undone):
     site = Fleet(*MASKS)
     site.order(records.SetMode("unmask", "approve", 600))

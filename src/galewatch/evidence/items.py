@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import CLEAR, UNKNOWN, Reading
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, Reading
 from galewatch.evidence.conditions.unions import together
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.event import pod_number
@@ -37,6 +37,11 @@ class _Place(NamedTuple):
 
     slot: int
     pods: Collection[int]
+
+
+def _as_a_recovery(reading: Reading) -> Reading:
+    """The series of an item that returns starts clear. That is no recovery while its samples are bad."""
+    return _UNSEEN if reading.toward is FIRING and reading.dated == -math.inf else reading
 
 
 class Items:
@@ -181,7 +186,10 @@ class Items:
         whole, censuses, variants = self._whole, [], dict[str, set[tuple[int, int]]]()
         for census in whole.censuses:
             used = variants.setdefault(census.premise.condition, set())
-            own = Census(whole.need, census.premise, self._seen, self._readings(unit, place, census, used))
+            readings = self._readings(unit, place, census, used)
+            if whole.is_recovery(census):
+                readings = {series: list(map(_as_a_recovery, its)) for series, its in readings.items()}
+            own = Census(whole.need, census.premise, self._seen, readings)
             if census.premise.state == "firing" and not self.are_instances and own.unknown < own.total:
                 own.total = census.total  # A share is of all instances, and the rest cannot bear it out.
             censuses.append(own)

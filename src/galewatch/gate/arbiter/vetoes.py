@@ -26,7 +26,6 @@ from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls, EndedVeto
 from galewatch.gate.state.memory import remember
-from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
     WHOLE,
     Item,
@@ -78,9 +77,7 @@ class Vetoes:
         if not (action and hold):
             return
         if hold.until == "recovery":
-            went = level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold)
-            own = map(level.of, self._items(need))  # The target's health says nothing of one that has left.
-            if went and all(one.has_gone or one.left_at == NEVER for one in own):
+            if level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold):
                 self.end_by_recovery(need)
             if self._items(need) and self._clock.position not in self._controls.policies_at[-1:]:
                 for item in level.named:

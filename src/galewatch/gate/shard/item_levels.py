@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.conditions.labels import RECOVERED_MAX
+from galewatch.evidence.conditions.silence import LONG_AGO
 from galewatch.evidence.deploys import redeploys
 from galewatch.evidence.items import Items, Trace
 from galewatch.evidence.premises import Premises, Symptoms
@@ -44,6 +45,8 @@ class Recalled(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 NOTHING = Recalled()
+_UNPROVEN = Level(has_gone=False, is_blind=True, shows=UNKNOWN)
+"""Of an item that has returned. Its series start clear, so only a whole run shows that it is well."""
 
 
 def item_levels(
@@ -61,6 +64,9 @@ def item_levels(
                 )
             continue
         level = QUIET if not whole.action.undoes and items.is_well(item) else _level(items.of(item))
+        was_away = was.is_blind or was.left_at < NEVER
+        if was_away and level is QUIET and not items.of(item).has_gone(LONG_AGO):
+            level = _UNPROVEN
         if item == OTHERS:
             level = replace(
                 level, failing_since=min(whole.time, was.failing_since) if level.symptoms else NEVER

@@ -137,6 +137,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
                 self.absent_since, self.went_at, self.went_ts = NEVER, position, NEVER
         elif not has_gone or (not self.told.has_gone and self.went_at == self.told.went_at):
             self.absent_since = found.time
+        if items and any(one.shows is State.UNKNOWN and not one.has_gone for one in items.values()):
+            self.went_at = self.told.went_at  # The health of the rest must end no veto of that item.
         because, stated_at = explaining_fact(found.need, found.seen) if symptoms else (None, 0)
         is_rollback = bool(found.notices)
         shows = State.CLEAR
