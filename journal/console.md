@@ -10,7 +10,7 @@ remediation. It has to work during an outage, from any one machine, with nothing
 | Option | Verdict |
 |---|---|
 | Templates with escaping, on the server or in the page | Rejected on paper. Safe until one call is forgotten. |
-| A framework, copied into the repository | Rejected on paper. It is code that nobody here would read, for one page. |
+| A framework, copied into the repository | Rejected on paper. It is code that nobody here would read, for one page. [Reversed](console-for-on-call.md) once there were many. |
 | **Elements built with `append`, under Trusted Types with no policy** | Chosen. A string can only become a text node, and a browser that knows Trusted Types throws if anyone later assigns to `innerHTML`. |
 
 The token is sent as a header and kept in `sessionStorage`. With no cookie, another site cannot ride on a session.

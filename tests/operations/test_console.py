@@ -33,6 +33,9 @@ def test_a_decision_arrives_and_is_explained(console, cluster):
     assert len(console.all(".replica")) == 5 + len(seconds)
     for voter in decision["supporters"]:
         console.shows(".replica", voter["summary"])
+    votes = cluster.json("GET", f"/v1/decisions/{decision['number']}/why")["votes"]
+    explained = [text for text in console.texts(".replica") if "Not counted: it" in text]
+    assert len(explained) == sum(vote["act"] and not vote["counted"] for vote in votes)
 
 
 def test_a_person_approves_and_stops(console, cluster, target):
@@ -201,7 +204,7 @@ def test_a_machine_with_a_hung_process_is_not_green(console, cluster, process):
 def test_only_an_action_that_ran_looks_as_if_it_did(console, cluster, target):
     def looks(decision, words):
         number = decision["number"]
-        console.open("/")
+        console.open(f"/decisions?target={decision['subject']}")
         in_feed = console.state(f'#decisions .row:has(a[href="#{number}"]) .badge', words)
         console.click(f'#decisions a[href="#{number}"]', decision["subject"])
         console.shows("#decision h1", decision["subject"])

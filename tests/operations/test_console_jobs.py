@@ -6,6 +6,7 @@ from urllib.parse import quote
 import pytest
 from selenium.webdriver import Keys
 
+from galewatch.gateway.api.browse.samples import SAMPLES_MAX
 from tests.cluster import running_cluster, samples, small_inventory
 from tests.operations.browser import PHONE, browser, console  # noqa: F401
 from tests.operations.stage import faulty, ok
@@ -90,7 +91,25 @@ def test_samples_page_backwards_and_are_only_the_targets_own(cluster):
 
     assert read() == [("error_rate", "s40", [0, 0.001, 0.002]), ("latency_ms", "s40", [0, 0.001, 0.002])]
     assert read(f"&before={middle}") == [("error_rate", "s40", [0, 0.001]), ("latency_ms", "s40", [0, 0.001])]
+    assert read(f"&after={middle}") == [("error_rate", "s40", [0.002]), ("latency_ms", "s40", [0.002])]
     assert read("&before=1") == []
+
+
+def test_a_plot_gets_every_sample_of_a_burst_and_goes_back_on_request(admin, cluster):
+    def plotted(count):
+        eventually(
+            lambda: admin.all(f'.plot svg[aria-label="hw_errors: {count} samples"]'), f"{count} samples"
+        )
+        assert admin.all(".plot path")[0].get_attribute("d").count("M") == 1
+
+    cluster.send(samples("hw_errors", 0, SAMPLES_MAX + 100, host="h27"))
+    admin.open("/host?id=h27")
+    plotted(SAMPLES_MAX)
+    cluster.send(samples("hw_errors", 0.5, 30, host="h27"))
+    plotted(SAMPLES_MAX + 30)
+    admin.click("#earlier", "Plot earlier samples")
+    plotted(SAMPLES_MAX + 130)
+    assert admin.all("#earlier") == []
 
 
 @pytest.mark.parametrize(
@@ -184,6 +203,22 @@ def test_each_count_opens_what_it_counts(admin, cluster, storm):
     admin.click("#waiting a", f"All {len(waiting)}")
     admin.click(".pager button", "Last")
     eventually(lambda: admin.texts("#list a strong") == waiting[50:], "the last approvals")
+
+
+def test_a_page_about_several_targets_opens_them_all(admin, cluster):
+    hosts = [{"id": name, "rack": name} for name in ("back-1", "back-2")]
+    cluster.json("PATCH", "/v1/inventory", {"hosts": hosts})
+    for host in hosts:
+        cluster.send(faulty(host["id"]))
+        decision = cluster.decided("drain_host", host["id"])
+        ok(cluster, "approve", decision["action"]["id"])
+        assert cluster.ended(decision) == "done"
+    cluster.json("PATCH", "/v1/inventory", {"remove": {"hosts": ["back-1", "back-2"]}})
+    cluster.json("PATCH", "/v1/inventory", {"hosts": hosts})
+    admin.click("#pages a", "(and 1 more)")
+    eventually(lambda: admin.texts("#list a") == ["back-1", "back-2"], "both")
+    admin.click("#list a", "back-2")
+    admin.shows("#labels", "rack=back-2")
 
 
 def test_on_a_phone_approvals_come_first_a_warning_stays_in_view_and_nothing_is_too_wide(

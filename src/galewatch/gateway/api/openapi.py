@@ -150,6 +150,7 @@ OPERATIONS = {
         target=("string", "Its id. It must be given."),
         of=("string", "host, tenant or service. It must be given."),
         before=("integer", "Only those before this position, which the last answer gives."),
+        after=("integer", "Only those after this position."),
     ),
     "GET /v1/search": _read(
         "Hosts, racks, tenants and services, by parts of an id",

@@ -48,8 +48,9 @@ function ModeRow({ kind, mode, expires_s, author, lacks }) {
 }
 
 export function Controls({ query }) {
-  const { modes } = useShared().overview.controls;
+  const { modes, stop } = useShared().overview.controls;
   return html`<${Heading} title="Controls"><${HoldButton} /><//>
+    ${stop && html`<${Card} title="All actions are stopped"><p class="body">${signed(stop)}</p><//>`}
     <div id="controls" class="columns even">
       <${Card} id="holds" title="Holds"><${OverviewRows} name="holds" query=${query} /><//>
       <${Card} id="modes" title="Modes">

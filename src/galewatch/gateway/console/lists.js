@@ -95,6 +95,6 @@ export function Page({ query }) {
   return html`<${Loaded} poll=${poll}>${({ details: { targets, ...details }, ...page }) => html`
     <${Heading} over="Page · ${clock(page.time)}" title=${page.key}><${PageState} ...${page} /><//>
     <${Card} id="page"><p class="body">${page.summary}</p>${Object.entries(details).map(detail)}<//>
-    ${targets && html`<${Card} id="list" title="All that it stands for"><${GateRows} name="page" query=${query} ifEmpty="Nothing any more." /><//>`}`}
+    ${(targets || details.target) && html`<${Card} id="list" title="Targets that keep it open"><${GateRows} name="page" query=${query} ifEmpty="None." /><//>`}`}
   <//>`;
 }

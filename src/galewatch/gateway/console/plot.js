@@ -3,7 +3,7 @@
 import { html, useState } from "./ui.js";
 import { clock, joined, pairs, short, threshold, utc } from "./words.js";
 
-const DOTS_MAX = 300; // With more samples than this, only those that meet `fires` are marked.
+const DOTS_MAX = 300; // With more samples than this, only those that meet `fires` are marked, or else none.
 const TIME_STEPS = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200, 86400];
 
 export const seriesName = ({ service, host, tenant, labels }) =>
@@ -37,7 +37,8 @@ export function Plot({ signal, fires, clears, lines, from, to, actions = [] }) {
   const across = (value, style) => html`<line class=${style} x1="0" x2="100%" y1="${y(value)}%" y2="${y(value)}%" />`;
   const dot = ({ ts, value, leads, retracted }, radius) =>
     html`<circle cx="${x(ts)}%" cy="${y(value)}%" r=${radius} data-leads=${retracted ? "retracted" : leads} />`;
-  const dotted = samples.length <= DOTS_MAX ? samples : samples.filter(({ leads }) => leads === "firing").slice(-DOTS_MAX);
+  const dotted = [samples, samples.filter(({ leads }) => leads === "firing")].find((some) => some.length <= DOTS_MAX) ?? [];
+  const step = ({ ts, value, follows }, at) => `${at && follows !== false ? "L" : "M"}${x(ts)},${y(value)}`;
 
   function point({ currentTarget, clientX, clientY }) {
     const { left, top, width, height } = currentTarget.getBoundingClientRect();
@@ -56,7 +57,7 @@ export function Plot({ signal, fires, clears, lines, from, to, actions = [] }) {
         ${x.ticks.filter((tick) => x(tick) < 96).map((tick) => html`<text x="${x(tick)}%" y="100%" dy="17" text-anchor="middle">${time(tick)}</text>`)}
         ${bounds.map(([name, { above, below }]) => across(above ?? below, name))}
         <svg viewBox="0 0 100 100" preserveAspectRatio="none">
-          ${lines.map((line) => html`<polyline points=${line.samples.map(({ ts, value }) => `${x(ts)},${y(value)}`).join(" ")} />`)}
+          ${lines.map((line) => html`<path d=${line.samples.map(step).join("")} />`)}
         </svg>
         ${dotted.map((sample) => dot(sample, 2.75))}
         ${pointed && dot(pointed, 5.5)}

@@ -43,7 +43,7 @@ async def get_samples(request: web.Request) -> web.Response:
     backend, target, of = request.app[BACKEND], request.query.get("target"), request.query.get("of")
     if not target or of not in TARGETS:
         raise InvalidInput(f"give target, and of: one of {', '.join(TARGETS)}")
-    head = head_of(request)
+    head, after = head_of(request), query_number(request, "after", 0, 0)
     before = min(query_number(request, "before", 2**62, 1), head.position + 1)
     explained = await backend.gates.ask_any(api.EXPLAIN, api.TargetLookup(head.index, target))
     if not (portrait := next((one.portrait for one in explained if one.portrait.of == of), None)):
@@ -53,12 +53,12 @@ async def get_samples(request: web.Request) -> web.Response:
     plotted = _plotted(portrait, policy)
     # The scan begins at the newest sample, so that a target which has fallen silent still shows its last.
     start = min(before - 1, max((one.position for its in plotted.values() for one in its), default=0))
-    first_kept = (await backend.log.status()).expired.position + 1
-    if start < first_kept:
+    earliest = max(after, (await backend.log.status()).expired.position) + 1
+    if start < earliest:
         return json_response(Lines([], None))
     sought = [_sought(signal, its, target, policy) for signal, its in plotted.items()]
-    found, reached = await _read_back(backend, sought, start, max(first_kept, start - POSITIONS_MAX + 1))
-    return json_response(Lines(await _lines(backend, found), reached if reached > first_kept else None))
+    found, reached = await _read_back(backend, sought, start, max(earliest, start - POSITIONS_MAX + 1))
+    return json_response(Lines(await _lines(backend, found), reached if reached > earliest else None))
 
 
 def _plotted(portrait: Portrait, policy: Policy) -> dict[str, list[SeriesView]]:
