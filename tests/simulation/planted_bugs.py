@@ -26,11 +26,11 @@ RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost somethin
 
 BUGS = [
     Bug(
-        "wake no need when a hold expires",
+        "wake nothing that a selector covers",
         "holds",
-        "a need is blocked by the wrong rule",
+        "a need is blocked by the wrong rule|.* under a hold",
         "gate/arbiter/holds.py",
-        {"self._stir(ended)": "pass"},
+        {"self._stir_matching(selectors)": "pass"},
     ),
     Bug(
         "expire by wall clocks alone",
