@@ -152,7 +152,9 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
     while True:
         with contextlib.suppress(Unavailable):
             in_zone = sum(machine.zone == site.machine.zone for machine in backend.settings.machines)
-            intake.pace.gateways, intake.shards = sizes(backend.names.index.catalog.size, max(1, in_zone))
+            intake.gateways, intake.pace.window.shards = sizes(
+                backend.names.index.catalog.size, max(1, in_zone)
+            )
             if not site.number:
-                await backend.siblings.keep(intake.pace.gateways)
+                await backend.siblings.keep(intake.gateways)
         await next_beat(REPORT_EVERY_S)

@@ -106,7 +106,7 @@ def test_a_modest_sender_passes_a_flood_that_waits_for_the_gates(one_period):
         backend = StuckGates()
         intake = Intake(backend)
         running = asyncio.create_task(intake.run())
-        await store(intake, FLOOD, pace.UNFOLDED_EVENTS_MAX // 5)
+        await store(intake, FLOOD, pace.WIDE_EVENTS)
         waiting = store(intake, FLOOD, 10)
         await store(intake, MODEST, 10)
         assert not waiting.done()

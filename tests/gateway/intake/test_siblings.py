@@ -4,12 +4,10 @@ import asyncio
 from types import SimpleNamespace
 from unittest import mock
 
-from galewatch.bell import Bell
 from galewatch.gateway.api.status import read_status
 from galewatch.gateway.backend import siblings
 from galewatch.gateway.backend.siblings import Report, Siblings, Tally
 from galewatch.gateway.backend.unmatched import Example, Unmatched, UnmatchedView, joined
-from galewatch.gateway.intake import pace as pacing
 from tests.wire.test_rpc import make_site
 
 
@@ -70,29 +68,3 @@ def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypa
     monkeypatch.setattr(siblings, "time", clock := SimpleNamespace(now=0, monotonic=lambda: clock.now))
     monkeypatch.setattr(siblings, "REPORT_EVERY_S", 0)
     assert asyncio.run(scenario()) == [None, "its first gateway to answer", None]
-
-
-def room_of(pace):
-    taken = 0
-    while pace.has_room:
-        pace.sending(1000)
-        taken += 1000
-    pace.sent(taken, None)
-    return taken
-
-
-def test_the_window_is_shared_with_siblings_and_patches_and_follows_the_gates_speed(monkeypatch):
-    monkeypatch.setattr(pacing, "time", clock := SimpleNamespace(monotonic=lambda: 0))
-    gates = SimpleNamespace(await_majority=lambda *_: asyncio.sleep(0))
-    pace = pacing.Pace(SimpleNamespace(configured=False, gates=gates), Bell())
-    pace.gateways = 3
-    assert room_of(pace) == 100_000
-    with pace.patch(1000):
-        assert room_of(pace) == 97_000
-    with pace.patch(1 << 20):
-        assert room_of(pace) == 50_000
-    pace.sending(900_000)
-    asyncio.run(pace._reopen(900_000, 1))
-    assert room_of(pace) == 450_000
-    clock.monotonic = lambda: 2
-    assert room_of(pace) == 100_000

@@ -195,7 +195,7 @@ async def _order_change(
     authorize(request, "operate")  # Again, by the copy that the basis speaks of.
     backend, resend = request.app[BACKEND], bool(change.producer or change.key)
     intake, sender = request.app[INTAKE], (change.author, request.remote, change.producer)
-    with intake.haste.request(sender) as is_hurried, intake.pace.patch(len(change.patch)):
+    with intake.haste.request(sender) as is_hurried:
         return await backend.order(
             refused(change, fault) if fault else change,
             resend=resend,

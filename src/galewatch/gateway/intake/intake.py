@@ -103,8 +103,8 @@ class Intake:
         self._statements = Statements(backend)
         self.crowding, self.haste = Crowding(), Haste(time.monotonic)
         self.events_stored = 0
-        self.shards = 1
-        """Of a gate. They share its deploy notices, whereas each of them folds every fact."""
+        self.gateways = 1
+        """On this machine."""
 
     def admit(self, sender: int, size: int = 0) -> None:
         """Raises if there is no room now. Asking before a body is read saves reading it in vain."""
@@ -142,9 +142,8 @@ class Intake:
             await self._backend.warn(*no_version(service))  # First, so that none is stored in silence.
         key = None if batch.producer is None else f"{batch.producer}/{batch.seq}/{batch.digest}"
         weight = batch.count + STATEMENT_WEIGHT * count
-        work_s = {
-            role: its / self.shards if role == "deploy" else its for role, its in estimate.work_s.items()
-        }
+        shards = self.pace.window.shards  # They share a gate's deploy notices, whereas each folds every fact.
+        work_s = {role: its / shards if role == "deploy" else its for role, its in estimate.work_s.items()}
         async with self._statements.turn(sender, work_s, self.pace.machines, key, estimate.is_release):
             stored = await self._store(sender, rows, batch, weight, size, basis)
         self._statements.stored(estimate)
@@ -216,7 +215,7 @@ class Intake:
                 gap_s = max(FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), pace.frame_gap_s)
                 not_before = time.monotonic() + gap_s
                 lane.flights += 1
-                pace.sending(events)
+                pace.window.sending(events)
                 tasks.create_task(self._send(frame, events, lane))
 
     async def _send(self, frame: list[_Waiting], events: int, lane: _Lane) -> None:
