@@ -63,3 +63,8 @@ Most of a first start is the inventory. Each gate folds it in one process, finds
 The hard storm's three seeds took 4.2, 4.9 and 4.4 s at p99 before the cut, and 7.3, 6.8 and 5.6 s after it, on another host of the same type. Another seed took 4.8 s at `78963ea`.
 The gate's thread was already full, so a little more cost makes much more delay. Races put the cut at 5% more in a storm, the new conditions at 7 to 26% of the fold, and outcomes at 2 to 7% of a decision. Nothing was bisected.
 The checker also requires 6% fewer actions of those seeds. Whether that comes from the delay or from its changed rules is not known.
+
+## The second question for separate machines
+
+Replays leave out sockets and wake-ups, and put the dealer at half of what it took live. One host is full before a storm at ten times begins. So, on 15 machines:
+with the gateways' window eight times as wide, which thread fills first, and where does each kind of process spend its time? Does the first start now succeed?
