@@ -17,6 +17,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Identical segments](identical-segments.md) | Every member seals the same bytes under the same name | Catching up, repair and archiving are all "copy a file and check it" | Sizes are part of the format, and a start with 100,000 segments takes 0.84 s |
 | [Ready means that the next disk may go](ready-means-the-next-disk-may-go.md) | Every member tells every other which ranges it holds | Wiping each disk in turn, as soon as it is ready, loses nothing | A wiped member is ready after 7 to 9 s, not 1.3 |
 | [A stop on full disks](a-stop-on-full-disks.md) | A reserve file that gives up a little at a time, for stops alone | Five full disks take a stop, also across a restart | 16 MiB, and no setting can change until there is room |
+| [Retention](retention.md) | Delete whole segments that nothing needs | Disks stay level | `why` loses old samples |
 | [Changing the archive](changing-the-archive.md) | Keep its addresses in the log, and prove the mount | A new address strands no segment | One machine that never had the mount still passes |
 
 ## Wipes, copies and restores
@@ -133,7 +134,13 @@ services, and the *reference world* is that fleet under the default policy.
 | [Outcomes and ladders](outcomes-and-ladders.md) | Judge each action once, in the arbiter | A cured host is not restarted again | About 100 µs an action |
 | [Items](items.md) | Label parameters and instances are items within one need | Slots and votes stay as they were | One dismissal covers a target's items |
 | [Windows](windows.md) | The zone's data goes in the log | Members cannot disagree on local time | A zone's new rules need a new policy |
-| [Explaining a target](why-a-target.md) | Ask its shard and the history | `why TARGET` | Its history may read all decisions |
+| [Explaining a target](why-a-target.md) | Ask its shard and the history | `why TARGET` | It waits for a gate that is behind |
+| [Searching the history](searching-the-history.md) | An index outside the seals | A target's last 20 decisions in 30 ms, among ten million | 120 MiB in each gate at that size |
+| [Holds by selector](holds-by-selector.md) | Match a target when it is judged | A hold costs the same on 100,000 hosts as on 1,000 | Selectors that only exclude are tried one by one |
+| [A console for on-call](console-for-on-call.md) | Search, and a page for each target | Its jobs work on a phone and by keyboard | Two small libraries are shipped |
+| [Doctor](doctor.md) | Probe from the machines that make the calls | Nothing is added to an event's cost | A password that is checked only on POST passes |
+| [Example runbooks](example-runbooks.md) | Test the shipped files against a real Prometheus | 18 of 20, and a starter policy | Their commands are never run |
+| [The Helm chart](helm-chart.md) | Workers add themselves | They scale like any other pods | It has run as processes, and never on kubelets |
 | [Receivers](receivers.md) | The arbiter routes each message, and the log says who has taken it | Teams get only their own pages | Over 20,000 waiting notices, the oldest are dropped |
 | [A runner for commands](a-runner-for-commands.md) | A separate webhook server, which syncs an attempt before it starts the command | Nobody has to write a correct webhook | An attempt whose runner was killed is `unknown` |
 | [An actuator for each kind](an-actuator-for-each-kind.md) | Name actuators in the settings, and let a kind name one | Scripts beside Kubernetes | A kind is in shadow while its actuator is unset |
@@ -640,8 +647,22 @@ Redesigns and checks that came of them:
 | [860](bug-860-notices-omit-parameters.md) | a notice does not say which unit or instance was acted on |
 | [861](bug-861-undone-step.md) | a step that is undone before it is judged leaves a fault with no action and no page |
 | [862](bug-862-a-host-that-is-back-is-escalated.md) | a ladder on `silent_for_s` takes its next step on a host that is reporting again |
+| [863](bug-863-a-step-cures-only-its-own-symptom.md) | a ladder ends with its first symptom firing, and nobody is paged |
 | [875](bug-875-probe-without-labels.md) | the fault `stale names` reports events that nobody sent |
 | [880](bug-880-second-abort.md) | an action that a person aborted is judged by its symptom |
+| [882](bug-882-others-series.md) | an item is undone, or judged, on others' series |
 | [895](bug-895-firing-through-a-version.md) | a rollback goes to a version through which its condition never stopped firing |
 | [896](bug-896-a-silent-pod-changes-version.md) | the checker blames a pod's new version for its old one's errors, if the pod was silent at the change |
 | [897](bug-897-untraced-histories.md) | the checker objects to three more random histories, and it is not known who is right |
+| [901](bug-901-storm-waits-at-gateways.md) | a storm at ten times waits at the gateways, though no thread is full |
+| [902](bug-902-a-patch-overtakes-bad-samples.md) | the checker objects to a look-alike, if a patch overtook the old version's bad samples |
+| [910](bug-910-a-healthy-variant-masks-a-bad-one.md) | a healthy series makes a version seem well, though another had only bad samples |
+| [911](bug-911-a-new-approval-time-is-no-lift.md) | the checker takes a new time for approvals for a lift |
+| [912](bug-912-another-unit-ends-a-veto.md) | one unit's samples end another's veto |
+| [913](bug-913-a-return-to-a-version-in-doubt.md) | a rollback goes to a version that had just failed |
+| [914](bug-914-a-guard-gives-an-outcome.md) | another series' sample gives a silent item `did_not_help` |
+| [915](bug-915-why-names-a-hold-that-has-gone.md) | `why TARGET` names a rule that no longer blocks |
+| [916](bug-916-last-check-misses-an-instances-host.md) | an executor's last check misses a hold on an instance's host |
+| [925](bug-925-why-misjudges-an-item.md) | `why TARGET` judges a unit or an instance by its whole target's evidence |
+| [930](bug-930-console-warnings-late-or-unseen.md) | the console's warnings came late, out of sight, or in the wrong words |
+| [935](bug-935-routed-lines-run-python.md) | a signal with `metric` runs Python for each JSON line |

@@ -68,3 +68,20 @@ The checker also requires 6% fewer actions of those seeds. Whether that comes fr
 
 Replays leave out sockets and wake-ups, and put the dealer at half of what it took live. One host is full before a storm at ten times begins. So, on 15 machines:
 with the gateways' window eight times as wide, which thread fills first, and where does each kind of process spend its time? Does the first start now succeed?
+
+One storm, at `0ae629ce` with seed 6101. The start took 94 s. The run collapsed, and I gave the machines back before its check had ended, so it has no times to decision.
+
+| one member, in cores | ordinary | seconds 14 to 20, in the storm | from second 24 |
+|---|---|---|---|
+| Dealer | 0.67 | 0.85 | 1.00 |
+| Feeder | 0.43 | 0.73 | 0.82 |
+| Six shards | 1.8 | 2.8 | 0.4 |
+| Arbiter | 0.15 | 0.32 | 0.03 to 0.4 |
+
+**A wider window made it worse.** The dealer filled, and then passed on less and less, while its shards idled. The profiles end just as that begins. They suggest a circle:
+gateways learn new names from the dealer, so its lag makes their frames stale, and each stale row ran Python in the gateway, the dealer and the feeder.
+
+Three more costs were in no replay. A seal fell in mid-storm, and took over a third of the shards' samples. The dealer spent a ninth of its time telling gateways the same new names.
+And one growth of the catalog took every gateway 2 to 4 s.
+
+Bug 900 is real. Run alternately on one quiet host, `8ab0d52` took 5.1, 5.3 and 4.3 s at p99, and `0ae629ce` 8.2, 6.7 and 5.5. Calls an action were 10 to 14, and 19 to 21.

@@ -1,4 +1,7 @@
-"""`--quick` leaves out the tests that start another process, such as a cluster."""
+"""`--quick` leaves out the tests that start another process, such as a cluster. `--rest` then runs those.
+
+The first kind can have a core each, and the second needs several.
+"""
 
 import subprocess
 
@@ -6,9 +9,26 @@ import pytest
 
 from galewatch.wire import instances
 
+_DONE = "galewatch/done-by-quick"
+
 
 def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="skip the tests that start a process")
+    parser.addoption(
+        "--rest", action="store_true", help="leave out the tests that the last --quick run passed"
+    )
+
+
+def pytest_terminal_summary(terminalreporter, config):
+    if config.getoption("quick") and not hasattr(config, "workerinput"):
+        reports = [*terminalreporter.stats.get("passed", ()), *terminalreporter.stats.get("xfailed", ())]
+        config.cache.set(_DONE, [report.nodeid for report in reports])
+
+
+def pytest_collection_modifyitems(config, items):
+    if config.getoption("rest"):
+        done = set(config.cache.get(_DONE, ()))
+        items[:] = [item for item in items if item.nodeid not in done]
 
 
 @pytest.fixture(scope="session", autouse=True)
