@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from functools import partial
 from urllib.parse import urlencode
 
 import pytest
@@ -54,11 +55,14 @@ class Release:
 
         eventually(lambda: ready() >= set(names), f"{names} to be ready", 300)
 
+    def send_errors(self, host, count, on=MEMBERS[0]):
+        events = self.folder.parent / "events.jsonl"
+        events.write_text("\n".join(map(json.dumps, samples("hw_errors", count, host=host))))
+        self.run("send", events, on=on)
+
     def sees_a_drain(self, on=MEMBERS[0]):
         self.drained.append(host := FLEET[len(self.drained)])
-        events = self.folder.parent / "events.jsonl"
-        events.write_text("\n".join(map(json.dumps, samples("hw_errors", 25, host=host))))
-        self.run("send", events, on=on)
+        self.send_errors(host, 25, on)
         eventually(lambda: self.plane.is_closed(host), f"the drain of {host}", gap_s=0.5)
 
 
@@ -183,15 +187,21 @@ def test_every_query_of_the_dashboard_finds_numbers(release, tmp_path):
             found = json.loads(fetch(f"http://{address}/api/v1/query_range?{urlencode(span)}"))["data"]
             return [one["metric"] for one in found["result"] if any(x != "NaN" for _, x in one["values"])]
 
+        def series_under_traffic(query):
+            """A gateway has a rate only after two requests, and each send may go to another."""
+            if not (found := series(query)):
+                release.send_errors(FLEET[-1], 0)
+            return found
+
         eventually(lambda: len(series("count by (instance) (galewatch_decisions_total)")) == 5, "scrapes")
         release.sees_a_drain()
         metric, label = re.findall(r"\w+", dashboard["templating"]["list"][1]["query"])[1:]
         assert {one[label] for one in series(metric)} == {"galewatch"}
         # A histogram appears with its first value, so only a second gives it a rate.
-        eventually(lambda: len(series('galewatch_slot_seconds_count{outcome="act"}')) == 5, "more scrapes")
+        eventually(lambda: series('galewatch_slot_seconds_count{outcome="act"}'), "more scrapes")
         release.sees_a_drain()
         for target in (target for panel in dashboard["panels"] for target in panel["targets"]):
-            for labels in eventually(lambda query=target["expr"]: series(query), target["expr"]):
+            for labels in eventually(partial(series_under_traffic, target["expr"]), target["expr"]):
                 assert set(re.findall(r"{{(\w+)}}", target["legendFormat"])) <= set(labels), target
 
 
@@ -214,6 +224,8 @@ def test_workers_join_and_leave_by_themselves(release):
     release.run("machine", "remove", WORKERS[1])  # As if its last pod's leave had come late.
     await_votes()
     release.run("stop", "--local", on=WORKERS[1])
+    # On one host, a member could have taken that stop.
+    assert re.search(rf'"author": ?"[^"]*{WORKERS[1]}', release.run("status", "--json"))
     release.run("resume")
     release.sees_a_drain(on=WORKERS[0])
 
