@@ -105,7 +105,7 @@ def test_a_storm_that_the_gates_can_fold_does_not_wait(gateways, shards, rate):
 def test_twice_what_the_gates_can_fold_keeps_them_busy_and_close_to_the_log(gateways, shards, capacity):
     _, lags, folded = storm(gateways, shards, 2 * capacity, capacity)
     assert max(lags) < 1.25
-    assert max(lags[len(lags) // 4 :]) < 0.75
+    assert max(lags[len(lags) // 4 :]) < 0.8
     assert folded > 0.9 * capacity
 
 

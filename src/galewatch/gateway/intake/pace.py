@@ -24,12 +24,12 @@ WIDE_EVENTS = 300_000
 """For each shard of a gate. A shard takes a tenth of a second over so many in a storm."""
 NARROW_EVENTS = WIDE_EVENTS // 16
 """The least, likewise. It lets ordinary traffic through when something else makes the gates late."""
-DELAY_S = 0.5
+DELAY_S = 0.45
 """What an overload settles at. A wait at the sender delays a decision once. A wait before the gate delays its
 votes as well, and calls more replicas and executors to work."""
 LATE_S = 0.6
 """While a frame has been unfolded for longer, the window is at its narrowest."""
-CALM_S = 1.0
+CALM_S = 2.0
 """An overload is over when the window has been neither full nor late for so long."""
 WATCH_EVERY_S = 0.1
 """At most, since each watch is a call to every gate and every feeder."""
