@@ -5,7 +5,7 @@ A patch changes a world in place. A new policy makes a new world, which takes ov
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cached_property
-from typing import NamedTuple, cast
+from typing import NamedTuple, Protocol, cast
 
 import msgspec
 import numpy as np
@@ -70,6 +70,12 @@ class Edit(NamedTuple):
     patch: Patch | None
 
 
+class Memo(Protocol):
+    """Remembers what some names stand for. It must hear of every subject that joins or leaves."""
+
+    def follow(self, touched: Touched) -> None: ...
+
+
 class Needs:
     """The actions that a policy declares, and the targets on which they can be taken."""
 
@@ -132,6 +138,7 @@ class World(Needs):
         self.topology, self.catalog, self.groups = topology, topology.catalog, topology.groups
         self.version = version
         """Counts the times that the policy or the whole inventory was replaced. A patch leaves it alone."""
+        self.memo: Memo | None = None
         self.deploy_signal = next((name for name, s in policy.signals.items() if s.role == "deploy"), None)
         self._kinds_reading = {
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
@@ -264,6 +271,8 @@ class World(Needs):
         """Applies a patch that is known to be right, and for which there are enough blank slots."""
         topology = self.topology
         Patcher(topology, touched).apply(patch, new_groups)
+        if self.memo:
+            self.memo.follow(touched)
         # Which instance an event is about depends on which are present, so frames must say what they knew.
         is_relisted = touched.joined["instance"] or any(map(topology.is_listed, touched.left["instance"]))
         if touched.named or touched.grew or is_relisted:
