@@ -120,6 +120,11 @@ class Recorded(Rehearsal):
                 record.OperatorRequest("n1", self.time, self.time, 200, **asked, decision=decision)
             )
 
+    def retract(self, signal, subject, first, last):
+        """With the log time at `last`, which a gateway fills in."""
+        last_time = msgspec.json.decode(self.lines[last])["time"]
+        self.order(records.Retract(signal, subject, Retraction([], first, last, last_time)))
+
     def edit(self, policy=None, inventory=None):
         version, patch = (
             self._gate.world.version,
@@ -279,7 +284,7 @@ def retract(cluster, random, events):
     last = cluster.position - random.choice([0, 0, random.randrange(min(500, cluster.position))])
     first = max(1, last - random.choice([30, 300, 3000]))
     if not event.text:
-        cluster.order(records.Retract(event.signal, subject, Retraction([], first, last)))
+        cluster.retract(event.signal, subject, first, last)
 
 
 def blink(cluster, random):
@@ -309,7 +314,7 @@ def overrule(cluster, random, vetoes):
             well, first = float(LEVELS * (condition.clears.above is not None)), cluster.position + 1
             dates = [cluster.time - 1e-3 * n for n in range(condition.samples)][::-1]
             cluster.send([api.Event(ts, signal, host=host, value=well) for ts in dates])
-        cluster.order(records.Retract(signal, {"host": host}, Retraction([], first, cluster.position)))
+        cluster.retract(signal, {"host": host}, first, cluster.position)
     elif done:
         cluster.request(*(chosen := random.choice(done[-3:])))
         vetoes.append((*chosen, cluster.position))
@@ -336,6 +341,7 @@ def rehearse(
     brakes=False,
     silences=False,
     holds=False,
+    undos=False,
 ):
     """Every other seed has a person's orders, every third has edits, and two in five have small changes.
 
@@ -361,6 +367,7 @@ def rehearse(
         (runs, runbooks.with_runs),
         (ladders, runbooks.with_ladders),
         (items, partial(runbooks.with_items, instances=instances)),
+        (undos, runbooks.with_undos),
         (selects, runbooks.with_selects),
         (unions, runbooks.with_unions),
         (brakes, runbooks.with_brakes),
@@ -379,6 +386,9 @@ def rehearse(
         arrivals = runbooks.of_units(
             random, policy, arrivals, random_events(random, policy, inventory, (START, START + seconds))
         )
+    if undos:
+        others = random_events(random, policy, inventory, (START, START + seconds))
+        arrivals = runbooks.of_probes(random, arrivals, others)
     if silences:
         arrivals = runbooks.with_gaps(random, arrivals)
     if readers or meters:

@@ -234,6 +234,34 @@ def with_items(random, policy, instances):
     return _changed(policy, "actions", change)
 
 
+def with_undos(random, policy):
+    """After `with_items`: actions on instances get undos, and most undos of units read another signal."""
+    signals, conditions, actions = dict(policy.signals), dict(policy.conditions), dict(policy.actions)
+    for name, kind in policy.actions.items():
+        first, undo = kind.when[0].condition, policy.undo_of(name) or f"un{name}"
+        if kind.aimed_at == "instance" and not kind.undoes:
+            actions[undo] = Kind("instance", [Premise(first, "clear")], undoes=name)
+        elif "unit" in kind.params and random.random() < 0.8:
+            signal = conditions[first].signal
+            signals[f"{signal}_probe"] = signals[signal]
+            conditions[f"{first}_probe"] = replace(conditions[first], signal=f"{signal}_probe")
+            actions[undo] = Kind(kind.target, [Premise(f"{first}_probe", "clear")], undoes=name)
+    return replace(policy, signals=signals, conditions=conditions, actions=actions)
+
+
+def of_probes(random, arrivals, others):
+    """Each subject has up to two probes: of either unit, of a third, or of the whole subject."""
+    units = defaultdict(lambda: random.sample(["a", "b", "c", "whole", None, None], 2))
+    kept = [one for one in arrivals if not one.event.signal.endswith("_probe")]
+    probes = [
+        Arrival(time, replace(one, labels=None if unit == "whole" else {"name": unit}))
+        for place, drawn in enumerate((arrivals, others))
+        for time, one in drawn
+        if one.signal.endswith("_probe") and (unit := units[_series(one)][place])
+    ]
+    return sorted(kept + probes, key=lambda arrival: arrival.time)
+
+
 def of_units(random, policy, arrivals, others):
     """Each subject's samples become those of one unit, and half have a second, at times unlabelled."""
     labels = defaultdict(lambda: random.choice([None] * 5 + [{"name": "b"}] * 4 + [{"disk": "b"}]))

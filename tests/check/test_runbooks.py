@@ -46,6 +46,7 @@ honest_verdict_on = cache(verdict_on)
         ("items", "OLDEST_FIRST LABEL_PAGES NEED_MET"),
         ("items instances", "OLDEST_FIRST OUTCOME NEED_MET"),
         ("items ladders", "IN_TURN OUTCOME NEED_MET"),
+        ("items undos instances", "ADMISSIBLE OUTCOME NEED_MET"),
         ("holds", "HELD NEED_MET"),
     ],
 )

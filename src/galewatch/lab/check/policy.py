@@ -198,6 +198,10 @@ class Narrowed(Kind, frozen=True, kw_only=True):
     taken_at: int | None = None
     """For an outcome: if its instance has left, those that joined after this position stand in."""
 
+    def is_guarded_by(self, condition: str) -> bool:
+        """Whether a premise's condition can only hold the action back, and is no part of its symptom."""
+        return not self.undoes and all(premise.condition != condition for premise in self.symptom)
+
 
 class Remedy(NamedTuple):
     """What is needed, in force, vetoed and judged as one."""

@@ -419,6 +419,11 @@ class Fold:
     def has_reported(self) -> bool:
         return any(each.what != "deploy" for each in self._happened)
 
+    @property
+    def is_heard(self) -> bool:
+        """A series that has never reported is clear, and that shows nothing."""
+        return self.has_reported or self.possible != State.CLEAR
+
     def is_healthy(self, surely: bool) -> bool:
         """As a brake counts: it has reported, is clear, and its newest sample does not meet `fires`."""
         newest = next((each for each in reversed(self._happened) if each.what == "sample"), None)
@@ -595,6 +600,14 @@ class _AnyOf(Fold):
     def has_reported(self) -> bool:
         return any(fold.has_reported for fold in self._folds)
 
+    @property
+    def is_heard(self) -> bool:
+        return any(fold.is_heard for fold in self._folds)
+
+    @property
+    def may_be_forgotten(self) -> bool:
+        return all(fold.may_be_forgotten for fold in self._folds)
+
     def is_healthy(self, surely: bool) -> bool:
         counted = [fold for fold in self._folds if surely or (fold.has_reported and not self._may_lack(fold))]
         return bool(counted) and all(fold.is_healthy(surely) for fold in counted)
@@ -632,11 +645,27 @@ def of_variants(condition: Condition, folds: list[Fold]) -> Fold:
     return _AnyOf(folds) if folds else Fold(condition, [])
 
 
+class Unseen(Fold):
+    """Stands where an item has no series. It is unknown."""
+
+    def __init__(self, condition: Condition) -> None:
+        super().__init__(condition, [])
+        self._readings = [_SILENT]
+
+    @property
+    def is_heard(self) -> bool:
+        return False
+
+    @property
+    def may_be_forgotten(self) -> bool:
+        return True
+
+
 class Members(_AnyOf):
     """An `any` condition on one subject or instance. Members that never reported there are left out."""
 
     def __init__(self, folds: list[Fold]) -> None:
-        super().__init__([one for one in folds if one.has_reported or one.possible != State.CLEAR] or folds)
+        super().__init__([one for one in folds if one.is_heard] or folds)
 
     @property
     def possible(self) -> int:

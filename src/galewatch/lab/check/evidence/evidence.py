@@ -11,10 +11,11 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
-from galewatch.lab.check.evidence.conditions import Fold, Members, SeriesHistory, State, of_variants
+from galewatch.lab.check.evidence.conditions import Fold, Members, SeriesHistory, State, Unseen
 from galewatch.lab.check.evidence.deploys import STATES, Deploys, backing
 from galewatch.lab.check.evidence.facts import Fact, Statement
 from galewatch.lab.check.evidence.instances import Member, Moment, Roster
+from galewatch.lab.check.evidence.items import ItemReader
 from galewatch.lab.check.evidence.silences import Silences
 from galewatch.lab.check.evidence.stretch import Reset
 from galewatch.lab.check.evidence.versions import Release, Versions
@@ -296,56 +297,60 @@ class Evidence:
         return self._folds(None, name, subject) if subject.type == of.replace("instance", "service") else []
 
     def _folds(self, kind: Kind | None, name: str, subject: Subject) -> list[Fold]:
-        """One for each of the subject's series that this kind reads of that condition."""
+        """One for each of the subject's series that this kind reads of that condition.
+
+        An item with no series there is unknown. Its undo counts only the instances that have one.
+        """
+        if not isinstance(kind, Narrowed):
+            return self._series_folds(None, name, subject)
+        folds = self._series_folds(ItemReader(kind, name, self.epoch.policy, self._log.labels), name, subject)
+        if not folds or kind.is_guarded_by(name):
+            return folds
+        if not any(fold.is_heard for fold in folds):
+            return [Unseen(folds[0].condition)]
+        return [fold for fold in folds if fold.is_heard or fold.state is State.UNKNOWN or not kind.undoes]
+
+    def _series_folds(self, item: ItemReader | None, name: str, subject: Subject) -> list[Fold]:
         condition = self.epoch.policy.conditions[name]
         if condition.any:
-            of_each = (self._folds(kind, member, subject) for member in condition.any)
+            of_each = (self._series_folds(item, member, subject) for member in condition.any)
             return [Members(list(folds)) for folds in zip(*of_each, strict=True)]
         numbers = self._series.about(self.epoch, condition.signal, subject)
-        if isinstance(kind, Narrowed):
-            return self._folds_of_item(kind, name, subject, numbers)
-        if condition.silent_for_s:
-            return [self.silences.of(number, condition) for number in numbers]
-        if condition.overrides:
-            return [
-                history[self.epoch.condition(name, its[0])] for history, its in map(self.history, numbers)
-            ]
-        return [self.history(number)[0][condition] for number in numbers]
+        if item and item.kind.own_instance:
+            return self._folds_of_instance(
+                item, name, InstanceName(subject.id, *item.kind.own_instance), numbers
+            )
+        return self._read(item, name, numbers)
 
-    def _folds_of_item(self, kind: Narrowed, name: str, subject: Subject, numbers: list[int]) -> list[Fold]:
-        policy = self.epoch.policy
-        if not kind.own_instance or policy.signals[policy.conditions[name].signal].of != "instance":
-            return [self._fold_of_item(kind, name, number) for number in numbers]
-        listed = dict(zip(self.epoch.fleet.names_under(subject, "instance"), numbers, strict=True))
-        if (own := InstanceName(subject.id, *kind.own_instance)) in listed:
-            return [self._fold_of_item(kind, name, listed[own])]
-        if kind.taken_at is None:
+    def _folds_of_instance(
+        self, item: ItemReader, name: str, own: InstanceName, numbers: list[int]
+    ) -> list[Fold]:
+        """One that has left has none, except that its outcome is read off those that have joined since."""
+        (fleet, policy), taken_at = self.epoch, item.kind.taken_at
+        names = fleet.names_under(Subject("service", own.service), "instance")
+        if own not in names and taken_at is None:
             return []
-        members = self.deploys.roster(subject.id).present.values()
-        new = [
-            self._fold_of_item(kind, name, listed[one.name])
-            for one in members
-            if one.joined.position > kind.taken_at
-        ]
+        if policy.signals[policy.conditions[name].signal].of != "instance":
+            return self._read(item, name, numbers)
+        listed = dict(zip(names, numbers, strict=True))
+        if own in listed or taken_at is None:
+            return self._read(item, name, [listed[own]])
+        members = self.deploys.roster(own.service).present.values()
+        new = self._read(item, name, [listed[one.name] for one in members if one.listed_at > taken_at])
         return [Members(new)] if new else []
 
-    def _fold_of_item(self, kind: Narrowed, name: str, number: int) -> Fold:
-        """Under a further condition, only the variants that are unwell for another item are left out."""
-        history, subjects = self.history(number)
-        condition = self.epoch.condition(name, subjects[0])
+    def _read(self, item: ItemReader | None, name: str, numbers: list[int]) -> list[Fold]:
+        condition = self.epoch.policy.conditions[name]
         if condition.silent_for_s:
-            return self.silences.of(number, condition)
-        if not kind.own_labels:
-            return history[condition]
-        is_own, folds = name in self.epoch.policy.members(kind.own_condition), []
-        for variant, series in history.labelled.items():
-            fold, labels = series.own(condition), self._log.labels[variant]
-            differing = [
-                labels.get(label) for label, value in kind.own_labels.items() if labels.get(label) != value
-            ]
-            if not differing or not (is_own or (any(differing) and fold.is_unwell(surely=False))):
-                folds.append(fold)
-        return of_variants(condition, folds)
+            return [self.silences.of(number, condition) for number in numbers]
+        if not (item or condition.overrides):
+            return [self.history(number)[0][condition] for number in numbers]
+        series = [
+            (history, self.epoch.condition(name, its[0])) for history, its in map(self.history, numbers)
+        ]
+        return (
+            item.folds(series) if item and item.kind.own_labels else [history[its] for history, its in series]
+        )
 
     def _variants(self, kind: Kind, subject: Subject) -> Iterator[tuple[dict[str, str], Fold]]:
         """Of its first premise: each with the parameters that it gives, which are empty if it lacks one."""
@@ -397,6 +402,8 @@ class Evidence:
             return backers, too_few
         folds, wanted = self._folds(kind, premise.condition, subject), STATES[premise.state]
         backers = [fold for fold in folds if _is(fold, wanted, surely) and fold.has_run_since(since, surely)]
+        if isinstance(kind, Narrowed) and kind.undoes and not surely:
+            folds = [one for one in folds if one in backers or (one.is_heard and not one.may_be_forgotten)]
         return backers, share_of(premise.on_more_than, len(folds))
 
     def lacking(self, kind: Kind, subject: Subject, surely: bool, since: float = -math.inf) -> str | None:
@@ -439,6 +446,10 @@ class Evidence:
             | State.CLEAR * may_clear
             | State.UNKNOWN * (not (must_fire or must_clear))
         )
+
+    def has_left(self, kind: Kind, subject: Subject) -> bool:
+        """Whether an item has no instance left to be judged on."""
+        return isinstance(kind, Narrowed) and not self._folds(kind, kind.own_condition, subject)
 
     def is_bad_after(self, kind: Kind, subject: Subject, date: float, surely: bool) -> bool:
         """Whether a later sample shows its symptom. It is left open whether each premise needs one."""

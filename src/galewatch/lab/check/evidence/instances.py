@@ -42,6 +42,8 @@ class Member:
     joined: Moment = LONG_AGO
     left: Moment = NEVER
     was_ever_ready: bool = False
+    listed_at: int = 0
+    """The position at which its name joined the inventory. It may have had another version then."""
     histories: dict[str, SeriesHistory] = field(default_factory=dict)
     """By signal, once it has left."""
 
@@ -81,6 +83,8 @@ class Roster:
         joined = [member for name, member in self.present.items() if before.get(name) is not member]
         for member in left:
             member.left = now
+        for member in joined:
+            member.listed_at = before[member.name].listed_at if member.name in before else now.position
         self.ever += joined
         for name, each in listed.items():
             self.present[name].was_ever_ready |= each.ready

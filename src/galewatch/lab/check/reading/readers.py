@@ -130,8 +130,9 @@ class Meters:
         self._named: dict[str, set[str]] = defaultdict(set)
         """By signal: the labels that parameters name. No others tell a pattern's series apart."""
         for kind in policy.actions.values():
-            for condition in policy.conditions_of(kind.when[0]):
-                self._named[condition.signal].update(kind.labels.values())
+            source = policy.actions[kind.undoes] if kind.undoes else kind
+            for condition in policy.conditions_of(*kind.when):
+                self._named[condition.signal].update(source.labels.values())
         self._counters: dict[int, dict[int, _Counter]] = defaultdict(lambda: defaultdict(_Counter))
         self._texts: dict[int, dict[int, _Texts]] = defaultdict(lambda: defaultdict(_Texts))
 

@@ -207,6 +207,8 @@ class Trials:
     def _verdicts(self, trial: _Trial) -> set[Outcome | None]:
         """Those that the evidence may give now. None is to wait."""
         evidence, asked = self._world.evidence, (trial.kind, trial.taken.subject)
+        if evidence.has_left(*asked):
+            return {"unknown"}
         symptom, found = evidence.symptom(*asked), set[Outcome | None]()
         if symptom & State.CLEAR:
             found.add("helped")
