@@ -54,6 +54,11 @@ def test_a_version_that_the_inventory_names_again_may_be_judged_by_its_last_pods
     assert judge(rehearse(108, instances=True, holes=True).record()).violations == []
 
 
+@pytest.mark.parametrize("seed", [332, 354])
+def test_seeds_on_which_an_edit_or_a_retraction_once_led_to_a_wrong_action(seed):
+    assert judge(rehearse(seed, labels=True, holes=True).record()).violations == []
+
+
 def test_no_rollback_goes_to_a_version_through_which_a_silent_series_fired():
     assert judge(rehearse(302, labels=True).record()).violations == []
 

@@ -18,8 +18,3 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
 @bug("700: the gate misses a healthy run on an instance that leaves before its next look, and keeps a budget")
 def test_700_a_budget_comes_back_when_a_short_lived_instance_shows_the_symptom_gone():
     assert judge(rehearse(304, blinks=True).record()).violations == []
-
-
-@bug("897: the gate calls a failing version well, if a sample of the first run that fired is retracted")
-def test_897_a_version_that_fails_after_a_retraction_is_no_better():
-    assert judge(rehearse(354, labels=True, holes=True).record()).violations == []
