@@ -29,7 +29,7 @@ def plant_in_gate(name):
     from galewatch.log.storage.disk import Folder
 
     cadence.SEAL_EVERY_S, rows.CHUNK_ROWS, watchdog.CPU_S_MAX = 1.0, 4, 1.0
-    cadence.PERIODS_APART_MAX, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
+    cadence.PERIODS_APART, snapshot.INLINE_BYTES_MAX, snapshot.FILE_BYTES_MAX = 1, 4000, 100_000
     api.FILE_PIECE_BYTES = 2000
     crew.STILL_S_MAX = 5.0
     upgraded = (HERE / f"upgraded-{name}").exists()

@@ -1,15 +1,16 @@
 """The races between gates, on the real `Attested`, `Confirmer` and `Fold`, round a gate that is a toy."""
 
+import asyncio
 import pickle
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from galewatch.gate.history.cadence import Cadence
+from galewatch.gate.history.cadence import Cadence, NewPeriod
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output, Step
-from galewatch.gate.server import confirmer
+from galewatch.gate.server import confirmer, process
 from galewatch.gate.server.confirmer import Confirmer, Diverged, Restart
 from galewatch.gate.server.fold import Failed, Fold
 from galewatch.log.entries import Entry, Kind
@@ -314,6 +315,42 @@ def test_a_busy_log_is_sealed_more_often_and_at_the_same_entries_whichever_seal_
     for at, (index, period) in enumerate(from_the_start, 1):
         assert due(entries[index:], period) == from_the_start[at:]
     assert [period for _, period in due(entries, 0, fleet_series=3_000_000)] == [3, 6, 9, 12, 15, 18]
+
+
+@pytest.mark.parametrize(
+    ("millions", "sealed"),
+    [
+        ([6] * 9, [3, 6, 9]),
+        ([6, 6, 40, 25, 6, 6, 6, 6], [5, 8]),
+        ([6, 6, 6, 90, 6, 6, 6, 6], [3, 5, 8]),
+        ([6, *[60] * 11], [6, 9, 12]),
+        ([0, 1, 6, 6, 6, 6], [3, 6]),
+    ],
+    ids=["ordinary", "when one is due", "just after one", "without end", "a rise that leaves time to spare"],
+)
+def test_a_storm_puts_off_a_seal_but_not_for_ever(millions, sealed):
+    def due(after):
+        cadence, periods = Cadence(after), list(enumerate(millions, 1))[after:]
+        return [
+            n for n, its in periods if cadence.is_due(NewPeriod(n, 3 * its * 10**6, its * 10**6), 3 * 10**6)
+        ]
+
+    for at, period in enumerate([0, *sealed]):
+        assert due(period) == sealed[at:]
+
+
+@pytest.mark.parametrize(
+    ("entries_a_second", "loading_s", "skips"),
+    [(100, 11, False), (100, 1, True), (20, 11, True), (0, 11, True), (1000, 0, False)],
+)
+def test_a_gate_skips_to_a_seal_only_if_that_is_quicker(monkeypatch, entries_a_second, loading_s, skips):
+    folded = [0]
+
+    async def fold_for(seconds):
+        folded.append(folded[-1] + entries_a_second * seconds)
+
+    monkeypatch.setattr(process.asyncio, "sleep", fold_for)
+    assert asyncio.run(process.is_far_behind(lambda: folded[-1], 1000, loading_s)) == skips
 
 
 # Seals

@@ -10,7 +10,9 @@ import ctypes
 import gc
 import logging
 import sys
+import time
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 from typing import Any, NoReturn
 
@@ -50,13 +52,13 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.05
 WATCH_EVERY_S = 1.0
 BEHIND_A_SEAL_S = 3.0
-"""A gate that has not reached a seal this long after it was made loads that seal instead."""
+"""A gate that is behind a seal is timed for at least this long, to see whether loading that is quicker."""
 SECOND_TRY_AFTER_S = 0.25
 """Time for the gates that can fold an entry to mark it, before those that cannot say so."""
 FAILED_WAIT_S = 15.0
 """A gate that has logged a failure tries again after this long, if the log has not settled the matter."""
 TROUBLE_AFTER_S = 45.0
-"""Longer than a gate that fails alone may have to wait for the next seal."""
+"""Longer than a gate that fails alone may have to wait for the next seal, unless a storm puts that off."""
 UNSEALED_S_MAX = 600.0
 DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
@@ -84,6 +86,8 @@ class GateProcess:
         self._repair = Repair(site, self._files, self._log, GateClient(site, self._log))
         self._hand_over = HandOver(site, self._log, self._files, self._repair, self._set_back)
         self._started_from: str | None = None
+        self._loading_s = 0.0
+        """How long it last took to start from a seal whose files were at hand."""
         self._distrusted: set[str | None] = set()
         """The snapshots from which this gate came to disagree with the marks. None is the log's start."""
         self._layout = Layout(site)
@@ -183,15 +187,17 @@ class GateProcess:
 
     async def _from_seal(self, seal: Seal, attested: Attested) -> Follower | None:
         try:
-            unkept = await self._repair.gather(seal.snapshot)
+            unkept, began = await self._repair.gather(seal.snapshot), time.monotonic()
             sealed = await asyncio.to_thread(
                 Sealed, seal.snapshot, partial(self._files.content, unkept=unkept)
             )
             if shards := self._layout.begin(checkpoint.fleet_series(sealed)):
-                return await self._with_crew(
-                    shards, attested, seal, await asyncio.to_thread(sealed.history), unkept
-                )
-            return self._alone(attested, seal.number, *await asyncio.to_thread(load, sealed))
+                history = await asyncio.to_thread(sealed.history)
+                started = await self._with_crew(shards, attested, seal, history, unkept)
+            else:
+                started = self._alone(attested, seal.number, *await asyncio.to_thread(load, sealed))
+            self._loading_s = time.monotonic() - began
+            return started
         except _CannotStart:
             raise
         except Exception as error:
@@ -270,8 +276,8 @@ class GateProcess:
             if latest.epoch != started.confirmer.epoch:
                 raise Restart(f"epoch {latest.epoch} has begun")
             if latest.sealed > started.view.clock.index and latest.seals[-1].snapshot not in self._distrusted:
-                await asyncio.sleep(BEHIND_A_SEAL_S)
-                if latest.sealed > started.view.clock.index and self._repair.holds(latest.seals[-1].snapshot):
+                is_far = await is_far_behind(lambda: started.view.clock.index, latest.sealed, self._loading_s)
+                if is_far and self._repair.holds(latest.seals[-1].snapshot):
                     raise Restart(f"it is far behind the seal at position {latest.seals[-1].position}")
 
     async def _after_failure(self, failed: Failed, epoch: int) -> None:
@@ -353,6 +359,17 @@ class GateProcess:
             summary = "No three gates have agreed on a snapshot for ten minutes, so a restart will be slow"
             troubles.append(Trouble("no_seal", summary))
         return troubles
+
+
+async def is_far_behind(folded: Callable[[], int], sealed: int, loading_s: float) -> bool:
+    """Whether a gate, at its present pace, would take longer to reach a seal than to load it.
+
+    A large gate is behind again by the time that it has loaded one. If it then loaded the next regardless,
+    it might never be current.
+    """
+    before = folded()
+    await asyncio.sleep(timed_s := max(BEHIND_A_SEAL_S, loading_s / 2))
+    return (sealed - folded()) * timed_s > (folded() - before) * loading_s
 
 
 def _give_back_memory() -> None:

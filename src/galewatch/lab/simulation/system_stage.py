@@ -86,7 +86,7 @@ def system_stage(timeline: Timeline, follows_a_source: bool = False) -> Iterator
             stack.enter_context(context)
         # A short run would otherwise seldom make a seal, or compare beliefs.
         stack.enter_context(mock.patch.object(cadence, "SEAL_EVERY_S", rng.choice([1.0, 3.0, 10.0])))
-        stack.enter_context(mock.patch.object(cadence, "PERIODS_APART_MAX", rng.choice([1, 1, 3])))
+        stack.enter_context(mock.patch.object(cadence, "PERIODS_APART", rng.choice([1, 1, 3])))
         stack.enter_context(mock.patch.object(worker, "COMPARE_EVERY_S", rng.choice([0.5, 2.0])))
         # Its seals would be one file each.
         stack.enter_context(mock.patch.object(snapshot, "INLINE_BYTES_MAX", rng.choice([2000, 1 << 17])))
