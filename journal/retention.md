@@ -46,6 +46,7 @@ I expected that to silence any saw-tooth. It cannot silence a rise that would fi
 
 ## Tests
 
-- `galewatch simulate retention`: 120 seeds pass. Four planted bugs are each caught by seed 0 or 1. Its gates are stand-ins, and it has no archive.
+- `galewatch simulate retention`: seed 371 of 600 found [an older bug](bug-945-marks-keep-a-full-leader.md). Four planted bugs are each caught by seed 0 or 1. Its gates are stand-ins, and it has no archive.
 - `tests/system/test_retention.py` uses the real minimum, and makes the processes' clocks leap through a `sitecustomize`.
-- `experiments/retention_soak.py` is the run on real clocks.
+- `experiments/retention_soak.py` is the run on real clocks. So far it has run only for 9 minutes, with the minimum patched to 100 s, at about 40,000 events a second and a load average near 35.
+  Through 24 kills, freezes and wipes, the five disks together stayed between 248 and 398 MB once deletion began. No segment lived long enough to be archived.

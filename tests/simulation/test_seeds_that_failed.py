@@ -27,6 +27,7 @@ FAILED = {
     "a graft hid a fact's first statement after a retraction": (Scope.SYSTEM, [11000284]),
     "the reserve was never synced": (Scope.LOG, [87]),
     "a leader that reached too few members with room held on": (Scope.LOG, [52, 441, 496, 839, 879, 1599]),
+    "the same, while marks kept committing": (Scope.RETENTION, [371]),
     "a new member was not told who has room by those that slept through its joining": (Scope.LOG, [117]),
     "the simulator's reader kept choosing a frozen leader": (Scope.LOG, [3029366]),
     "the simulator expected rot to be found without a restart": (Scope.LOG, [47, 680]),

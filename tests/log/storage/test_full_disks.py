@@ -94,6 +94,19 @@ def test_a_leader_that_reaches_too_few_with_room_gives_way_to_a_member_that_reac
     stage.write()
 
 
+def test_it_gives_way_although_marks_keep_committing_from_the_reserves():
+    stage = Stage.running()
+    leader, *_, d, e = stage.cast
+    stage.partition([leader], [d, e])
+    stage.run(2)
+    fill(stage, leader)
+    for _ in range(20):
+        stage.submit(b"mark", at=leader, kind=Kind.MARK)
+        stage.run(0.3)
+    assert stage.leader not in (leader, None)
+    stage.write()
+
+
 def test_a_new_member_takes_over_with_the_room_of_two_that_have_not_heard_of_it():
     stage = Stage.running()
     leader, old, full, *asleep = stage.cast

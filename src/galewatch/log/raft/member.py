@@ -346,8 +346,9 @@ class Member:
         state = self.state
         stuck, short = self.store.stuck(state.now), self.store.short_of_room
         fit = self._rejoin.done and not self.store.stalled(state.now) and not short
-        # This matters only once nothing commits, so it is not worked out for every heartbeat.
-        reaches_room = not state.keeping_up and self.census.reaches_room
+        # This matters only once nothing but marks commits. Any sooner, the census may not show who is full.
+        is_halted = not state.keeping_up or state.now - state.advanced_at >= state.settings.ready_s
+        reaches_room = is_halted and self.census.reaches_room
         whole = fit and self.ready and self.census.whole
         about_itself = stuck, fit, whole, short, reaches_room, self.store.slow(state.now)
         state.send(

@@ -59,6 +59,8 @@ class State:
         """When there was last a sign that what this member sends arrives."""
         self.kept_up_at = -math.inf
         """When this member last learned of a commit, and was then close to the newest that it knew of."""
+        self.advanced_at = -math.inf
+        """When it last committed an entry that has a position."""
         self.appended_at = self.now
         """The last entry was stamped no later than this, leaving out the leaps of this clock since."""
         self.on_trial_until, self.trial_s = -math.inf, 0.0
@@ -136,6 +138,8 @@ class State:
             return []
         entries = self.store.commit(index)
         self.requests.committed(entries)
+        if entries[-1].last >= entries[0].first:
+            self.advanced_at = self.now
         if newest - index <= _CAUGHT_UP_ENTRIES:
             self.kept_up_at = self.now
         return entries
