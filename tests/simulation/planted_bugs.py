@@ -289,7 +289,7 @@ BUGS = [
         "lagging_gate",
         "P[46] (READS|RETURNS)_CURRENT",
         "gateway/api/decisions.py",
-        {"    index = head_of(request).index\n": "    index = 0\n"},
+        {"index, wait_s = head_of(request).index,": "index, wait_s = 0,"},
     ),
     Bug(
         "serve an action's state from the local gate alone",
