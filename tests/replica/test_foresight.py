@@ -72,9 +72,9 @@ def test_reasoning_starts_on_the_shortest_run_that_noise_seldom_makes(spikes, ta
 
 def test_a_wide_service_gets_a_head_start_and_its_series_are_read_a_few_times_each(monkeypatch):
     fleet, reads = Fleet(hosts=900, width=900), []
-    for name in "pods", "reading":
-        read = getattr(Observations, name)
-        monkeypatch.setattr(Observations, name, lambda *given, read=read: reads.append(1) or read(*given))
+    one, each = Observations.reading, Observations.pods_of_each
+    monkeypatch.setattr(Observations, "reading", lambda *given: reads.append(given[1]) or one(*given))
+    monkeypatch.setattr(Observations, "pods_of_each", lambda *given: reads.extend(given[1]) or each(*given))
     fleet.deploy("wide")
     for _ in range(3):
         for start in range(0, 900, 10):

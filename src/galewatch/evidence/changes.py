@@ -3,8 +3,6 @@
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
-import numpy as np
-
 from galewatch.evidence.conditions import labels
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys.census import Censuses
@@ -52,13 +50,16 @@ class Changes:
     def reset(self, series: Sequence[int], deploy: Moment, position: int, spares_named: bool = False) -> None:
         """Gives series of one signal a deploy, when the log is at `position`. A named pod that was firing
         at the deploy is not reset. With `spares_named`, each of these series is a named pod."""
-        chosen = np.array(series, np.int64)
+        if not series:
+            return
+        tables = self._seen.tables
         changed: set[int] = set()
-        signal = self._seen.world.signal_of(chosen.item(0)) or "" if len(chosen) else ""
-        for table in self._seen.tables.by_signal.get(signal, {}).values():
-            slots = table.add_reset(self._seen.tables.slots_of(chosen), deploy, spares_named, position)
-            changed.update(self._seen.world.series[signal][slots].tolist())
-        self.note_all(changed, position)
+        slots = list(map(tables.slots.item, series))
+        for table in tables.of_series(series[0]).values():
+            if its := table.add_reset(slots, deploy, spares_named, position):
+                changed.update(map(dict(zip(slots, series, strict=True)).__getitem__, its))
+        if changed:
+            self.note_all(changed, position)
 
     def inherit(self, left: int, joined: int, position: int, time: float) -> bool:
         """An instance that left while firing counts as failing in its successor's place, until that has had

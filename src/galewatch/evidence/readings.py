@@ -1,12 +1,12 @@
 """What the folded samples and deploy notices say, for whoever only reads them."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
 from galewatch.evidence.conditions import silence, unions
-from galewatch.evidence.conditions.conditions import Reading, reading_of
+from galewatch.evidence.conditions.conditions import Reading, reading_of, readings_of_each
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.histories import Histories
@@ -51,10 +51,19 @@ class Readings:
 
     def pods(self, series: int, condition: str, time: float | None = None) -> list[Reading]:
         """One or more. Those whose `counts` is true are the series' instances, and at least one is."""
-        if condition in self.tables.unions:
-            return unions.pods_together([self.pods(*one, time) for one in self.members(series, condition)])
-        table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
-        return list(map(reading_of, table.read_pods(slot, self.time if time is None else time)))
+        return self.pods_of_each((series,), condition, time)[0]
+
+    def pods_of_each(
+        self, series: Sequence[int], condition: str, time: float | None = None
+    ) -> list[list[Reading]]:
+        tables = self.tables
+        if condition in tables.unions:
+            return [
+                unions.pods_together([self.pods(*member, time) for member in self.members(one, condition)])
+                for one in series
+            ]
+        table, slots = tables.by_condition[condition], list(map(tables.slots.item, series))
+        return readings_of_each(table.read_pods(slots, self.time if time is None else time))
 
     def run_dated(self, series: int, condition: str) -> float:
         """`Reading.dated`, as it stood when the series last reported."""
@@ -95,7 +104,10 @@ class Readings:
     def fires(self, series: int) -> bool:
         """As `firing`, for one."""
         slot = self.tables.slots.item(series)
-        return any(table.firing.item(slot) for table in self.tables.of_series(series).values())
+        for table in self.tables.of_series(series).values():  # noqa: SIM110 A generator takes twice as long.
+            if table.firing.item(slot):
+                return True
+        return False
 
     def notable(self) -> list[int]:
         """The series on which some condition is firing, unknown other than by silence, or turning."""

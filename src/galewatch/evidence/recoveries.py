@@ -39,7 +39,7 @@ def _was_false(census: Census, found: Premises, since: float, retracted_to: dict
         for series, name in [one for one in members if not math.isnan(seen.newest(one[0]))] or members:
             table, slot = tables.by_condition[name], tables.slots.item(series)
             retracted = retracted_to.get(series, -math.inf)
-            if not (own := traces_at(table, slot)):
+            if not (own := traces_at(table, [slot])[0]):
                 return False
             rule, start = table.rule_at(slot), max(since, math.nextafter(retracted, math.inf))
             run = (

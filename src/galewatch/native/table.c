@@ -1,5 +1,6 @@
 // Reading a condition's table, and changing it other than by samples. Python checks every slot's bounds.
 
+#include "msgpack.h"
 #include "table.h"
 
 const int64_t layout_sizes[] = {sizeof(struct row), sizeof(struct series), sizeof(struct table), VARIANTS_MAX};
@@ -124,10 +125,31 @@ static struct question ask(const struct table *t, int64_t slot, double time) {
     return q;
 }
 
-int64_t read_series(const struct table *t, int64_t slot, double time, struct reading *out) {
+// As a `Reading` of evidence/conditions/conditions.py. Whatever writes records returns their size in bytes.
+static void put_reading(struct writer *w, struct reading r) {
+    static const char *const states[] = {[CLEAR] = "clear", [FIRING] = "firing", [UNKNOWN] = "unknown"};
+    put_array(w, 19);
+    put_word(w, states[r.state]), put_int(w, r.since), put_int(w, r.began);
+    if (r.toward == NEITHER) put_none(w);
+    else put_word(w, states[r.toward]);
+    put_int(w, r.run), put_int(w, r.run_began), put_float(w, r.interval_s);
+    put_int(w, r.pod), put_bool(w, r.counts), put_bool(w, r.lost);
+    put_float(w, r.fired_ts), put_float(w, r.dated), put_float(w, r.heard), put_float(w, r.born);
+    put_array(w, 2), put_int(w, r.proof_first), put_int(w, r.proof_last);
+    put_float(w, r.resolved_ts), put_float(w, r.alerted_ts), put_bool(w, r.may_resume), put_int(w, r.left);
+}
+
+static int64_t count_rows(const struct table *t, int64_t slot) {
+    int64_t count = 0;
+    FOR_ROWS(row, t, slot) count++;
+    return count;
+}
+
+int64_t read_series(const struct table *t, uint8_t *out, int64_t room, int64_t slot, double time) {
     const struct question q = ask(t, slot, time);
-    *out = combine(t, &q, ALL_THAT_COUNT);
-    return 1;
+    struct writer w = {out, room, 0};
+    put_reading(&w, combine(t, &q, ALL_THAT_COUNT));
+    return w.size;
 }
 
 double fired_since(const struct table *t, int64_t slot, double time) {
@@ -135,25 +157,32 @@ double fired_since(const struct table *t, int64_t slot, double time) {
     return combine(t, &q, ALL_THAT_COUNT).fired_ts;
 }
 
-// A reading for each pod, at most VARIANTS_MAX + 1.
-int64_t read_pods(const struct table *t, int64_t slot, double time, struct reading *out) {
-    const struct question q = ask(t, slot, time);
-    int64_t count = 0;
-    if (!q.has_pods) out[count++] = combine(t, &q, 0);
-    FOR_ROWS(row, t, slot) {
-        int64_t known = 0;
-        while (known < count && out[known].pod != row->pod) known++;
-        if (known == count && count <= VARIANTS_MAX) out[count++] = combine(t, &q, row->pod);
+// For each series, a reading for each pod: at most VARIANTS_MAX + 1.
+int64_t read_pods(const struct table *t, uint8_t *out, int64_t room, const int64_t *slots, int64_t count, double time) {
+    struct writer w = {out, room, 0};
+    put_array(&w, count);
+    for (int64_t at = 0; at < count; at++) {
+        const struct question q = ask(t, slots[at], time);
+        uint32_t pods[VARIANTS_MAX + 1];
+        int64_t found = 0;
+        if (!q.has_pods) pods[found++] = 0;
+        FOR_ROWS(row, t, q.slot) {
+            int64_t known = 0;
+            while (known < found && pods[known] != row->pod) known++;
+            if (known == found && found <= VARIANTS_MAX) pods[found++] = row->pod;
+        }
+        put_array(&w, found);
+        for (int64_t one = 0; one < found; one++) put_reading(&w, combine(t, &q, pods[one]));
     }
-    return count;
+    return w.size;
 }
 
 // A reading for each row, as if it were the series' only one.
-int64_t read_variants(const struct table *t, int64_t slot, double time, struct reading *out) {
-    int64_t count = 0;
-    FOR_ROWS(row, t, slot)
-        if (count <= VARIANTS_MAX) out[count++] = combine(t, &(struct question){slot, time, false, row}, row->pod);
-    return count;
+int64_t read_variants(const struct table *t, uint8_t *out, int64_t room, int64_t slot, double time) {
+    struct writer w = {out, room, 0};
+    put_array(&w, count_rows(t, slot));
+    FOR_ROWS(row, t, slot) put_reading(&w, combine(t, &(struct question){slot, time, false, row}, row->pod));
+    return w.size;
 }
 
 // The newest `ts` of each series, alerts aside, or -infinity. An ended row counts as dated `ended_ts` at most.
@@ -234,15 +263,30 @@ int64_t read_machines(const struct table *t, const char *rows, int64_t count, st
     return count;
 }
 
-// The past of a row.
+// A `Trace` of evidence/deploys/traces.py.
 struct past {
-    int64_t slot, pod, origin, has_ended, variant, by_host;
-    double heard, fired_ts, interval_s, born;
-    int64_t count;
+    double heard, interval_s, fired_ts, born;
+    int64_t pod, variant;
+    bool has_ended, is_alert, by_host;
+    int count;
     struct stretch trace[STRETCHES + DEPTH];  // So many, the oldest first.
 };
 
-static void read_past(const struct table *t, const struct row *row, struct past *out) {
+enum { DROPPED = -1 };  // In place of a pod.
+
+static void put_past(struct writer *w, const struct past *past) {
+    put_array(w, 10), put_array(w, past->count);
+    for (const struct stretch *one = past->trace; one < past->trace + past->count; one++) {
+        put_array(w, 7), put_float(w, one->first), put_float(w, one->last), put_int(w, one->position);
+        put_float(w, one->gap_s), put_int(w, one->count), put_int(w, one->leads), put_int(w, one->state);
+    }
+    put_float(w, past->heard), put_int(w, past->pod), put_float(w, past->interval_s), put_bool(w, past->has_ended);
+    put_float(w, past->fired_ts), put_bool(w, past->is_alert), put_int(w, past->variant);
+    put_float(w, past->born), put_bool(w, past->by_host);
+}
+
+static void put_trace(struct writer *w, const struct table *t, const struct row *row) {
+    struct past past, *out = &past;
     struct stretch trace[STRETCHES + DEPTH] = {0};  // The newest first, with empty places anywhere.
     struct machine m = row->base;
     if (t->trace_at) memcpy(trace + DEPTH, trace_of(t, row), STRETCHES * sizeof *trace);
@@ -256,28 +300,58 @@ static void read_past(const struct table *t, const struct row *row, struct past 
     out->count = 0;
     for (int place = STRETCHES + DEPTH - 1; place >= 0; place--)
         if (trace[place].count) out->trace[out->count++] = trace[place];
-    out->slot = row->slot, out->pod = row->pod, out->origin = ORIGIN(row->variant);
+    out->pod = row->pod, out->is_alert = ORIGIN(row->variant) == ALERT;
     out->has_ended = row->flags & ENDED, out->variant = row->variant, out->by_host = row->flags & BY_HOST;
-    out->heard = out->origin == ALERT ? -INFINITY : row->heard;
+    out->heard = out->is_alert ? -INFINITY : row->heard;
     out->fired_ts = is_uncleared(&m) ? m.fired_ts : INFINITY;
     out->interval_s = longest_gap(BUFFER_TS(t, row) + DEPTH - 1);
     out->born = row->born;
+    put_past(w, out);
 }
 
-// Of some rows that `copy_rows` gave.
-int64_t read_pasts(const struct table *t, const char *rows, int64_t count, struct past *out) {
-    for (int64_t at = 0; at < count; at++) read_past(t, (const struct row *)(rows + at * t->stride), out + at);
-    return count;
+// Of the rows that silence has ended, only the very last stretch is known.
+static void put_parting(struct writer *w, struct stretch last) {
+    const struct stretch earlier = {
+        .first = -INFINITY, .last = nextafter(last.first, 0), .count = 1, .leads = MIXED, .state = FORGOTTEN,
+    };
+    put_past(w, &(struct past){
+        .heard = last.last, .interval_s = last.gap_s, .fired_ts = INFINITY, .born = -INFINITY, .pod = DROPPED,
+        .has_ended = true, .count = 2, .trace = {earlier, last},
+    });
 }
 
-// Of the rows of one slot, as far as there is room. Returns how many it has.
-int64_t read_pasts_at(const struct table *t, int64_t slot, int64_t room, struct past *out) {
-    int64_t count = 0;
-    FOR_ROWS(row, t, slot) {
-        if (count < room) read_past(t, row, out + count);
-        count++;
+// The trace of each of some rows that `copy_rows` gave.
+int64_t read_pasts(const struct table *t, uint8_t *out, int64_t room, const char *rows, int64_t count) {
+    struct writer w = {out, room, 0};
+    put_array(&w, count);
+    for (int64_t at = 0; at < count; at++) put_trace(&w, t, (const struct row *)(rows + at * t->stride));
+    return w.size;
+}
+
+// For each series, its traces.
+int64_t read_pasts_at(const struct table *t, uint8_t *out, int64_t room, const int64_t *slots, int64_t count) {
+    struct writer w = {out, room, 0};
+    put_array(&w, count);
+    for (int64_t at = 0; at < count; at++) {
+        const struct series *series = &t->series[slots[at]];
+        const bool has_parting = series->sampled > 0 && series->parting.count;
+        put_array(&w, count_rows(t, slots[at]) + has_parting);
+        FOR_ROWS(row, t, slots[at]) put_trace(&w, t, row);
+        if (has_parting) put_parting(&w, series->parting);
     }
-    return count;
+    return w.size;
+}
+
+// Copies of a series' rows that owe no reset and name no slot.
+int64_t read_parted_rows(const struct table *t, uint8_t *out, int64_t room, int64_t slot) {
+    const int64_t size = count_rows(t, slot) * t->stride;
+    if (size > room) return size;
+    copy_rows(t, &slot, 1, (char *)out);
+    for (int64_t at = 0; at < size; at += t->stride) {
+        struct row *row = (struct row *)(out + at);
+        row->slot = row->base.resets_owed = 0;
+    }
+    return size;
 }
 
 // Changes. Each writes the slots whose readings may have changed to `out`, and returns how many.

@@ -5,10 +5,10 @@ Series are known here by the slots of their subjects.
 
 import ctypes
 import math
-import struct
 import weakref
+from array import array
 from collections.abc import Iterator, Sequence
-from ctypes import c_double, c_int64, c_void_p
+from ctypes import c_char_p, c_double, c_int64, c_void_p
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -18,7 +18,6 @@ from galewatch.errors import Malformed
 from galewatch.native.layouts import (
     ALWAYS,
     CLEAR,
-    DEPTH,
     DOUBLED,
     FAMILIES,
     FIRES,
@@ -26,8 +25,6 @@ from galewatch.native.layouts import (
     NO_METER,
     OWES,
     SERIES,
-    STRETCH,
-    STRETCHES,
     Records,
     converted,
     row_type,
@@ -120,13 +117,6 @@ def _offset_of(field: str, dtype: np.dtype[Any]) -> int:
 if _sizes != [_offset_of("ts", row_type(0)), SERIES.itemsize, ctypes.sizeof(_Table)]:
     raise ImportError(f"the layouts of native/table.h, of {_sizes} bytes, are not those of native/layouts.py")
 
-_READING = struct.Struct("<6qd3q4d2q2d2q")
-RawReading = tuple[Any, ...]
-"""The fields of `struct reading`."""
-_PAST = struct.Struct(f"<6q4dq{(STRETCHES + DEPTH) * STRETCH.size}s")
-RawPast = tuple[int, int, int, int, int, int, float, float, float, float, int, bytes]
-"""The fields of `struct past`."""
-
 
 def _of_table(name: str, *arguments: type[Any]) -> Any:
     return kernel(name, c_void_p, *arguments, brief=True)
@@ -136,13 +126,19 @@ def _of_slots(name: str, *arguments: type[Any]) -> Any:
     return _of_table(name, c_void_p, c_int64, *arguments)
 
 
-_read_series = _of_table("read_series", c_int64, c_double, c_void_p)
-_read_pods = _of_table("read_pods", c_int64, c_double, c_void_p)
-_read_variants = _of_table("read_variants", c_int64, c_double, c_void_p)
+def _writing(name: str, *arguments: type[Any]) -> Any:
+    """It takes a buffer and its size first, and returns the size that it needs."""
+    return _of_table(name, c_void_p, c_int64, *arguments)
+
+
+_read_series = _writing("read_series", c_int64, c_double)
+_read_pods = _writing("read_pods", c_char_p, c_int64, c_double)
+_read_variants = _writing("read_variants", c_int64, c_double)
+_read_pasts = _writing("read_pasts", c_char_p, c_int64)
+_read_pasts_at = _writing("read_pasts_at", c_char_p, c_int64)
+_read_parted_rows = _writing("read_parted_rows", c_int64)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
-_read_pasts = _of_table("read_pasts", c_void_p, c_int64, c_void_p)
-_read_pasts_at = _of_table("read_pasts_at", c_int64, c_int64, c_void_p)
 _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
 _expire = _of_table("expire", c_double, c_void_p)
 _unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
@@ -191,8 +187,7 @@ class Table:
         self.native.trace_at = _offset_of("trace", self.row_type) if has_trace else 0
         self.address = ctypes.addressof(self.native)
         self.listeners: list[weakref.ref[Listener]] = []
-        self._readings = ctypes.create_string_buffer((VARIANTS_MAX + 1) * _READING.size)
-        self._pasts = ctypes.create_string_buffer(_PAST.size)
+        self._make_buffer(4096)
         self.rows: Records = np.zeros(1, self.row_type)
         """Row 0 is none, and so is any other that is all zeros but for `next`."""
         self.first, self.series = np.zeros(0, np.uint32), np.zeros(0, SERIES)
@@ -306,7 +301,24 @@ class Table:
         out = np.empty(len(slots), dtype)
         return out[: self._on(function, slots, *arguments, address(out, dtype, 0))]
 
-    # Reading
+    def _listed(self, slots: Sequence[int]) -> bytes:
+        """For a few slots, this is much quicker than an array."""
+        size = len(self.first)
+        for slot in slots:
+            if not 0 <= slot < size:
+                self._checked(slot)
+        return array("q", slots).tobytes()
+
+    def _make_buffer(self, size: int) -> None:
+        self._buffer, self._room = ctypes.create_string_buffer(size), size
+        self._buffer_at = ctypes.addressof(self._buffer)
+
+    def _written(self, function: Any, *arguments: Any) -> bytes:
+        while (size := function(self.address, self._buffer_at, self._room, *arguments)) > self._room:
+            self._make_buffer(size * 5 // 4)
+        return self._buffer[:size]  # type: ignore[return-value]
+
+    # Reading. Readings and traces come as MessagePack.
 
     def choice_at(self, slot: int) -> int:
         return self.choices.item(slot) if len(self.rules) > 1 else 0
@@ -314,18 +326,16 @@ class Table:
     def rule_at(self, slot: int) -> Rule:
         return self.rules[self.choice_at(slot)]
 
-    def read(self, slot: int, time: float) -> RawReading:
-        _read_series(self.address, self._checked(slot), time, self._readings)
-        return _READING.unpack_from(self._readings)
+    def read(self, slot: int, time: float) -> bytes:
+        return self._written(_read_series, self._checked(slot), time)
 
-    def read_pods(self, slot: int, time: float) -> Iterator[RawReading]:
-        count = _read_pods(self.address, self._checked(slot), time, self._readings)
-        return _READING.iter_unpack(self._readings[: count * _READING.size])  # type: ignore[arg-type]
+    def read_pods(self, slots: Sequence[int], time: float) -> bytes:
+        """A list for each slot."""
+        return self._written(_read_pods, self._listed(slots), len(slots), time)
 
-    def read_variants(self, slot: int, time: float) -> Iterator[RawReading]:
+    def read_variants(self, slot: int, time: float) -> bytes:
         """In the order of `copy_rows`."""
-        count = _read_variants(self.address, self._checked(slot), time, self._readings)
-        return _READING.iter_unpack(self._readings[: count * _READING.size])  # type: ignore[arg-type]
+        return self._written(_read_variants, self._checked(slot), time)
 
     def next_change(self, slot: int, time: float) -> float:
         _read_next_change(self.address, self._checked(slot), time, ctypes.byref(out := c_double()))
@@ -366,23 +376,13 @@ class Table:
         _read_machines(self.address, rows.ctypes.data, len(rows), out.ctypes.data)
         return out
 
-    def pasts(self, rows: Records) -> Iterator[RawPast]:
-        """Of each of these copies of its rows."""
-        rows, out = np.ascontiguousarray(rows, self.row_type), np.empty(len(rows) * _PAST.size, np.uint8)
-        _read_pasts(self.address, rows.ctypes.data, len(rows), out.ctypes.data)
-        return _PAST.iter_unpack(out.data)
+    def pasts(self, rows: bytes) -> bytes:
+        """The trace of each of these copies of its rows."""
+        return self._written(_read_pasts, rows, len(rows) // self.row_type.itemsize)
 
-    def pasts_at(self, slot: int) -> Iterator[RawPast]:
-        """Of each of one slot's rows."""
-        room = len(self._pasts) // _PAST.size
-        if (count := _read_pasts_at(self.address, self._checked(slot), room, self._pasts)) > room:
-            self._pasts = ctypes.create_string_buffer(count * _PAST.size)
-            return self.pasts_at(slot)
-        return _PAST.iter_unpack(self._pasts[: count * _PAST.size])  # type: ignore[arg-type]
-
-    def parting(self, slot: int) -> bytes | None:
-        """The newest `struct stretch` among the slot's rows that have been dropped, if any had samples."""
-        return self.series["parting"][slot].tobytes() if self._sampled.item(slot) > 0 else None
+    def pasts_at(self, slots: Sequence[int]) -> bytes:
+        """A list of traces for each slot."""
+        return self._written(_read_pasts_at, self._listed(slots), len(slots))
 
     def with_late_sample(
         self, rows: bytes, variant: int, ts: float, value: float, position: int, choice: int = 0
@@ -456,9 +456,13 @@ class Table:
         self.announce(slots)
         return self._column(_refresh, slots, np.int64, position)
 
-    def add_reset(self, slots: Integers, moment: tuple[float, int], spares: bool, position: int) -> Integers:
+    def add_reset(
+        self, slots: list[int], moment: tuple[float, int], spares: bool, position: int
+    ) -> list[int]:
         self.announce(slots)
-        return self._column(_add_reset, slots, np.int64, *moment, spares, position)
+        listed, out = self._listed(slots), array("q", slots)
+        count = _add_reset(self.address, listed, len(slots), *moment, spares, position, out.buffer_info()[0])
+        return out[:count].tolist()
 
     def stand_in(self, left: int, joined: int, variant: int, time: float, position: int) -> bool:
         self.announce([joined])
@@ -469,7 +473,7 @@ class Table:
 
     def forget(self, slots: list[int]) -> None:
         self.announce(slots)
-        _forget(self.address, struct.pack(f"{len(slots)}q", *map(self._checked, slots)), len(slots))
+        _forget(self.address, self._listed(slots), len(slots))
 
     # Copies
 
@@ -487,12 +491,7 @@ class Table:
 
     def parted_rows(self, slot: int) -> bytes:
         """Copies of one slot's rows that owe no reset and name no slot, for `with_late_sample`."""
-        slots, stride = struct.pack("q", self._checked(slot)), self.row_type.itemsize
-        out = ctypes.create_string_buffer(_copy_rows(self.address, slots, 1, None) * stride)
-        _copy_rows(self.address, slots, 1, out)
-        rows = np.frombuffer(memoryview(out), self.row_type)
-        rows["base_resets_owed"] = rows["slot"] = 0
-        return out.raw
+        return self._written(_read_parted_rows, self._checked(slot))
 
     def reload(self, rows: Records) -> None:
         """Replaces its rows. Each series that has some must keep some."""

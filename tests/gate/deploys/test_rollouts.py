@@ -525,13 +525,13 @@ def test_pods_that_each_announce_their_version_cost_a_few_surveys(monkeypatch):
 
 def test_a_wide_service_is_read_in_proportion_to_what_changes(monkeypatch):
     """Its pods fail one by one, and are replaced one by one. A gate that is restored agrees at each turn."""
-    hosts, reads, read = range(100), [], Observations.pods
+    hosts, reads, read = range(100), [], Observations.pods_of_each
     old, new = pods("v2", hosts), pods("v3", hosts)
     web = Web(len(hosts), pods("v1", hosts))
     hold(web)
     rolled_out(web, "v2", pods("v1", hosts), old)
     web.scrape(old)
-    monkeypatch.setattr(Observations, "pods", lambda *args: reads.append(1) or read(*args))
+    monkeypatch.setattr(Observations, "pods_of_each", lambda *args: reads.extend(args[1]) or read(*args))
     for name in old:
         web.send("error_rate", 0.5, 0.5, 0.5, service="web", instance=name)
         web.wait(0.1)

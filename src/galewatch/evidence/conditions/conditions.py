@@ -6,7 +6,7 @@ import math
 import msgspec
 
 from galewatch.native.layouts import ALWAYS, NEVER, PATTERN, RATE, UNLESS_DOUBLED
-from galewatch.native.table import RawReading, Rule
+from galewatch.native.table import Rule
 from galewatch.policy.schema import Condition, Policy, Threshold
 
 RATE_MARKS = 10
@@ -26,10 +26,9 @@ class State(enum.StrEnum):
 
 CLEAR, FIRING, UNKNOWN = STATES = tuple(State)
 """In the order of their numbers in the tables."""
-_TOWARD = *STATES, None
 
 
-class Reading(msgspec.Struct, frozen=True, gc=False):
+class Reading(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One condition on one pod, or on a whole series. It fires when any of its variants does, and is clear
     only when all are."""
 
@@ -74,16 +73,9 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """How many more samples the run in progress needs, if they go on coming at its interval."""
 
 
-def reading_of(raw: RawReading) -> Reading:
-    (
-        state, since, began, toward, run, run_began, interval_s, pod, counts, lost,
-        fired_ts, dated, heard, born, proof_first, proof_last, resolved_ts, alerted_ts, may_resume, left,
-    ) = raw  # fmt: skip
-    return Reading(
-        STATES[state], since, began, _TOWARD[toward], run, run_began, interval_s, pod, counts != 0, lost != 0,
-        fired_ts, dated, heard, born, (proof_first, proof_last), resolved_ts, alerted_ts, may_resume != 0,
-        left,
-    )  # fmt: skip
+reading_of = msgspec.msgpack.Decoder(Reading).decode
+readings_of = msgspec.msgpack.Decoder(list[Reading]).decode
+readings_of_each = msgspec.msgpack.Decoder(list[list[Reading]]).decode
 
 
 def leads_to(condition: Condition, value: float) -> State | None:

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from galewatch.evidence.conditions.conditions import Reading, reading_of
+from galewatch.evidence.conditions.conditions import Reading, readings_of
 from galewatch.evidence.frames.variants import family_of, identity_of
 from galewatch.native.layouts import NAMED, OWES, Records
 from galewatch.native.table import Table
@@ -103,7 +103,7 @@ class Variant(msgspec.Struct, frozen=True, gc=False):
 
 def variants_of(kept: Kept, table: Table, slot: int, time: float) -> list[Variant]:
     by_row, found = {(one.identity, one.pod): one.packed for one in kept}, []
-    rows, readings = table.copy_rows(np.array([slot])), map(reading_of, table.read_variants(slot, time))
+    rows, readings = table.copy_rows(np.array([slot])), readings_of(table.read_variants(slot, time))
     for variant, reading, family in zip(rows["variant"].tolist(), readings, _families(rows), strict=False):
         packed = by_row.get((identity_of(variant), reading.pod))
         labels = msgspec.msgpack.decode(packed) if packed else None if variant else {}

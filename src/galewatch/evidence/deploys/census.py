@@ -13,12 +13,13 @@ Invariant: a census that was kept says the same as a new one would. So none is e
 import math
 from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
 
-from galewatch.evidence.conditions.conditions import Reading, State
+from galewatch.evidence.conditions import conditions
+from galewatch.evidence.conditions.conditions import FIRING, Reading, State
 from galewatch.evidence.deploys.releases import (
     UNKNOWN,
     Notice,
@@ -72,7 +73,7 @@ class Census:
         self.notices: Sequence[Notice] = seen.notices(need.target) if self._is_of_rollback else ()
         self.version = self.notices[-1].version if self.notices else ""
         """The one that a rollback would be from. Other actions tell no versions apart."""
-        self._is_of_instances = world.policy.signals[self._signal].of == "instance"
+        self._are_listed = self._is_of_rollback and self._lists_instances()
         self.instances: dict[int, list[Instance]] = {}
         """By series."""
         self.total = self.agreeing = self.unknown = self.dark = 0
@@ -86,11 +87,14 @@ class Census:
         """Whether it was counted just now, so that its instances' `dated` is up to date."""
         self._turning: list[tuple[int, Reading]] = []
         if readings is None:
-            for series in world.series_about(self._signal, action.target, need.target):
-                self._read(series)
+            self._read(world.series_about(self._signal, action.target, need.target))
         else:
-            for series, pods in readings.items():
-                self._read(series, pods)
+            self._add(readings.items())
+
+    def _lists_instances(self) -> bool:
+        world = self._seen.world
+        is_of_instances = world.policy.signals[self._signal].of == "instance"
+        return is_of_instances and world.topology.lists_instances(world.targets["service"][self._target])
 
     @property
     def on_version(self) -> int:
@@ -146,7 +150,7 @@ class Census:
         self._is_fresh, world = False, self._seen.world
         if self._is_of_rollback:
             before, self.notices = self.notices, self._seen.notices(self._target)
-            self.version = self.notices[-1].version
+            self.version, self._are_listed = self.notices[-1].version, self._lists_instances()
             if (before[-1].version == UNKNOWN) != (self.version == UNKNOWN):
                 changed = changed | self.instances.keys()
             elif self._keeping_versions and _versions(before) != _versions(self.notices):
@@ -157,55 +161,68 @@ class Census:
             }
             slots = [world.subject_of(one) for one in changed if world.signal_of(one) in signals]
             changed = set(world.series[self._signal].take(slots).tolist())
+        staying = []
         for series in changed:
             self._keeping_versions.discard(series)
             for instance in self.instances.pop(series, ()):
-                self._count(instance, -1)
+                self._remove(instance)
             is_of_signal = world.present[series] and world.signal_of(series) == self._signal
             if is_of_signal and world.subject_name(series, self._of) == self._target:
-                self._read(series)
+                staying.append(series)
                 if self._unheard is not None and not self.was_heard(series):
                     self._unheard.append(series)
+        if staying:
+            self._read(staying)
 
-    def _read(self, series: int, pods: Sequence[Reading] = ()) -> None:
-        instances = self.instances[series] = []
-        for it in pods or self._seen.pods(series, self.premise.condition):
-            if it.counts:
-                version, keeps = self._version_of(series, it) if self.notices else (None, False)
+    def _read(self, series: list[int]) -> None:
+        self._add(zip(series, self._seen.pods_of_each(series, self.premise.condition), strict=True))
+
+    def _add(self, readings: Iterable[tuple[int, list[Reading]]]) -> None:
+        wanted, totals, version, keeps = self.premise.state, self._totals, None, False
+        for series, pods in readings:
+            instances = self.instances[series] = []
+            for it in pods or self._seen.pods(series, self.premise.condition):
+                if not it.counts:
+                    continue
+                if self.notices:
+                    version, keeps = self._version_of(series, it)
                 instance = Instance(
                     it.since,
                     it.began,
                     series,
                     it.pod,
-                    it.state,
+                    state := it.state,
                     version,
                     it.fired_ts,
                     it.dated,
                     keeps,
-                    it.state is State.UNKNOWN and not it.may_resume,
-                    it.alerted_ts if it.state is State.FIRING else math.inf,
-                    max(it.fired_ts, it.born),
+                    state is conditions.UNKNOWN and not it.may_resume,
+                    it.alerted_ts if state is FIRING else math.inf,
+                    it.fired_ts if it.fired_ts > it.born else it.born,
                 )
                 instances.append(instance)
-                self._count(instance, 1)
-                if self._is_fresh and it.toward == self.premise.state and version in (None, self.version):
+                self.total += 1
+                totals[version] = totals.get(version, 0) + 1
+                if state is conditions.UNKNOWN:
+                    self.unknown += 1
+                    self.dark += instance.is_dark
+                if state == wanted:
+                    self.agreeing += 1
+                    insort(self._agreeing.setdefault(version, []), instance)
+                if it.toward == wanted and self._is_fresh and version in (None, self.version):
                     self._turning.append((series, it))
                 if keeps:
                     self._keeping_versions.add(series)
 
-    def _count(self, instance: Instance, change: int) -> None:
+    def _remove(self, instance: Instance) -> None:
         version = instance.version
-        self.total += change
-        self.unknown += change * (instance.state is State.UNKNOWN)
-        self.dark += change * instance.is_dark
-        self._totals[version] = self._totals.get(version, 0) + change
+        self.total -= 1
+        self.unknown -= instance.state is conditions.UNKNOWN
+        self.dark -= instance.is_dark
+        self._totals[version] -= 1
         if instance.state == self.premise.state:
-            self.agreeing += change
-            agreeing = self._agreeing.setdefault(version, [])
-            if change > 0:
-                insort(agreeing, instance)
-            else:
-                del agreeing[bisect_left(agreeing, instance)]
+            self.agreeing -= 1
+            del self._agreeing[version][bisect_left(self._agreeing[version], instance)]
         if version is not None and not self._totals[version]:
             del self._totals[version]
             self._agreeing.pop(version, None)
@@ -213,13 +230,13 @@ class Census:
     def _version_of(self, series: int, reading: Reading) -> tuple[str | None, bool]:
         if self.version == UNKNOWN:  # Any instance may run it, and their failure should page.
             return None, False
-        world = self._seen.world
-        listed, is_named = (
-            _listing(world.instance_of(series), world) if self._is_of_instances else (None, False)
-        )
-        if listed is not None:
-            return listed, False
-        if reading.state is State.FIRING and (is_named or reading.pod):
+        is_named = False
+        if self._are_listed:
+            world = self._seen.world
+            listed, is_named = _listing(world.instance_of(series), world)
+            if listed is not None:
+                return listed, False
+        if reading.state is FIRING and (is_named or reading.pod):
             version = version_at(self.notices, max(reading.fired_ts, reading.born))
             # A version that only the inventory names may have begun in the hole. It is never rolled back.
             return None if version == UNKNOWN and self.notices[-1].sent_ts is None else version, True
@@ -247,6 +264,8 @@ class Censuses:
         self._changed: dict[Need, set[int]] = {}
         self._targets = Counter[str]()
         """Of the kept ones."""
+        self._is_heeded = bytearray()
+        """By series: whether a kept one may read it."""
 
     def of(self, need: Need) -> list[Census]:
         """One for each premise. The inventory must have the need's target."""
@@ -255,18 +274,27 @@ class Censuses:
             for census in kept:
                 census.update(changed)
             return kept
-        new = [
-            Census(need, premise, self._seen) for premise in self._seen.world.policy.actions[need.kind].when
-        ]
-        if any(len(census.instances) > NARROW_SERIES_MAX for census in new):
+        world, new, is_wide = self._seen.world, [], False
+        for premise in world.policy.actions[need.kind].when:
+            new.append(census := Census(need, premise, self._seen))
+            is_wide = is_wide or len(census.instances) > NARROW_SERIES_MAX
+        if is_wide:
             self._kept[need] = new
             self._targets[need.target] += 1
+            for signal in world.signals_of(need.kind):
+                self._heed(world.series_about(signal, world.policy.actions[need.kind].target, need.target))
         return new
 
+    def _heed(self, series: list[int]) -> None:
+        self._is_heeded += bytes(max(0, self._seen.world.catalog.size - len(self._is_heeded)))
+        for one in series:
+            self._is_heeded[one] = True
+
     def moved(self, series: int) -> None:
-        for need in self._seen.world.needs_reading(series) if self._kept else ():
-            if need in self._kept:
-                self._changed.setdefault(need, set()).add(series)
+        if series < len(self._is_heeded) and self._is_heeded[series]:
+            for need in self._seen.world.needs_reading(series):
+                if need in self._kept:
+                    self._changed.setdefault(need, set()).add(series)
 
     def follow(self, touched: Touched) -> None:
         if not self._kept:
@@ -284,6 +312,7 @@ class Censuses:
         ]
         for signal, declared in world.policy.signals.items() if slots else ():
             for series in world.series[signal].take(slots).tolist() if declared.of == "instance" else ():
+                self._heed([series])
                 self.moved(series)
 
     def _drop(self, need: Need) -> None:

@@ -128,7 +128,7 @@ class Deploys:
             signal = world.policy.conditions[name].signal
             if world.policy.signals[signal].of == "instance" and seen.fires(world.series[signal].item(slot)):
                 table = seen.tables.by_condition[name]
-                for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)))[slot]:
+                for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)).tobytes()):
                     looks_back = origin_of(trace.variant) == Origin.RULE or table.rule.window_s
                     if looks_back and trace.fired_ts < math.inf:
                         yield name, trace
@@ -189,9 +189,9 @@ class Deploys:
             for name in names:
                 table = self._seen.tables.by_condition[name]
                 filed = table.with_late_sample(rows[name], variant, ts, value, position)
-                if len(copies := np.frombuffer(filed, table.row_type)) <= VARIANTS_MAX:
+                if len(filed) <= VARIANTS_MAX * table.row_type.itemsize:
                     rows[name] = filed
-                    traces[name] = [one for its in traces_in(table, copies).values() for one in its]
+                    traces[name] = traces_in(table, filed)
             departed = *stays[:at], replace(stay, rows=rows, traces=traces), *stays[at + 1 :]
             self._histories.put(deploys, replace(ledger, departed=departed).due_by(self._seen.time))
         return bool(names)

@@ -8,18 +8,17 @@ import enum
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import chain, starmap, takewhile
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.conditions.conditions import Moment
-from galewatch.evidence.frames.variants import Origin
 from galewatch.evidence.retraction import Retraction
-from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, STRETCH, UNKNOWN, Records
+from galewatch.native.layouts import CLEAR, FIRING, FORGOTTEN, MIXED, UNKNOWN
 from galewatch.native.library import Integers
-from galewatch.native.table import RawPast, Rule, Table
+from galewatch.native.table import Rule, Table
 
 LATE_S = 120.0
 """How long samples, notices and patches are waited for."""
@@ -67,35 +66,24 @@ class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its instance is listed, and its samples do not name it."""
 
 
-def _trace_of(past: RawPast) -> Trace:
-    _, pod, origin, has_ended, variant, by_host, heard, fired_ts, interval_s, born, count, packed = past
-    stretches = tuple(starmap(Stretch, STRETCH.iter_unpack(packed[: count * STRETCH.size])))
-    is_alert = origin == Origin.ALERT
-    return Trace(
-        stretches, heard, pod, interval_s, has_ended != 0, fired_ts, is_alert, variant, born, by_host != 0
-    )
+_decode_traces = msgspec.msgpack.Decoder(list[Trace]).decode
+_decode_lists = msgspec.msgpack.Decoder(list[list[Trace]]).decode
 
 
-def traces_in(table: Table, rows: Records) -> defaultdict[int, list[Trace]]:
-    """Of copies of a table's rows, by slot."""
-    found: defaultdict[int, list[Trace]] = defaultdict(list)
-    for past in table.pasts(rows):
-        found[past[0]].append(_trace_of(past))
-    return found
+def traces_in(table: Table, rows: bytes) -> list[Trace]:
+    """Of copies of a table's rows."""
+    return _decode_traces(table.pasts(rows))
 
 
-def traces_at(table: Table, slot: int) -> list[Trace]:
-    """Of the rows that silence has ended, only the very last stretch is known."""
-    found = list(map(_trace_of, table.pasts_at(slot)))
-    if (parting := table.parting(slot)) and (last := Stretch(*STRETCH.unpack(parting))).count:
-        earlier = Stretch(-math.inf, math.nextafter(last.first, 0), 0, 0.0, 1, MIXED, FORGOTTEN)
-        found.append(Trace((earlier, last), last.last, DROPPED, last.gap_s, has_ended=True))
-    return found
+def traces_at(table: Table, slots: Sequence[int]) -> list[list[Trace]]:
+    """Of each slot. The rows that silence has ended make one, whose pod is `DROPPED`."""
+    return _decode_lists(table.pasts_at(slots))
 
 
 def traces_of(table: Table, slots: Integers) -> defaultdict[int, list[Trace]]:
     """By slot, of those that have any."""
-    return defaultdict(list, {slot: its for slot in slots.tolist() if (its := traces_at(table, slot))})
+    each = zip(listed := slots.tolist(), traces_at(table, listed), strict=True)
+    return defaultdict(list, {slot: its for slot, its in each if its})
 
 
 DROPPED = -1

@@ -13,7 +13,6 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 from itertools import pairwise
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.ledger import KEPT_S
@@ -70,8 +69,7 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
         found = [
             replace(trace, heard=heard[variant])
             for variant, row in rows.items()
-            for traces in traces_in(table, np.frombuffer(row, table.row_type)).values()
-            for trace in traces
+            for trace in traces_in(table, row)
         ]
         if self.count < SAMPLES_MAX:
             return found

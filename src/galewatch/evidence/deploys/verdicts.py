@@ -75,8 +75,8 @@ def stays_of(seen: Readings, service: int, slots: list[int], symptoms: Shares) -
             version=version and bounded(version),
             is_named=not is_whole and topology.is_listed(slot),
             is_ready=is_whole or topology.is_ready(slot),
-            traces={name: traces_at(table, subject) for name, table, _ in judged},
-            signs=[trace for table in others for trace in traces_at(table, subject)],
+            traces={name: traces_at(table, [subject])[0] for name, table, _ in judged},
+            signs=[trace for table in others for trace in traces_at(table, [subject])[0]],
             series={name: seen.numbers.fleet_number(series.item(subject)) for name, _, series in judged},
         )
         stays.append(stay)
