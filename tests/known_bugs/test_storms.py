@@ -1,7 +1,5 @@
 """Open bugs of the gate under the largest storms. Each test asserts what is promised."""
 
-import cProfile
-
 import pytest
 
 from galewatch.evidence.event import Event
@@ -9,7 +7,6 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.log.entries import Kind
 from tests.cluster import small_inventory
 from tests.gate.rig import Rig
-from tests.runbooks.gateway import Gateway
 
 
 class UncheckedRig(Rig):
@@ -40,12 +37,3 @@ def test_190_every_rollback_of_a_bad_deploy_of_the_whole_fleet_has_its_slot_with
     if len(looked_at) < 4000:
         pytest.fail("not even a budget's worth has had its turn")
     assert len(looked_at) == len(inventory["services"])
-
-
-@pytest.mark.xfail(strict=True, reason="bug 935: a signal with `metric` runs Python for each JSON line")
-def test_935_lines_that_a_signal_of_another_name_reads_are_routed_in_bulk():
-    index = Gateway("signals: {heat: {of: host, metric: celsius}}\nconditions: {}").index
-    lines = b"".join(b'{"ts":%d,"signal":"celsius","host":"h0","value":1}\n' % ts for ts in range(1, 5001))
-    with cProfile.Profile() as profile:
-        index.rows_of_lines(lines)
-    assert sum(function.callcount for function in profile.getstats()) < 5000

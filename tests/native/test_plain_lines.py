@@ -1,5 +1,6 @@
 """The reader of plain lines agrees with the full decoder on every body, in its rows and in its errors."""
 
+import contextlib
 import random
 
 import msgspec
@@ -9,10 +10,11 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import Event, parse_lines
+from galewatch.evidence.event import parse_lines
 from galewatch.evidence.frames import index
+from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.native.events import SeriesTable
+from galewatch.native.events import items_in, names_in
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
@@ -21,6 +23,7 @@ from tests.cluster import small_inventory
 POLICY = parse_policy(default_policy_text())
 INDEX = SeriesIndex(World.of(POLICY, msgspec.convert(small_inventory(), Inventory)).catalog, POLICY.signals)
 PLAIN = b'{"ts":1800000000.25,"signal":"hw_errors","host":"h1","value":3}'
+LABELLED = PLAIN.replace(b"}", b',"labels":{"a":"b"}}')
 BOM = b"\xef\xbb\xbf"
 
 
@@ -29,14 +32,22 @@ def outcome(read, body):
         rows = read(body)
     except InvalidInput as error:
         return str(error)
-    fields = msgspec.structs.asdict(rows) | {"details": sorted(rows.details, key=lambda detail: detail.row)}
+    details = msgspec.msgpack.decode(rows.encoded_details(), type=list[Detail])
+    unmatched = [[*key, id_] for key, id_ in zip(rows.unmatched, rows.unmatched_instances, strict=True)]
+    fields = {name: one for name, one in msgspec.structs.asdict(rows).items() if "packed" not in name} | {
+        "details": sorted(details, key=lambda detail: detail.row),
+        "unmatched": sorted([*unmatched, *map(names_in, items_in(rows.packed_unmatched))], key=str),
+        "unmatched_instances": None,
+    }
     return {name: one.tobytes() if isinstance(one, np.ndarray) else one for name, one in fields.items()}
 
 
 def check(lines, end=b"\n"):
     """Among enough plain lines that the body is not left to the full decoder for being mostly odd."""
     body = b"\n".join([*[PLAIN] * (len(lines) + 1), *lines]) + end
-    assert outcome(INDEX.rows_of_lines, body) == outcome(lambda body: INDEX.rows(parse_lines(body)), body)
+    for way in contextlib.nullcontext(), INDEX.spelling_out():
+        with way:
+            assert outcome(INDEX.rows_of_lines, body) == outcome(lambda it: INDEX.rows(parse_lines(it)), body)
 
 
 numbers = st.from_regex(r"-?[0-9]{1,17}(\.[0-9]{0,21})?([eE]-?[0-9])?", fullmatch=True) | st.sampled_from(
@@ -87,8 +98,7 @@ def test_a_line_with_any_byte_changed_or_cut_short_is_read_as_the_full_decoder_r
 
 
 def test_numbers_of_up_to_nineteen_digits_are_rounded_to_the_nearest_double():
-    rng, table, sent = random.Random(1), SeriesTable(Event, 1), []
-    table.add([Event(0, "a")], np.array([1]))
+    rng, sent = random.Random(1), []
     for _ in range(50_000):
         digits = str(rng.randrange(10 ** rng.randint(1, 19)))
         point = rng.randint(0, min(15, len(digits) - 1))
@@ -96,22 +106,28 @@ def test_numbers_of_up_to_nineteen_digits_are_rounded_to_the_nearest_double():
     for whole in range(2**51, 2**51 + 4):  # Doubles are a half apart here, so the quarters are ties.
         sent += [f"{whole}.{part}" for part in ("249", "25", "251", "749", "75", "751")]
     body = "".join(f'{{"ts":1,"signal":"a","value":{number}}}\n' for number in sent).encode()
-    columns = table.columns_of_lines(body, 2)
-    assert columns[0].all()
-    assert columns[2].view(np.float64).tolist() == list(map(float, sent))
+    rows = INDEX.rows_of_lines(body)
+    assert rows.packed_count == len(sent)
+    assert rows.value.tolist() == list(map(float, sent))
 
 
 def test_only_the_lines_that_are_not_plain_are_decoded(monkeypatch):
     decoded, parse_pieces = [], index.parse_pieces
     monkeypatch.setattr(index, "parse_pieces", lambda body: decoded.append(body) or parse_pieces(body))
     unknown, worded = PLAIN.replace(b"h1", b"elsewhere"), PLAIN.replace(b"}", b', "text": "words"}\r')
-    rows = INDEX.rows_of_lines(b"\n".join([PLAIN, unknown, worded, PLAIN]))
-    assert decoded == [unknown + b"\n"]
-    assert [(detail.row, detail.text) for detail in rows.details] == [(2, "words"), (1, None)]
+    rows = INDEX.rows_of_lines(b"\n".join([PLAIN, unknown, worded, LABELLED, PLAIN]))
+    assert decoded == [LABELLED + b"\n"]
+    assert ([detail.row for detail in rows.details], rows.packed_count) == ([3], 2)
+
+
+@pytest.mark.parametrize("size", [31, 32, 255, 256, 65_535, 65_536])
+def test_details_take_each_form_of_messagepack(size):
+    check([b'{"ts":1,"signal":"%s","text":"%s"}' % (b"s" * min(size, 300), b"t" * size)])
+    check([b'{"ts":1,"signal":"a"}'] * size)
 
 
 @pytest.mark.parametrize(
-    "body", [b"", b"\n" * 1000, (PLAIN + b"\n") * 1000], ids=["empty", "short", "unknown"]
+    "body", [b"", b"\n" * 1000, (LABELLED + b"\n") * 1000], ids=["empty", "short", "odd"]
 )
-def test_no_columns_are_made_for_lines_that_are_too_short_or_mostly_have_no_series(body):
-    assert SeriesTable(Event, 1).columns_of_lines(body, 2) is None
+def test_no_columns_are_made_for_lines_that_are_too_short_or_not_plain(body):
+    assert INDEX._finder.read_lines(body, 2e9, False) is None

@@ -3,16 +3,18 @@
 import codecs
 import contextlib
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import chain
 from typing import Annotated
 
 import msgspec
+import numpy as np
 import xxhash
 
 from galewatch.errors import InvalidInput
 from galewatch.native.events import count_lines
+from galewatch.native.library import Integers
 
 EXACT_BELOW = 2.0**53
 """A double holds every whole number that is smaller."""
@@ -41,6 +43,11 @@ NO_INSTANCE, NO_HOST = 1, 2
 def pod_number(name: str) -> int:
     """Tells apart the pods that telemetry names and the inventory does not list. 0 stands for none."""
     return max(xxhash.xxh32_intdigest(name.encode()), NO_HOST + 1)
+
+
+def pod_numbers(names: Iterable[bytes]) -> Integers:
+    """The same, with no Python step for each."""
+    return np.fromiter(map(xxhash.xxh32_intdigest, names), np.int64).clip(NO_HOST + 1)
 
 
 class _TypedByHand(Event, gc=False):

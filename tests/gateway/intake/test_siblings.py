@@ -50,6 +50,7 @@ def test_a_machine_is_not_ready_while_its_first_gateway_hangs(tmp_path, monkeypa
         second, replies = Siblings(make_site(tmp_path), None, Unmatched()), asyncio.Queue()
         second._first = SimpleNamespace(call=lambda *_: replies.get())
         well = mock.Mock(waiting_for=None, prefix=0, troubles=[], present=[], **{"committed.position": 0})
+        well.expired.position = 0
         backend, answer = mock.Mock(siblings=second), mock.AsyncMock(return_value=well)
         backend.log.status = backend.supervisor.status = backend.gates.ask = answer
         backend.executor.call = backend.replicas.call = answer

@@ -65,6 +65,19 @@ class Rows(msgspec.Struct, frozen=True):
     labelled_at: Integers | None = None
     """For placed telemetry: the position of a row that has its labels, or 0. One of the same batch
     is given as -1 if it is the row itself, -2 if it is the next, and so on. None if all are 0."""
+    packed_count: int = 0
+    packed_details: bytes = b""
+    """So many more details, of samples that came as plain lines. They are MessagePack already."""
+    packed_unmatched: bytes = b""
+    """Likewise more of `unmatched`, as `Lines` has them."""
+
+    def encoded_details(self) -> bytes:
+        """All of them, as one list."""
+        count = self.packed_count + len(self.details)
+        if not self.packed_count:
+            return msgspec.msgpack.encode(self.details)
+        others = map(msgspec.msgpack.encode, self.details)
+        return b"".join([_LONG_LIST, count.to_bytes(4, "big"), self.packed_details, *others])
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -96,6 +109,7 @@ _stored = msgspec.msgpack.Decoder(_Stored)
 _columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
 _raw_details, _detail = msgspec.msgpack.Decoder(list[list[msgspec.Raw]]), msgspec.msgpack.Decoder(Detail)
+_LONG_LIST = b"\xdd"
 _FLAGS_SHIFT = 40
 _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
 SEARCHES_MAX = 40
@@ -110,7 +124,8 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
         raise AssertionError("a frame would mix epochs, in which one number means different series")
     ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
     columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
-    details = [rows.details for rows in batches]
+    details = [msgspec.Raw(rows.encoded_details()) for rows in batches]
+    has_details = any(rows.details or rows.packed_count for rows in batches)
     variants, pods, kinships, labelled_at = (
         _joined(batches, name) for name in ("variants", "pods", "kinships", "labelled_at")
     )
@@ -120,7 +135,7 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             min(rows.catalog_version for rows in batches),
             [rows.source for rows in batches],
             _compressor.compress(msgspec.msgpack.encode(columns)),
-            _compressor.compress(msgspec.msgpack.encode(details)) if any(details) else b"",
+            _compressor.compress(msgspec.msgpack.encode(details)) if has_details else b"",
             _packed(variants),
             _packed(pods),
             None if kinships is None else _packed(kinships & _BELOW_FLAGS),

@@ -4,43 +4,38 @@ import codecs
 import contextlib
 import copy
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import repeat
-from typing import Self
+from operator import attrgetter
+from typing import Self, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import (
-    EXACT_BELOW,
-    FINER_THAN_SECONDS,
-    NO_HOST,
-    NO_INSTANCE,
-    Event,
-    parse_pieces,
-    pod_number,
-)
+from galewatch.evidence.event import EXACT_BELOW, FINER_THAN_SECONDS, Event, parse_pieces, pod_numbers
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.evidence.frames.routing import Routing
-from galewatch.evidence.frames.shorthands import Completions, Place, Shorthands
+from galewatch.evidence.frames.subject_tables import HASHER, TABLE_OF, SubjectTables
 from galewatch.evidence.frames.variants import BARE, Origin, kinship, mark_early, variant
-from galewatch.native.events import ODD, WORDED, SeriesTable, cut_out
+from galewatch.native import events as native
+from galewatch.native.events import KEYED, ROUTED, STATED, UNLISTED_POD, Finder, Lines, SignalEntry
 from galewatch.native.library import Floats, Integers
-from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, needed_names
+from galewatch.policy.catalog import STRAY, Catalog, Key, Naming, lengthened, needed_names
 from galewatch.policy.label_names import Scrapers
 from galewatch.policy.schema import Labels, Policy, Signal, Subject
 
+T = TypeVar("T")
 Slots = Mapping[Subject, Sequence[int]]
 
 ALERTS, QUERIES = "alertmanager", "query"
 """The sources whose events may be about all of a signal's subjects."""
 _DOUBLE_MAX = 1e308
-SHORTHANDS_MIN = 1 << 17
-"""There is room for so many, or for one for each series."""
+_text, _labels, _instance = attrgetter("text"), attrgetter("labels"), attrgetter("instance")
+_key = attrgetter("signal", "service", "host", "tenant")
 
 
 class SeriesIndex:
@@ -48,84 +43,93 @@ class SeriesIndex:
 
     def __init__(self, catalog: Catalog, signals: Mapping[str, Signal], labels: Labels | None = None) -> None:
         self.catalog, self._scrapers = catalog, Scrapers(labels or Labels())
-        self._table = SeriesTable(Event, catalog.size - 1)
-        self._shorthands: Shorthands | None = None
+        self._tables = SubjectTables(catalog)
         self.named = np.zeros(catalog.size, np.bool_)
         """For each series: whether its slot has a name."""
         for series in catalog.named_series():
-            self._add(series)
+            self.named[series] = True
         self._subjects = {block.signal: block.of for block in catalog.blocks}
         self._subjects |= {name: signal.of for name, signal in signals.items()}
         self._declared = set(signals)
         self._stated = {name for name, signal in signals.items() if signal.role != "sample"}
         self._facts = {name for name, signal in signals.items() if signal.role == "fact"}
         self._signals, self._labels = dict(signals), labels or Labels()
+        self._spells_out = False
         self._read_blocks()
-        self._set_absent(self._superseded.copy())
+        self._set_absent(self._is_superseded.repeat(np.diff(catalog.starts, prepend=0)))
 
     def _read_blocks(self) -> None:
-        sizes, blocks = np.diff(self.catalog.starts, prepend=0), self.catalog.blocks
-        self._superseded = np.repeat([True, *(b.of != self._subjects[b.signal] for b in blocks)], sizes)
-        self.routing = Routing(self.catalog, self._signals, self._labels)
-        named = self._stated | self.routing.routed
-        self._is_stated = np.repeat([False, *(block.signal in self._stated for block in blocks)], sizes)
-        self._is_named = np.repeat([False, *(block.signal in named for block in blocks)], sizes)
-
-    def reshaped(self, freed: dict[Subject, list[int]], epoch_start: int, added: dict[Subject, int]) -> Self:
-        """A new index, whose catalog has begun an epoch by freeing slots, or grown, or both.
-
-        This one is left as it is, for the requests and the frames that are still being read by it.
-        """
-        new = copy.copy(self)
-        catalog = new.catalog = self.catalog.copy()
-        if freed:
-            for of, slots in freed.items():
-                catalog.blank(of, np.array(slots, np.int64))
-            catalog.version = epoch_start
-            catalog.begin_epoch(freed)
-        if added:
-            catalog.extend(Policy(1, self._signals, {}, {}), added)
-        more = 0, catalog.size - self.catalog.size
-        new.named = np.pad(self.named, more)
-        for of, slots in freed.items():
-            new.named[catalog.series_of(of, slots)] = False
-        new._table, new._shorthands = self._table.resized(new.named), None
-        for cached in "freed_at", "_completions":
-            vars(new).pop(cached, None)
-        new._read_blocks()
-        new._set_absent(np.pad(self._absent, more, constant_values=True))
-        return new
+        blocks, self.routing = self.catalog.blocks, Routing(self.catalog, self._signals, self._labels)
+        keyed = self._stated | self.routing.routed
+        # These two are for `STRAY`, and then for each block.
+        self._is_superseded = np.array([True, *(one.of != self._subjects[one.signal] for one in blocks)])
+        self._is_keyed = np.array([True, *(one.signal in keyed for one in blocks)])
+        for cached in "freed_at", "_always_keyed":
+            vars(self).pop(cached, None)
 
     def _set_absent(self, absent: NDArray[np.bool_]) -> None:
         self._absent = absent
         """The series that no condition reads, and `STRAY`."""
-        self._spelt_out = absent | self._is_stated
-        """Those whose events carry their own names. A fact or a deploy must not be lost to an old number."""
-        self._plainly_spelt_out = absent | self._is_named if self.routing.routed else self._spelt_out
-        """The same for JSON Lines and columns, which have yet to be routed to their signals."""
+        entries = {name: self._entry_for(name) for name in {*self._subjects, *self.routing.routed} - {""}}
+        for block, first in zip(self.catalog.blocks, self.catalog.starts.tolist(), strict=False):
+            if block.signal:
+                entries[block.signal].blocks.append((TABLE_OF[block.of], block.start, block.stop, first))
+        self._finder = Finder(HASHER, entries, absent)
+        self._use_tables()
+
+    def _entry_for(self, name: str) -> SignalEntry:
+        """A fact or a deploy must not be lost to an old number, so `STATED` events carry their names."""
+        is_routed = name in self.routing.routed
+        flags, readers = ROUTED * is_routed, self.routing.readers_of(name, {}, None) if is_routed else [name]
+        if signal := self._signals.get(name):
+            flags |= native.DECLARED | STATED * (name in self._stated) | native.RATE * bool(signal.rate_s)
+            flags |= native.INTRICATE * bool(flags & STATED or signal.pattern)
+            flags |= native.UNREAD * (name not in readers)
+        of = TABLE_OF[self._subjects[name]] if name in self._subjects else native.SIGNAL
+        return SignalEntry(of, flags, [], [one for one in readers if one != name])
+
+    def _use_tables(self) -> None:
+        self._finder.use(self._tables.tables, self._tables.chains)
+
+    # Following the catalog
+
+    def copy(self) -> Self:
+        new = copy.copy(self)
+        new.catalog, new.named, new._spells_out = self.catalog.copy(), self.named.copy(), False
+        new._tables = self._tables.copy_for(new.catalog)
+        new._read_blocks()
+        new._set_absent(self._absent.copy())
+        return new
+
+    def reshape(self, freed: dict[Subject, list[int]], epoch_start: int, added: dict[Subject, int]) -> None:
+        """The catalog begins an epoch by freeing slots, or grows, or both. Growth changes no number."""
+        catalog = self.catalog
+        if freed:
+            for of, slots in freed.items():
+                catalog.blank(of, np.array(slots, np.int64))
+                self.named[catalog.series_of(of, slots)] = False
+            catalog.version = epoch_start
+            catalog.begin_epoch(freed)
+            self._tables = self._tables.copy_for(catalog)
+        if added:
+            catalog.extend(Policy(1, self._signals, {}, {}), added)
+        self.named = lengthened(self.named, catalog.size)
+        self._read_blocks()
+        self._set_absent(lengthened(self._absent, catalog.size, True))
 
     def follow(self, version: int, named: Iterable[Naming], present: NDArray[np.bool_]) -> None:
         """Catches up with the catalog within one epoch. `present` is the world's, at that version."""
         self._assign(version, named)
-        present = present[: self.catalog.size]
-        self._doubt_shorthands(np.flatnonzero(present & self._absent))
-        self._set_absent(~present)
+        np.logical_not(present[: self.catalog.size], out=self._absent)
 
     def follow_changes(self, version: int, named: Iterable[Naming], joined: Slots, left: Slots) -> None:
-        """The same, for what one patch did."""
+        """The same, for what some patches did."""
         self._assign(version, named)
         for slots_of, is_absent in (left, True), (joined, False):
-            for of, slots in slots_of.items():
-                series = self.catalog.series_of(of, slots)
-                self._doubt_shorthands(series)
-                self._absent[series] = self._superseded[series] | is_absent
-                self._spelt_out[series] = self._absent[series] | self._is_stated[series]
-                self._plainly_spelt_out[series] = self._absent[series] | self._is_named[series]
-
-    def _doubt_shorthands(self, series: Integers) -> None:
-        """Where one of these has joined, a service and a host may no longer mean one instance."""
-        if self._shorthands and len(series):
-            self._shorthands.forget(_named(filter(None, self.catalog.keys_of(series)), None))
+            for of in filter(slots_of.get, slots_of):
+                series = self.catalog.series_of(of, slots_of[of])
+                blocks = self.catalog.starts.searchsorted(series, side="right")
+                self._absent[series] = is_absent or self._is_superseded.take(blocks)
 
     def _assign(self, version: int, named: Iterable[Naming]) -> None:
         catalog, slots = self.catalog, defaultdict[Subject, list[int]](list)
@@ -133,16 +137,12 @@ class SeriesIndex:
             catalog.assign(naming)
             slots[naming.of].append(naming.slot)
         for of, its in slots.items():
-            self._add(series := catalog.series_of(of, its))
-            self._doubt_shorthands(series)
-        if "_completions" in self.__dict__:
-            self._completions.add(slots["service"], slots["instance"])
+            try:
+                self._tables.add(of, np.array(its, np.int64))
+            finally:
+                self._use_tables()
+            self.named[catalog.series_of(of, its)] = True
         catalog.version = version
-
-    def _add(self, series: Integers) -> None:
-        keys = zip(*self.catalog.names_of(series), strict=True)
-        self._table.add(_named(keys, self.catalog.instance_ids_of(series)), series)
-        self.named[series] = True
 
     @cached_property
     def freed_at(self) -> Integers:
@@ -156,8 +156,7 @@ class SeriesIndex:
 
     def find(self, keys: Iterable[Key], instances: Iterable[str | None] | None = None) -> Integers:
         """The series that have exactly these names, whether or not their subjects are present."""
-        series: Integers = self._table.columns(_named(keys, instances))[0][0]
-        return series
+        return self._finder.find_exactly(HASHER.events(_named(keys, instances))[0])
 
     def locate(self, keys: Sequence[Key], instances: Sequence[str | None] = ()) -> tuple[Integers, Integers]:
         """The series and the pods of events with these names. `STRAY` if the subject is not present."""
@@ -167,39 +166,23 @@ class SeriesIndex:
 
     def _locate(self, keys: Sequence[Key], instances: Sequence[str | None]) -> tuple[Integers, Integers]:
         """Where no present series has the names, this gives an absent one that does."""
-        subjects = [self._subjects.get(key[0]) for key in keys]
-        keys = list(map(needed_names, keys, subjects))
-        ids = [id_ or None if of == "instance" else None for id_, of in zip(instances, subjects, strict=True)]
-        series, pods = self.find(keys, ids), np.zeros(len(keys), np.int64)
-        rows, fuller_keys, fuller_ids, marks = list[int](), list[Key](), list[str | None](), list[int]()
-        for row in np.flatnonzero(self._absent.take(series)).tolist():
-            if subjects[row] == "instance":
-                signal, service, host, _ = keys[row]
-                for _, its_host, its_id in self._candidates(service, host, id_ := ids[row]):
-                    rows.append(row)
-                    fuller_keys.append((signal, service, its_host, None))
-                    fuller_ids.append(its_id)
-                    marks.append(NO_INSTANCE if not id_ else pod_number(id_) if host else NO_HOST)
-        if rows:
-            found, of_row = self.find(fuller_keys, fuller_ids), np.array(rows)
-            chosen = ~self._absent.take(found)
-            # An instance that has left is still known by its id, and its late samples speak of its version.
-            is_lacking = np.bincount(of_row[chosen], minlength=len(keys)).take(of_row) == 0
-            chosen |= is_lacking & (np.array(marks) == NO_HOST) & (found != STRAY)
-            chosen &= np.bincount(of_row[chosen], minlength=len(keys)).take(of_row) == 1
-            series[of_row[chosen]], pods[of_row[chosen]] = found[chosen], np.array(marks)[chosen]
+        series, pods, _ = self._find(events := _named(keys, instances), HASHER.events(events)[0], 0)
         return series, pods
 
-    def _candidates(self, service: str | None, host: str | None, id_: str | None) -> Sequence[Place]:
-        """The instances that an event may be about, though they do not have exactly its names."""
-        if host and id_:
-            return [(service, host, None)]
-        return self._completions.of((service, host or None, id_))
+    def _find(self, events: Sequence[Event], names: Integers, keyed_flags: int) -> Integers:
+        """As `Finder.find`, with the numbers of unlisted pods."""
+        found = self._with_tables(lambda: self._finder.find(names, keyed_flags))
+        if rows := (found[1] == UNLISTED_POD).nonzero()[0].tolist():
+            found[1, rows] = pod_numbers(map(str.encode, map(_instance, map(events.__getitem__, rows))))
+        return found
 
-    @cached_property
-    def _completions(self) -> Completions:
-        """Most senders never need it."""
-        return Completions(self.catalog)
+    def _with_tables(self, find: Callable[[], T]) -> T:
+        while True:
+            try:
+                return find()
+            except native.LackingTableError as lacking:
+                self._tables.add_part(*lacking.args)
+                self._use_tables()
 
     def are_absent(self, keys: list[Key], instances: Sequence[str | None] = ()) -> list[bool]:
         """For each: whether its signal is declared, and it names no one subject of the inventory."""
@@ -211,17 +194,22 @@ class SeriesIndex:
     @contextlib.contextmanager
     def spelling_out(self) -> Iterator[None]:
         """Meanwhile all rows carry their names, so that no patch changes their meaning. Nothing may wait."""
-        usual = self._spelt_out, self._plainly_spelt_out
-        self._spelt_out = self._plainly_spelt_out = np.ones_like(self._spelt_out)
+        self._spells_out = True
         try:
             yield
         finally:
-            self._spelt_out, self._plainly_spelt_out = usual
+            self._spells_out = False
+
+    @cached_property
+    def _always_keyed(self) -> NDArray[np.bool_]:
+        """For each series: whether what is sent to its number must carry its names."""
+        return self._is_keyed.repeat(np.diff(self.catalog.starts, prepend=0))
 
     def rows_of_columns(self, series: Integers, ts: Floats, value: Floats) -> Rows:
         """Each of the series has a name."""
         details, pods = [], None
-        if len(rows := np.flatnonzero(self._plainly_spelt_out.take(series))):
+        is_keyed = self._always_keyed.take(series) | self._absent.take(series) | self._spells_out
+        if len(rows := np.flatnonzero(is_keyed)):
             metric_of = self.routing.metric_of
             keys = [(metric_of(key[0]), *key[1:]) for key in self.catalog.keys_of(series[rows]) if key]
             ids = self.catalog.instance_ids_of(series[rows])
@@ -235,124 +223,105 @@ class SeriesIndex:
 
     def rows(
         self,
-        events: list[Event],
+        events: Sequence[Event],
         source: str | None = None,
         variants: Sequence[int] = (),
         unread: Collection[int] = (),
+        hashed: tuple[Integers, Integers] | None = None,
     ) -> Rows:
         """`variants` has one for each event, or is empty if all are plain. Events with a `source` have been
-        given to their signals already, and `unread` are the rows that no signal of their name reads."""
+        given to their signals already, and `unread` are the rows that no signal of their name reads.
+
+        A caller who has what `HASHER.events` gives saves most events from being looked at.
+        """
         if variants and len(variants) != len(events):
             raise ValueError(f"{len(events)} events came with {len(variants)} variants")
-        spelt_out = self._spelt_out if source or variants else self._plainly_spelt_out
-        columns, details = self._read([events], spelt_out)
+        keyed_flags = STATED if source or variants else STATED | ROUTED
+        columns, details = self._read(events, hashed or HASHER.events(events), keyed_flags)
         if unread:
             details = [one for one in details if one.row not in unread]
             for row in sorted(unread):
                 e, columns[0, row], columns[3, row] = events[row], STRAY, 0
-                details.append(
-                    Detail(row, e.text, e.labels, (e.signal, e.service, e.host, e.tenant), is_unread=True)
-                )
+                details.append(Detail(row, e.text, e.labels, _key(e), is_unread=True))
         return self._rows(columns, details, source, np.array(variants, np.int64) if variants else None)
 
     def rows_of_lines(self, body: bytes) -> Rows:
-        read = self._read_mostly_plain(body) or self._read(parse_pieces(body), self._plainly_spelt_out)
-        return self._rows(*read, None, None)
+        return self._rows_if_mostly_plain(body) or self._rows(*self._decode(body))
 
     def _rows(
-        self, columns: Integers, details: list[Detail], source: str | None, variants: Integers | None
+        self,
+        columns: Integers,
+        details: list[Detail],
+        source: str | None = None,
+        variants: Integers | None = None,
+        lines: Lines | None = None,
     ) -> Rows:
         doubles = columns.view(np.float64)
-        return self._finish(columns[0], doubles[1], doubles[2], details, source, variants, columns[3])
+        return self._finish(columns[0], doubles[1], doubles[2], details, source, variants, columns[3], lines)
 
-    def _read_mostly_plain(self, body: bytes) -> tuple[Integers, list[Detail]] | None:
-        """What `_read` would give, but only lines that are not plain, or must carry their names, are decoded.
+    def _rows_if_mostly_plain(self, body: bytes) -> Rows | None:
+        """Decodes only the lines that are not plain samples.
 
-        None leaves the whole body to `_read`, which can skip a blank line and number a wrong one.
+        None leaves the whole body to `_decode`, which can skip a blank line and number a wrong one.
         """
-        if (columns := self._table.columns_of_lines(body, FINER_THAN_SECONDS[0])) is None:
+        lines = self._with_tables(
+            lambda: self._finder.read_lines(body, FINER_THAN_SECONDS[0], self._spells_out)
+        )
+        if lines is None:
             return None
-        texts, others, details = columns[3], self._plainly_spelt_out.take(columns[0]).nonzero()[0], []
-        if 2 * len(others) > len(texts):
-            return None
-        texts[others] = 0
-        if len(worded := texts.nonzero()[0]):
-            details = list(map(Detail, worded.tolist(), map(bytes.decode, cut_out(body, texts[worded]))))
-            texts.fill(0)  # From here on it is the column of pods.
-        if len(others):
-            lines = b"".join(cut_out(body, columns[4, others]))
-            if lines.startswith(codecs.BOM_UTF8):  # Only the body's own start may have one.
+        columns, others, details = lines.columns, lines.others, list[Detail]()
+        if lines.pods:
+            are_pods = (columns[3] == UNLISTED_POD) & (columns[0] >= 0)
+            columns[3, are_pods] = pod_numbers(native.items_in(lines.pods))
+        if others is not None:
+            text = b"".join(native.cut_out(body, columns[3, others]))
+            if text.startswith(codecs.BOM_UTF8):  # Only the body's own start may have one.
                 return None
             try:
-                decoded, their_details = self._read(parse_pieces(lines), self._plainly_spelt_out)
+                decoded, details = self._decode(text)
             except InvalidInput:
                 return None
             if decoded.shape[1] != len(others):
                 return None
-            columns[:4, others], rows = decoded, others.tolist()
-            details += [replace(detail, row=rows[detail.row]) for detail in their_details]
-        return columns, details
+            columns[:, others], rows = decoded, others.tolist()
+            details = [replace(detail, row=rows[detail.row]) for detail in details]
+        return self._rows(columns, details, lines=lines)
 
-    def _read(
-        self, pieces: Iterable[list[Event]], spelt_out: NDArray[np.bool_]
-    ) -> tuple[Integers, list[Detail]]:
-        """Series, times, values and pods, with the details.
-
-        Each piece's events are dropped before the next is decoded, so they never leave the cache.
-        """
-        parts, details, first = [np.empty((4, 0), np.int64)], [], 0
-        for events in pieces:
-            columns, marked = self._table.columns(events)
-            if (needs_names := spelt_out.take(columns[0])).any():
-                columns[3, needs_names], marked = ODD, True
-            if marked:
-                details += self._details(events, columns, first, spelt_out)
+    def _decode(self, body: bytes) -> tuple[Integers, list[Detail]]:
+        """Each piece's events are dropped before the next is decoded, so they never leave the cache."""
+        parts, details, first = [np.empty((4, 0), np.int64)], list[Detail](), 0
+        for events in parse_pieces(body):
+            columns, theirs = self._read(events, HASHER.events(events), STATED | ROUTED, first)
             parts.append(columns)
+            details += theirs
             first += len(events)
             del events
         return parts[1] if len(parts) == 2 else np.concatenate(parts, axis=1), details
 
-    def _details(
-        self, events: list[Event], columns: Integers, first: int, spelt_out: NDArray[np.bool_]
-    ) -> list[Detail]:
-        """What the columns cannot hold. It corrects those of odd events, and turns the marks into pods."""
-        series, value, marks = columns[0], columns[2].view(np.float64), columns[3]
-        worded, are_odd = np.flatnonzero(marks == WORDED).tolist(), marks == ODD
-        details = [Detail(first + row, events[row].text, events[row].labels) for row in worded]
-        marks.fill(0)
-        if self._shorthands and are_odd.any():
-            found, pods = self._shorthands.look_up(events)
-            known = np.flatnonzero(are_odd & ~spelt_out.take(found) & ~(np.abs(value) >= EXACT_BELOW))
-            series[known], marks[known], are_odd[known] = found[known], pods[known], False
-            for row, is_pod in zip(known.tolist(), (pods[known] > NO_HOST).tolist(), strict=True):
-                e = events[row]
-                if is_pod or e.text is not None or e.labels is not None:
-                    details.append(Detail(first + row, e.text, e.labels, None, None, e.instance))
-        odd, keys = np.flatnonzero(are_odd).tolist(), []
-        for row in odd:
-            e, integer = events[row], None
-            if isinstance(e.value, int) and abs(e.value) >= EXACT_BELOW:
-                integer, value[row] = str(e.value), min(max(e.value, -_DOUBLE_MAX), _DOUBLE_MAX)
-            keys.append(key := (e.signal, e.service, e.host, e.tenant))
-            details.append(Detail(first + row, e.text, e.labels, key, integer, e.instance))
-        if odd:
-            series[odd], marks[odd] = self._locate(keys, [events[row].instance for row in odd])
-            self._learn_shorthands(events, series, marks, np.flatnonzero(are_odd & (marks != 0)).tolist())
-        return details
-
-    def _learn_shorthands(
-        self, events: list[Event], series: Integers, pods: Integers, rows: list[int]
-    ) -> None:
-        """Only of events that a frame can give back from their series, their pod and their instance."""
-        by_names = {
-            (e.signal, e.service, e.host, e.instance): row
-            for row in rows
-            if (e := events[row]).tenant is None and e.host != "" and e.instance != ""
-        }
-        if rows := list(by_names.values()):
-            self._shorthands = self._shorthands or Shorthands(max(SHORTHANDS_MIN, self.catalog.size))
-            if not self._shorthands.learn([events[row] for row in rows], series[rows], pods[rows]):
-                self._shorthands = None
+    def _read(
+        self, events: Sequence[Event], hashed: tuple[Integers, Integers], keyed_flags: int, first: int = 0
+    ) -> tuple[Integers, list[Detail]]:
+        """Series, times, values and pods. Then what they cannot hold, with rows counted from `first`."""
+        names, (ts, value, marks) = hashed
+        series, pods, found_marks = self._find(events, names, keyed_flags)
+        columns, marks = (
+            np.array((series, ts, value, pods)),
+            marks | (KEYED if self._spells_out else found_marks),
+        )
+        if not len(rows := (marks | (pods >= UNLISTED_POD)).nonzero()[0]):
+            return columns, []
+        is_keyed, nothing = marks.take(rows) >= KEYED, repeat(None)
+        is_exact, details = ~is_keyed & (pods.take(rows) == 0), list[Detail]()
+        for are_these in is_exact, ~(is_exact | is_keyed), is_keyed:
+            if these := list(map(events.__getitem__, (its := rows[are_these]).tolist())):
+                keys = map(_key, these) if are_these is is_keyed else nothing
+                integers = (
+                    _integers(these, its, columns[2].view(np.float64)) if are_these is is_keyed else nothing
+                )
+                ids = nothing if are_these is is_exact else map(_instance, these)
+                texts, labels = map(_text, these), map(_labels, these)
+                details += map(Detail, (its + first).tolist(), texts, labels, keys, integers, ids)
+        return columns, details
 
     def _plain_variants(
         self, details: list[Detail], series: Integers
@@ -389,10 +358,12 @@ class SeriesIndex:
         source: str | None,
         variants: Integers | None,
         pods: Integers | None,
+        lines: Lines | None = None,
     ) -> Rows:
-        is_plain, sent = source is None and variants is None, len(series)
+        is_plain, sent = source is None and variants is None, lines.line_count if lines else len(series)
         if is_plain and self.routing.routed and (copies := self.routing.copies(details, series)):
             rows = [one.row for one in copies]
+            details += [replace(one, row=row) for row, one in enumerate(copies, len(series))]
             found = self._locate([one.key for one in copies if one.key], [one.instance for one in copies])
             pods = np.append(np.zeros_like(series) if pods is None else pods, found[1])
             series, ts, value = (
@@ -400,7 +371,6 @@ class SeriesIndex:
                 np.append(ts, ts[rows]),
                 np.append(value, value[rows]),
             )
-            details += [replace(one, row=row) for row, one in enumerate(copies, sent)]
         unmatched, instances, early, catalog = [], [], [], self.catalog
         for detail in details:
             key = None if detail.is_unread else detail.key
@@ -438,7 +408,18 @@ class SeriesIndex:
             pods if pods is not None and pods.any() else None,
             instances,
             kinships,
+            None,
+            *((lines.detail_count, lines.details, lines.unmatched) if lines else (0, b"", b"")),
         )
+
+
+def _integers(events: list[Event], rows: Integers, value: Floats) -> list[str | None]:
+    """For each row: its value, if a double cannot hold it. The column gets the nearest finite one."""
+    integers: list[str | None] = [None] * len(events)
+    for at in np.flatnonzero(np.abs(value.take(rows)) >= EXACT_BELOW).tolist():
+        if isinstance(sent := events[at].value, int):
+            integers[at], value[rows[at]] = str(sent), min(max(sent, -_DOUBLE_MAX), _DOUBLE_MAX)
+    return integers
 
 
 def _named(keys: Iterable[Key], instances: Iterable[str | None] | None) -> list[Event]:

@@ -54,16 +54,20 @@ class Routing:
         """The signal whose numbers serve a sender who names this metric."""
         return name if name in self._signals else self._readers.by_metric.get(name, [name])[0]
 
+    def readers_of(self, name: str, labels: Mapping[str, str], text: str | None) -> list[str]:
+        signals = self._readers.of(name, labels, text)
+        if name in self._renamed:
+            others = self._readers.of(self._renamed[name], labels, text)
+            signals += [one for one in others if self._signals[one].metric]
+        return signals
+
     def copies(self, details: list[Detail], series: Integers) -> list[Detail]:
         """Each still has its original's row. It also takes the series from each original that is not read."""
         copies = []
         for at, detail in enumerate(details):
             if not detail.key or (name := detail.key[0]) not in self.routed:
                 continue
-            signals = self._readers.of(name, detail.labels or {}, detail.text)
-            if name in self._renamed:
-                others = self._readers.of(self._renamed[name], detail.labels or {}, detail.text)
-                signals += [one for one in others if self._signals[one].metric]
+            signals = self.readers_of(name, detail.labels or {}, detail.text)
             if name in self._signals and name not in signals:
                 details[at], series[detail.row] = replace(detail, is_unread=True), STRAY
             copies += [replace(detail, key=(one, *detail.key[1:])) for one in signals if one != name]

@@ -119,6 +119,7 @@ async def post_events(request: web.Request) -> web.Response:
             with contextlib.suppress(Unavailable):  # With no gate, the events can go by their names.
                 await current_names(request, numbers=True)
                 is_current = True
+            backend.names.is_stuck = not is_current
             stored = await store(columns)
     return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
 

@@ -42,8 +42,10 @@ class Names:
         self.index, self.directory = SeriesIndex(Catalog(), {}), Directory()
         self.cursor, self.generation = api.Cursor(), -1
         self.is_stuck = False
-        """A request has waited for the gates in vain, and none has told it anything since."""
-        self._wanted_index = self._wanted_numbers = 0
+        """The leader has found the copy too old, a request has waited for the gates in vain, and none has
+        told it anything since. Events then carry their names, which costs every reader dearly."""
+        self._last_pull_failed = False
+        self._first_index = self._wanted_index = self._wanted_numbers = 0
         self._pull: asyncio.Task[None] | None = None
         self._closed = deque[Catalog](maxlen=CLOSED_KEPT)
 
@@ -76,7 +78,7 @@ class Names:
         if latest.generation != self.generation:
             # After a restore, the same indexes may hold other entries.
             self.cursor, self.generation = api.Cursor(), latest.generation
-            self._wanted_index, self._wanted_numbers = head.index, 0
+            self._first_index, self._wanted_index, self._wanted_numbers = head.index, 0, 0
             self._closed.clear()
         return latest
 
@@ -90,11 +92,7 @@ class Names:
                     self._wanted_numbers = max(self._wanted_numbers, numbers)
                     await asyncio.shield(self._start_pull())
         except TimeoutError:
-            self.is_stuck = True
             raise Unavailable("this machine has yet to catch up with the policy and inventory") from None
-        except Unavailable:
-            self.is_stuck = True
-            raise
 
     def _has(self, index: int, numbers: int) -> bool:
         cursor = self.cursor
@@ -109,19 +107,22 @@ class Names:
 
     async def _pull_once(self) -> None:
         generation = self.generation
-        wanted = api.NewsWanted(self.cursor, self._wanted_index, self._wanted_numbers)
-        self._wanted_numbers = 0  # If marks are stuck, later pulls for aliases alone must not wait for them.
+        # A gate that is behind, or whose marks are stuck, must still get to tell what it has.
+        wanted = api.NewsWanted(self.cursor, self._first_index, 0)
+        if not self._last_pull_failed:
+            wanted = api.NewsWanted(self.cursor, max(wanted.index, self._wanted_index), self._wanted_numbers)
+        self._wanted_index, self._wanted_numbers, self._last_pull_failed = 0, 0, True
         try:
             news = await self._gates.ask_any(api.NEWS, wanted, SLOW_S)
+            self._last_pull_failed = False
             names, index, directory = news.names, self.index, self.directory
             numberings = names.numberings
             if names.whole:
                 index, directory = await asyncio.to_thread(_open, names.whole, directory)
-            elif any(one.reshape for one in numberings):
-                index, numberings = await asyncio.to_thread(_through_reshapes, index, numberings), []
+            elif any(map(_begins_epoch, numberings)):
+                index, numberings = await asyncio.to_thread(_follow_on_a_copy, index, numberings), []
             if generation == self.generation:
-                if numberings:
-                    index.follow_changes(*_as_one(numberings))
+                _follow(index, numberings)
                 told = names.aliases
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
                 self.index, self.directory, self.cursor = index, directory, names.cursor
@@ -176,12 +177,21 @@ def _as_one(numberings: list[api.Renumbering]) -> tuple[int, list[Naming], Slots
     return numberings[-1].version, [naming for one in numberings for naming in one.named], joined, left
 
 
-def _through_reshapes(index: SeriesIndex, numberings: list[api.Renumbering]) -> SeriesIndex:
-    """A new index. The old one goes on serving meanwhile, and is not changed."""
+def _begins_epoch(numbering: api.Renumbering) -> bool:
+    return bool(numbering.reshape and numbering.reshape.freed)
+
+
+def _follow(index: SeriesIndex, numberings: list[api.Renumbering]) -> None:
     starts = [at for at, one in enumerate(numberings) if one.reshape or at == 0]
     for start, stop in pairwise([*starts, len(numberings)]):
-        index = index.reshaped(*numberings[start].reshape or api.Reshape({}, 0, {}))
+        if reshape := numberings[start].reshape:
+            index.reshape(*reshape)
         index.follow_changes(*_as_one(numberings[start:stop]))
+
+
+def _follow_on_a_copy(index: SeriesIndex, numberings: list[api.Renumbering]) -> SeriesIndex:
+    """An epoch gives numbers other meanings, and requests and frames may still be read by the old ones."""
+    _follow(index := index.copy(), numberings)
     return index
 
 

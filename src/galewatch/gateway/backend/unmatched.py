@@ -12,10 +12,12 @@ from itertools import islice, zip_longest
 
 import msgspec
 
+from galewatch.native.events import items_in, names_in
 from galewatch.policy.catalog import Catalog, Key, Numbers
 
 FOLLOWED_MAX = 10_000
 """For each signal."""
+PACKED_MAX = 20_000
 DISPLACED_MAX = 10
 """At each review of a full table. More would leave none there for long, if a whole fleet is unmatched."""
 SHOWN_MAX = 1000
@@ -77,6 +79,8 @@ class Unmatched:
         self.events = 0
         self._suspects = defaultdict[str, Counter[Name]](Counter)
         """Unknown to the gateway's copy of the names, which may be a moment old."""
+        self._packed = Counter[bytes]()
+        """More of those, which are unpacked once for each name and not for each event."""
         self._followed = defaultdict[str, OrderedDict[Name, Example]](OrderedDict)
         """The one that was heard last comes last."""
         self._recent: list[Example] = []
@@ -84,7 +88,7 @@ class Unmatched:
 
     @property
     def has_suspects(self) -> bool:
-        return bool(self._suspects)
+        return bool(self._suspects or self._packed)
 
     def count_matched(self, catalog: Catalog, series: Numbers) -> None:
         for signal, count in catalog.count_by_signal(series) if self._balances else ():
@@ -93,15 +97,30 @@ class Unmatched:
 
     def suspect(self, keys: Sequence[Key], instances: Sequence[str | None] = ()) -> None:
         for (key, instance), count in Counter(zip_longest(keys, instances)).items() if keys else ():
-            signal, name = key[0], _cut((key[1], key[2], key[3], instance), NAME_CHARACTERS_MAX)
-            suspects, followed = self._suspects[signal], self._followed[signal]
-            if name in suspects or name in followed or len(suspects) < FOLLOWED_MAX:
-                suspects[name] += count
-            else:
-                self.events += count
+            self._suspect(key[0], _cut((key[1], key[2], key[3], instance), NAME_CHARACTERS_MAX), count)
+
+    def suspect_packed(self, unmatched: bytes) -> None:
+        if unmatched:
+            self._packed.update(items_in(unmatched))
+            if len(self._packed) > PACKED_MAX:
+                self._unpack()
+
+    def _unpack(self) -> None:
+        packed, self._packed = self._packed, Counter()
+        for item, count in packed.items():
+            signal, service, host, tenant, instance = names_in(item)
+            self._suspect(signal or "", (service, host, tenant, instance), count)
+
+    def _suspect(self, signal: str, name: Name, count: int) -> None:
+        suspects, followed = self._suspects[signal], self._followed[signal]
+        if name in suspects or name in followed or len(suspects) < FOLLOWED_MAX:
+            suspects[name] += count
+        else:
+            self.events += count
 
     def review(self, are_unknown: AreUnknown, now: float, patience_s: float) -> list[Example]:
         """`are_unknown` must be up to date. Returns one that has lasted and goes on, for each such signal."""
+        self._unpack()
         lasting, self._recent = dict[str, Example](), []
         for signal, followed in list(self._followed.items()):
             suspects = self._suspects.pop(signal, Counter())

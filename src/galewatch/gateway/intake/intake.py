@@ -152,7 +152,8 @@ class Intake:
     async def _store(
         self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis
     ) -> Stored:
-        now, bulk = time.monotonic(), len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
+        now, bulk = time.monotonic(), len(rows.packed_details)
+        bulk += len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
         is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
         is_light = self._shares.take(sender, weight, now)
         is_modest, answer = is_light and not is_bulky, asyncio.get_running_loop().create_future()
@@ -169,6 +170,7 @@ class Intake:
         self.events_stored += verdict.count
         self._backend.unmatched.count_matched(self._backend.names.index.catalog, rows.series)
         self._backend.unmatched.suspect(rows.unmatched, rows.unmatched_instances)
+        self._backend.unmatched.suspect_packed(rows.packed_unmatched)
         return verdict
 
     @contextlib.contextmanager
