@@ -7,6 +7,7 @@ import pytest
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, family_of, variant
 from galewatch.ingest.directory import Directory
@@ -55,7 +56,7 @@ def send_labelled(stage, route, signal, values, labels):
         entry = Entry(
             stage.head, 1, stage.head, 1, stage.time, stage.time, Kind.EVENTS, [Batch(1)], [], frame
         )
-        stage.seen.fold(Samples.unpack(*Samples.read([entry]).select(slice(1)).pack([1])))
+        stage.seen.fold(Samples.unpack(resolved(Samples.read([entry]), stage.world).select(slice(1)).pack()))
         stage.restart()
         states.append(stage.state())
     return states

@@ -176,5 +176,5 @@ def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     stage.seen = Observations(stage.world, shipped := Notes())
     for cut in cuts:
         piece, whole = whole.split_after(cut)
-        stage.seen.fold(Samples.unpack(piece.pack([len(piece.series)])[0]))
+        stage.seen.fold(Samples.unpack(piece.pack()))
     assert (stage.saved(), shipped.moves) == (expected, moves)

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations, Observed
@@ -31,7 +32,7 @@ def upgraded(stage):
     )
     old, run = (
         old_observations.Observations(world, Notes()),
-        Samples.read(stage.entries).resolved(stage.world),
+        resolved(Samples.read(stage.entries), stage.world),
     )
     assert all(np.array_equal(world.series[name], its) for name, its in stage.world.series.items())
     old.fold(old_samples.Samples(*run.columns, run.spans, run.versions, run.variants & (1 << 48) - 1))

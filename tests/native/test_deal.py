@@ -4,20 +4,21 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Malformed
-from galewatch.native.deal import CONSUMERS_MAX, Route, Routes, gathered, rows_by_reader
+from galewatch.native.deal import CONSUMERS_MAX, Route, Routes, Routing, columns_from, scattered
+
+FIRST = 2**61
 
 
-def deal(columns, series, table):
+def deal(columns, optional, table):
     """Series 0 is that of strays, which has no route."""
-    routes, readers = Routes([Route(len(table) - 1, table[1:], False)]), np.empty(len(series), np.uint64)
-    routes.look_up(series, 0, len(series), readers)
-    rows, by_reader = rows_by_reader(readers)
-    counts = [by_reader.get(reader, 0) for reader in range(CONSUMERS_MAX)]
-    return [np.frombuffer(b"".join(gathered(one, rows, counts)), one.dtype) for one in columns], counts
+    routing, count = Routing(columns[1], None), len(columns[1])
+    routing.look_up(Routes([Route(len(table) - 1, table[1:], False)]), 0, count)
+    pieces = scattered(columns, optional, FIRST, routing.readers, 0, count)
+    return {reader: columns_from(*piece, FIRST) for reader, piece in pieces.items()}
 
 
 def run_of(series, random):
-    return random.integers(0, 2**62, len(series)), series, *random.random((2, len(series)))
+    return FIRST + random.integers(0, 2**32, len(series)), series, *random.random((2, len(series)))
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -26,15 +27,23 @@ def test_each_reader_gets_its_rows_in_order(seed):
     table = np.bitwise_and.reduce(random.integers(0, 2**64, (1 + seed % 6, 50), np.uint64))
     table[0] = 0
     whole = run_of(random.integers(0, 50, 15 * seed), random)
-    dealt, counts = deal(whole, whole[1], table)
-    rows = [np.flatnonzero(table[whole[1]] >> reader & 1) for reader in range(CONSUMERS_MAX)]
-    assert counts == list(map(len, rows))
-    for column, source in zip(dealt, whole, strict=True):
-        assert column.tolist() == source[np.concatenate(rows)].tolist()
+    count = 15 * seed
+    optional = [
+        random.integers(0, most, count) * (random.random(count) < share) if seed % step else None
+        for most, share, step in ((2**63, 0.01, 2), (2**32, 0.3, 3), (2**63, 0.003, 5))
+    ]
+    dealt = deal(whole, optional, table)
+    for reader in range(CONSUMERS_MAX):
+        rows = np.flatnonzero(table[whole[1]] >> reader & 1)
+        assert (reader in dealt) == bool(len(rows))
+        columns, its_optional = dealt.get(reader, ((), ()))
+        for column, source in zip((*columns, *its_optional), (*whole, *optional), strict=False):
+            wanted = [0] * len(rows) if source is None else source[rows].tolist()
+            assert ([0] * len(rows) if column is None else column.tolist()) == wanted
 
 
 @pytest.mark.parametrize("series", [-1, 50, 2**62])
 def test_a_series_outside_the_table_is_refused(series):
     with pytest.raises(Malformed, match="beyond the catalog"):
         run = run_of(np.array([0] * 40 + [series]), np.random.default_rng(0))
-        deal(run, run[1], np.ones(50, np.uint64))
+        deal(run, [None] * 3, np.ones(50, np.uint64))

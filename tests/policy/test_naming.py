@@ -11,6 +11,7 @@ from galewatch.errors import Refusal
 from galewatch.evidence.event import NO_INSTANCE, Event, pod_number
 from galewatch.evidence.frames.frame import Frame, pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate.gate import Gate
 from galewatch.gateway.intake.columns import Columns, numbers_of
@@ -42,10 +43,11 @@ def entry_of(rows):
 
 def counted(samples, world):
     """For each row: the instance that it counts for and its pod, or None."""
-    run = samples.resolved(world)
+    run = resolved(samples, world)
+    pods = np.zeros_like(run.series) if run.pods is None else run.pods
     return [
         (world.catalog.subject_names("instance", world.instance_of(one)), pod) if world.present[one] else None
-        for one, pod in zip(run.series.tolist(), run.pods.tolist(), strict=True)
+        for one, pod in zip(run.series.tolist(), pods.tolist(), strict=True)
     ]
 
 
@@ -86,10 +88,8 @@ def test_an_event_counts_by_its_names_whatever_has_overtaken_its_frame(seed, mon
         expected, restored = [meant(event, fleet.services) for event in EVENTS], World.unpack(world.pack())
         for entry in in_flight:
             assert counted(Samples.read([entry]), world) == expected
-        (fed := Samples.read(in_flight[:1])).annotate(
-            np.flatnonzero(fed.series == STRAY), world.policy.signals
-        )
-        assert counted(Samples.unpack(*fed.pack([len(EVENTS)])), restored) == expected
+        fed = resolved(Samples.read(in_flight[:1]), restored)
+        assert counted(Samples.unpack(fed.pack()), restored) == expected
     assert epochs > 1
 
 

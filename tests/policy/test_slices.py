@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Malformed
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.dealing import Dealing, resolver_for
-from galewatch.evidence.frames.samples import Resolver, Samples
+from galewatch.evidence.frames.resolver import Resolver
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import MARKS
 from galewatch.policy import slots
 from galewatch.policy.catalog import BLANK, STRAY, SUBJECTS
@@ -434,14 +435,13 @@ def test_an_opening_is_of_the_moment_at_which_it_was_asked_for_and_must_be_whole
         Slice.open(pieces[:-1])
 
 
-@pytest.mark.parametrize("compact", [False, True])
-def test_a_long_run_is_dealt_whole(compact):
+@pytest.mark.parametrize("far", [0, 0b10110111])
+def test_a_long_run_is_dealt_whole(far):
     world = founded(400)
     series = np.random.default_rng(0).choice(world.series["error_rate"], 20_000)
     run = Samples(np.arange(1, 20_001), series, np.ones(20_000), series / 4, [(1, 1.0)], {})
     dealt = {
-        one: Samples.unpack(its)
-        for one, its in Dealing(run, Cutter(world, eighths())).finish(compact).items()
+        one: Samples.unpack(its) for one, its in Dealing(run, Cutter(world, eighths())).finish(far).items()
     }
     assert sorted(np.concatenate([its.positions for its in dealt.values()])) == list(run.positions)
     for one, its in dealt.items():

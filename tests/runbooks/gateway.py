@@ -7,6 +7,7 @@ import numpy as np
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.index import SeriesIndex
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.ingest import otlp
 from galewatch.ingest.directory import Directory
@@ -38,9 +39,9 @@ class Gateway(Stage):
         self.head += count
         place = first, 1, first, count, self.time, self.time
         self.entries.append(Entry(*place, Kind.EVENTS, [Batch(count)], [], pack_frame([rows])))
-        samples = Samples.read(self.entries[-1:])
+        samples = resolved(Samples.read(self.entries[-1:]), self.world)
         samples.annotate(np.flatnonzero(samples.series == 0).tolist(), self.world.policy.signals)
-        self.seen.fold(Samples.unpack(samples.pack([count])[0]))
+        self.seen.fold(Samples.unpack(samples.pack()))
         return first
 
     def take(self, collected):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from galewatch.errors import Unavailable
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
@@ -106,7 +107,7 @@ class Scene:
 
     def rows_for(self, worker, after):
         world = self.rig.gate.world
-        whole = Samples.read(self.rig.entries[after:]).resolved(world)
+        whole = resolved(Samples.read(self.rig.entries[after:]), world)
         return rows([whole.select(world.series_read_by(self.rig.groups(worker))[whole.series])])
 
 

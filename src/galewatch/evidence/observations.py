@@ -32,7 +32,8 @@ from galewatch.evidence.facts.book import FactBook
 from galewatch.evidence.facts.early import WaitingRoom
 from galewatch.evidence.facts.facts import Facts
 from galewatch.evidence.fleet import FleetView
-from galewatch.evidence.frames.samples import Resolver, Samples
+from galewatch.evidence.frames.resolver import Resolver
+from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.rations import Rations
 from galewatch.evidence.readings import Readings
 from galewatch.evidence.retraction import Retraction, retract_from

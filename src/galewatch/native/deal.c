@@ -2,9 +2,6 @@
 
 #include <stdint.h>
 
-// The table is too big for the cache, so its rows are asked for this many samples early.
-#define AHEAD 64
-
 // Finds the block of a catalog that a series lies in. Block 0 is that of strays.
 enum { COARSE_SHIFT = 9 };
 const int64_t coarse_shift[] = {COARSE_SHIFT};
@@ -27,62 +24,148 @@ struct route {
     uint64_t first, step, is_stated;
 };
 
-// Gives rows `start` to `stop` their readers, one bit for each. Lists the rows of stated blocks, and returns how
-// many there are, or -1 at a series beyond the catalog. No branch waits for a reader, so the cache's misses overlap.
+// One run's columns, and room for `route_rows` to list any of its rows.
+struct routing {
+    const uint64_t *series, *variants;
+    uint64_t *readers;
+    int64_t *stated;
+};
+
+// Gives rows `start` to `stop` their readers, one bit for each. Lists the rows of stated blocks, less the strays
+// that have no variant, and returns how many there are, or -1 at a series beyond the catalog. No branch waits for
+// a reader, so the cache's misses overlap.
 int64_t route_rows(
-    const struct directory *directory, const struct route *routes, const uint64_t *series, int64_t start,
-    int64_t stop, uint64_t *restrict readers, int64_t *restrict stated
+    const struct directory *directory, const struct route *routes, const struct routing *run, int64_t start,
+    int64_t stop
 ) {
     const struct directory d = *directory;
+    const uint64_t *restrict series = run->series;
+    uint64_t *restrict readers = run->readers;
     int64_t count = 0;
     for (int64_t row = start; row < stop; row++) {
         if (series[row] >= d.size) return -1;
         const struct route *route = &routes[block_of(&d, series[row])];
         readers[row] = route->readers[(series[row] - route->first) * route->step];
-        stated[count] = row;
-        count += route->is_stated;
+        if (__builtin_expect(route->is_stated, 0) && (series[row] || (run->variants && run->variants[row])))
+            run->stated[count++] = row;
     }
     return count;
 }
 
-int64_t count_rows(const uint64_t *readers, int64_t count, int64_t counts[restrict 64]) {
-    for (int64_t row = 0; row < count; row++)
-        for (uint64_t left = readers[row]; left; left &= left - 1) counts[__builtin_ctzll(left)]++;
-    return 0;
+// A row on its way to a reader. `offset` is its position, less that of the run's first span.
+struct __attribute__((packed)) row {
+    uint32_t offset, series;
+    double ts, value;
+};
+
+// What the optional columns have for one of a reader's rows. Most rows have nothing there, and need none.
+struct __attribute__((packed)) extra {
+    uint32_t row, pod;
+    int64_t variant, kinship;
+};
+
+const int64_t dealt_sizes[] = {sizeof(struct row), sizeof(struct extra)};
+
+// The last three may be null.
+struct columns {
+    int64_t *positions, *series;
+    double *ts, *value;
+    int64_t *variants, *pods, *kinships;
+};
+
+enum { NOBODY = 64, STRETCH = 128 };
+
+// Without a branch, since rows with a reader and rows with none come at random.
+static inline int first_of(uint64_t readers) { return __builtin_ctzll(readers | 1ull << 63) + !readers; }
+
+static inline int64_t any_among(const int64_t *column, int64_t start, int64_t stop) {
+    int64_t any = 0;
+    for (int64_t row = start; column && row < stop; row++) any |= column[row];
+    return any;
 }
 
-// Lists each reader's rows in order, from its place in `next` on.
-int64_t list_rows(const uint64_t *readers, int64_t count, int64_t next[restrict 64], int64_t *restrict rows) {
-    for (int64_t row = 0; row < count; row++)
-        for (uint64_t left = readers[row]; left; left &= left - 1) rows[next[__builtin_ctzll(left)]++] = row;
-    return 0;
+static inline int64_t has_extras(const struct columns *c, int64_t start, int64_t stop) {
+    return any_among(c->variants, start, stop) | any_among(c->pods, start, stop) | any_among(c->kinships, start, stop);
 }
 
-// Copies some rows of a column: whole, or as 32 bits less a base.
-int64_t gather_rows(
-    const int64_t *column, const int64_t *rows, int64_t count, int64_t is_narrow, int64_t base, char *restrict out
+// Adds up each reader's rows, and its extras.
+int64_t count_rows(
+    const struct columns *c, const uint64_t *readers, int64_t start, int64_t stop, int64_t counts[restrict 2][NOBODY + 1]
 ) {
-    if (!is_narrow)
-        for (int64_t at = 0; at < count; at++) __builtin_memcpy(out + 8 * at, &column[rows[at]], 8);
-    else
-        for (int64_t at = 0; at < count; at++) {
-            const uint32_t narrow = column[rows[at]] - base;
-            __builtin_memcpy(out + 4 * at, &narrow, 4);
+    for (int64_t end; start < stop; start = end) {
+        end = stop - start < STRETCH ? stop : start + STRETCH;
+        for (int64_t row = start; row < end; row++) {
+            uint64_t left = readers[row];
+            do counts[0][first_of(left)]++;
+            while (left &= left - 1);
         }
+        for (int64_t row = has_extras(c, start, end) ? start : end; row < end; row++)
+            for (uint64_t left = has_extras(c, row, row + 1) ? readers[row] : 0; left; left &= left - 1)
+                counts[1][first_of(left)]++;
+    }
     return 0;
 }
 
-// Lists those of rows `start` to `stop` whose series is not present. Returns how many, or -1 at one beyond `size`.
-int64_t list_absent(
-    const uint8_t *present, uint64_t size, const uint64_t *series, int64_t start, int64_t stop, int64_t *restrict rows
+// Where each reader's rows and extras go.
+struct outlets {
+    struct row *rows[NOBODY + 1];
+    struct extra *extras[NOBODY + 1];
+};
+
+int64_t scatter_rows(
+    const struct columns *columns, const uint64_t *readers, int64_t start, int64_t stop, int64_t base,
+    const struct outlets *outlets
 ) {
-    int64_t count = 0;
-    for (int64_t row = start; row < stop; row++) {
-        if (row + AHEAD < stop && series[row + AHEAD] < size) __builtin_prefetch(&present[series[row + AHEAD]]);
-        if (series[row] >= size) return -1;
-        if (__builtin_expect(!present[series[row]], 0)) rows[count++] = row;
+    const struct columns c = *columns;
+    struct outlets next = *outlets;
+    struct row unread[STRETCH];
+    for (int64_t end; start < stop; start = end) {
+        end = stop - start < STRETCH ? stop : start + STRETCH;
+        const int64_t may_have_extras = has_extras(&c, start, end);
+        next.rows[NOBODY] = unread;
+        for (int64_t row = start; row < end; row++) {
+            if (may_have_extras && has_extras(&c, row, row + 1))
+                for (uint64_t left = readers[row]; left; left &= left - 1) {
+                    const int reader = first_of(left);
+                    *next.extras[reader]++ = (struct extra){
+                        next.rows[reader] - outlets->rows[reader], any_among(c.pods, row, row + 1),
+                        any_among(c.variants, row, row + 1), any_among(c.kinships, row, row + 1)
+                    };
+                }
+            const struct row whole = {c.positions[row] - base, c.series[row], c.ts[row], c.value[row]};
+            uint64_t left = readers[row];
+            do *next.rows[first_of(left)]++ = whole;
+            while (left &= left - 1);
+        }
     }
-    return count;
+    return 0;
+}
+
+// A bit for each optional column in which some extra has other than 0.
+int64_t columns_in_use(const struct extra *extras, int64_t count) {
+    int64_t bits = 0;
+    for (const struct extra *one = extras; one < extras + count; one++)
+        bits |= !!one->variant | !!one->pod << 1 | !!one->kinship << 2;
+    return bits;
+}
+
+// The inverse of `scatter_rows` for one reader. Optional columns come zeroed. Returns -1 at an extra with no row.
+int64_t spread_rows(
+    const struct row *rows, int64_t count, const struct extra *extras, int64_t extra_count, int64_t base,
+    const struct columns *columns
+) {
+    const struct columns c = *columns;
+    for (int64_t at = 0; at < count; at++) {
+        const struct row one = rows[at];
+        c.positions[at] = base + one.offset, c.series[at] = one.series, c.ts[at] = one.ts, c.value[at] = one.value;
+    }
+    for (const struct extra *one = extras; one < extras + extra_count; one++) {
+        if (one->row >= count) return -1;
+        if (c.variants) c.variants[one->row] = one->variant;
+        if (c.pods) c.pods[one->row] = one->pod;
+        if (c.kinships) c.kinships[one->row] = one->kinship;
+    }
+    return 0;
 }
 
 // One of a signal's blocks in the catalog that is renumbered to. They lie in order of slot.

@@ -1,28 +1,36 @@
 """Deals samples to their readers."""
 
+from array import array
 from bisect import bisect_right, insort
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from ctypes import PYFUNCTYPE, c_char_p, c_int64, c_ssize_t, c_void_p, py_object, pythonapi
-from itertools import accumulate
-from typing import Any, NamedTuple
+from itertools import accumulate, compress
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.library import Integers, address, constants, kernel
+from galewatch.native.library import Columns, Integers, address, addresses, constants, kernel, new_columns
 
 CONSUMERS_MAX = 64
 (_COARSE_SHIFT,) = constants("coarse_shift", 1)
+ROW_BYTES, _EXTRA_BYTES = constants("dealt_sizes", 2)
 
-_ROWS = c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p
-_route = kernel("route_rows", *_ROWS, c_void_p, brief=True)
-_renumber = kernel("renumber_rows", *_ROWS, brief=True)
-_count = kernel("count_rows", c_void_p, c_int64, c_void_p, brief=True)
-_list = kernel("list_rows", c_void_p, c_int64, c_void_p, c_void_p, brief=True)
-_gather = kernel("gather_rows", c_void_p, c_void_p, c_int64, c_int64, c_int64, c_char_p, brief=True)
-_absent = kernel("list_absent", c_void_p, c_int64, c_void_p, c_int64, c_int64, c_void_p, brief=True)
-_unfilled_bytes = PYFUNCTYPE(py_object, c_char_p, c_ssize_t)(("PyBytes_FromStringAndSize", pythonapi))
+Optionals = Sequence[Integers | None]
+"""Variants, pods and kinships."""
+
+_Counts, _Outlets = c_int64 * (2 * CONSUMERS_MAX + 2), c_char_p * (2 * CONSUMERS_MAX + 2)
+_route = kernel("route_rows", c_void_p, c_void_p, c_char_p, c_int64, c_int64, brief=True)
+_renumber = kernel("renumber_rows", c_void_p, c_void_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
+_count = kernel("count_rows", c_char_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
+_scatter = kernel("scatter_rows", c_char_p, c_void_p, c_int64, c_int64, c_int64, c_void_p, brief=True)
+_in_use = kernel("columns_in_use", c_char_p, c_int64, brief=True)
+_spread = kernel("spread_rows", c_char_p, c_int64, c_char_p, c_int64, c_int64, c_char_p, brief=True)
+unfilled_bytes: Callable[[None, int], bytes] = PYFUNCTYPE(py_object, c_char_p, c_ssize_t)(
+    ("PyBytes_FromStringAndSize", pythonapi)
+)
+"""For a kernel to fill, which saves a copy."""
 
 
 class _Directory:
@@ -36,7 +44,9 @@ class _Directory:
         self._arrays, self.address = (stops, coarse, native), native.ctypes.data
 
     def check(self, result: int) -> int:
-        return _checked(result, self.stops[-1])
+        if result < 0:
+            raise Malformed(f"a sample names a series beyond the catalog's {self.stops[-1]}")
+        return result
 
 
 class Route(NamedTuple):
@@ -50,64 +60,65 @@ class Route(NamedTuple):
 
 class Routes:
     def __init__(self, blocks: Sequence[Route]) -> None:
-        self._directory, self._tables, rows = _Directory(one.size for one in blocks), [], []
+        self.directory, self._tables, rows = _Directory(one.size for one in blocks), [], []
         for (size, readers, is_stated), first in zip(
-            [Route(1, 0, True), *blocks], [0, *self._directory.stops], strict=False
+            [Route(1, 0, True), *blocks], [0, *self.directory.stops], strict=False
         ):
             table, step = (np.array([readers], np.uint64), 0) if isinstance(readers, int) else (readers, 1)
             self._tables.append(table)
             rows.append((address(table, np.uint64, size * step), first, step, is_stated))
         self._native = np.array(rows, np.int64)
-        self._addresses = self._directory.address, self._native.ctypes.data
+        self.addresses = self.directory.address, self._native.ctypes.data
 
-    def look_up(self, series: Integers, start: int, stop: int, readers: NDArray[np.uint64]) -> Integers:
-        """Fills in these rows' `readers`. Returns those of the rows that are strays or of stated blocks."""
-        stated = np.empty(stop - start, np.int64)
-        count = _route(
-            *self._addresses,
-            address(series, np.int64, stop),
-            start,
-            stop,
-            address(readers, np.uint64, stop),
-            address(stated, np.int64, 0),
+
+class Routing:
+    """Finds the readers of one run's rows, a stretch at a time."""
+
+    def __init__(self, series: Integers, variants: Integers | None) -> None:
+        self._count = count = len(series)
+        self.readers, self._stated = np.empty(count, np.uint64), np.empty(count, np.int64)
+        self._columns = series, variants, self.readers.view(np.int64), self._stated
+        self._native = array("q", _addresses_or_null(self._columns, count)).tobytes()
+
+    def look_up(self, routes: Routes, start: int, stop: int) -> list[int]:
+        """Fills in these rows' `readers`. Returns the rows of stated blocks, and strays with a variant."""
+        count = _route(*routes.addresses, self._native, start, min(stop, self._count))
+        return self._stated[: routes.directory.check(count)].tolist() if count else []
+
+
+def scattered(
+    columns: Columns, optional: Optionals, base: int, readers: NDArray[np.uint64], start: int, stop: int
+) -> dict[int, tuple[bytes, bytes]]:
+    """The rows from `start` to `stop` and their extras, for each reader that has any."""
+    plain, at = addresses(columns), address(readers, np.uint64, stop := min(stop, len(columns[0])))
+    source = array("q", plain + _addresses_or_null(optional, stop))
+    counts, outlets, pieces = _Counts(), _Outlets(), {}
+    _count(source.tobytes(), at, start, stop, counts)
+    rows, extras = counts[:CONSUMERS_MAX], counts[CONSUMERS_MAX + 1 :]
+    for reader in compress(range(CONSUMERS_MAX), rows):
+        pieces[reader] = outlets[reader], outlets[CONSUMERS_MAX + 1 + reader] = (
+            unfilled_bytes(None, rows[reader] * ROW_BYTES),
+            unfilled_bytes(None, extras[reader] * _EXTRA_BYTES),
         )
-        return stated[: self._directory.check(count)]
-
-
-def rows_by_reader(readers: NDArray[np.uint64]) -> tuple[Integers, dict[int, int]]:
-    """The first consumer's rows in order, then the second's, and so on. And how many each has, if any."""
-    at, counts = address(readers, np.uint64, 0), np.zeros(CONSUMERS_MAX, np.int64)
-    _count(at, len(readers), address(counts, np.int64, CONSUMERS_MAX))
-    stops = counts.cumsum()
-    rows, starts = np.empty(stops[-1], np.int64), stops - counts
-    _list(at, len(readers), address(starts, np.int64, CONSUMERS_MAX), address(rows, np.int64, 0))
-    return rows, {consumer: count for consumer, count in enumerate(counts.tolist()) if count}
-
-
-def gathered(
-    column: NDArray[Any], rows: Integers, counts: Sequence[int], base: int | None = None
-) -> list[bytes]:
-    """These rows, which the column must have, in pieces of so many. With a `base`, as 32 bits above it."""
-    source, at, pieces = address(column.view(np.int64), np.int64, 0), address(rows, np.int64, sum(counts)), []
-    for count in counts:
-        pieces.append(piece := _unfilled_bytes(None, count * (8 if base is None else 4)))
-        _gather(source, at, count, base is not None, base or 0, piece)
-        at += 8 * count
+    if not any(extras):
+        source = array("q", [*plain, 0, 0, 0])
+    _scatter(source.tobytes(), at, start, stop, base, outlets)
     return pieces
 
 
-def absent_rows(present: NDArray[np.bool_], series: Integers, start: int, stop: int) -> Integers:
-    """Those from `start` to `stop` whose series is not present."""
-    rows = np.empty(stop - start, np.int64)
-    table = address(present, np.bool_, 0), len(present)
-    count = _absent(*table, address(series, np.int64, stop), start, stop, address(rows, np.int64, 0))
-    return rows[: _checked(count, len(present))]
+def columns_from(rows: bytes, extras: bytes, base: int) -> tuple[Columns, Optionals]:
+    """The inverse of `scattered`. An optional column of zeros is None."""
+    count, extra_count = len(rows) // ROW_BYTES, len(extras) // _EXTRA_BYTES
+    columns, in_use = new_columns(count), extra_count and _in_use(extras, extra_count)
+    optional = [np.zeros(count, np.int64) if in_use & bit else None for bit in (1, 2, 4)]
+    target = array("q", addresses(columns) + _addresses_or_null(optional, count))
+    if _spread(rows, count, extras, extra_count, base, target.tobytes()) < 0:
+        raise Malformed(f"a piece of {count} samples has a variant for a later one")
+    return columns, optional
 
 
-def _checked(result: int, size: int) -> int:
-    if result < 0:
-        raise Malformed(f"a sample names a series beyond the catalog's {size}")
-    return result
+def _addresses_or_null(columns: Optionals, count: int) -> list[int]:
+    return [0 if one is None else address(one, np.int64, count) for one in columns]
 
 
 class Stretch(NamedTuple):

@@ -4,9 +4,7 @@
 // a power of ten, with the few values that do not fit patched in afterwards. Then the smallest is subtracted,
 // and bytes of equal weight are stored together, which is what lets the compressor find their pattern.
 
-#include <stdbool.h>
-#include <stdint.h>
-#include <string.h>
+#include "msgpack_reader.h"
 
 #if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
 #error "Patches are stored little-endian, and copied as they are."
@@ -59,21 +57,55 @@ static void weave(const struct piece *piece, word *restrict rows) {
     }
 }
 
-// Returns -1 if a patch lies outside its piece.
-int64_t unpack(const struct piece *pieces, int64_t piece_count, word *rows) {
-    for (const struct piece *piece = pieces; piece < pieces + piece_count; rows += piece++->count) {
-        const int64_t count = piece->count;
-        const double scale = piece->scale;
-        weave(piece, rows);
-        if (scale == RAW_BITS) continue;
-        for (int64_t row = 0; row < count; row++) rows[row] = bits_of((int64_t)rows[row] / scale);
-        for (int64_t patch = 0; patch < piece->patch_count; patch++) {
-            uint32_t row;
-            memcpy(&row, piece->patched_rows + 4 * patch, 4);
-            if (row >= count) return -1;
-            memcpy(&rows[row], piece->patches + 8 * patch, 8);
-        }
+// Reads a `Packed` of so many rows. Returns whether its parts have the right sizes.
+static bool read_piece(struct reader *r, int64_t count, struct piece *piece) {
+    if (read_array(r) != 5) return false;
+    piece->count = count, piece->base = read_integer(r);
+    const int64_t size = read_bytes(r);
+    piece->planes = (uint8_t *)r->at - size, piece->width = count ? size / count : 0;
+    piece->scale = read_double(r);
+    const int64_t rows_size = read_bytes(r);
+    piece->patched_rows = (uint8_t *)r->at - rows_size;
+    const int64_t patches_size = read_bytes(r);
+    piece->patches = (uint8_t *)r->at - patches_size, piece->patch_count = patches_size / 8;
+    return !r->has_failed && piece->width <= 8 && size == piece->width * count && rows_size == 4 * piece->patch_count;
+}
+
+// Returns whether all patches lie within the piece.
+static bool fill(const struct piece *piece, word *restrict rows) {
+    const int64_t count = piece->count;
+    const double scale = piece->scale;
+    if (!piece->width && !piece->base) memset(rows, 0, count * sizeof *rows);
+    else weave(piece, rows);
+    if (scale == RAW_BITS) return true;
+    for (int64_t row = 0; row < count; row++) rows[row] = bits_of((int64_t)rows[row] / scale);
+    for (int64_t patch = 0; patch < piece->patch_count; patch++) {
+        uint32_t row;
+        memcpy(&row, piece->patched_rows + 4 * patch, 4);
+        if (row >= count) return false;
+        memcpy(&rows[row], piece->patches + 8 * patch, 8);
     }
+    return true;
+}
+
+// For each of `counts`, the content has a list with a `Packed` for each column. Returns -1 if it is malformed.
+int64_t unpack(
+    const uint8_t *content, int64_t size, const int64_t *counts, int64_t list_count, word *const *columns,
+    uint64_t column_count
+) {
+    struct reader r = {content, content + size, false};
+    struct piece piece;
+    for (int64_t list = 0, row = 0; list < list_count; row += counts[list++]) {
+        if (read_array(&r) != column_count) return -1;
+        for (uint64_t column = 0; column < column_count; column++)
+            if (!read_piece(&r, counts[list], &piece) || !fill(&piece, columns[column] + row)) return -1;
+    }
+    return -(r.at != r.end);
+}
+
+int64_t count_off(const int64_t *firsts, const int64_t *counts, int64_t run_count, int64_t *restrict out) {
+    for (int64_t run = 0; run < run_count; out += counts[run++])
+        for (int64_t row = 0; row < counts[run]; row++) out[row] = firsts[run] + row;
     return 0;
 }
 

@@ -1,6 +1,7 @@
 """Packs and unpacks columns of numbers, any number of pieces to a call."""
 
 import ctypes
+from array import array
 from collections.abc import Sequence
 from ctypes import c_char_p, c_double, c_int64, c_void_p, string_at
 from typing import Any
@@ -10,10 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
-from galewatch.native.library import address, kernel
+from galewatch.native.library import Integers, address, kernel
 
 _pack = kernel("pack", c_void_p, c_int64, c_void_p, c_void_p, c_void_p)
-_unpack = kernel("unpack", c_void_p, c_int64, c_void_p)
+_unpack = kernel("unpack", c_char_p, c_int64, c_char_p, c_int64, c_char_p, c_int64)
+_count_off = kernel("count_off", c_char_p, c_char_p, c_int64, c_void_p, brief=True)
 
 
 class Packed(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -25,29 +27,23 @@ class Packed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     patches: bytes = b""
 
 
-_NUMBERS = (
-    ("count", c_int64),
-    ("base", c_int64),
-    ("width", c_int64),
-    ("scale", c_double),
-    ("patch_count", c_int64),
-)
-_POINTERS = "planes", "patched_rows", "patches"
+ZEROS = Packed(0, b"")
 
 
-class _PieceIn(ctypes.Structure):
-    _fields_ = (*_NUMBERS, *((name, c_char_p) for name in _POINTERS))
-
-
-class _PieceOut(ctypes.Structure):
-    _fields_ = (*_NUMBERS, *((name, c_void_p) for name in _POINTERS))
+class _Piece(ctypes.Structure):
+    _fields_ = (
+        *((name, c_int64) for name in ("count", "base", "width")),
+        ("scale", c_double),
+        ("patch_count", c_int64),
+        *((name, c_void_p) for name in ("planes", "patched_rows", "patches")),
+    )
 
 
 def pack(column: NDArray[np.int64] | NDArray[np.float64], counts: Sequence[int]) -> list[Packed]:
     """Cuts a column into pieces of so many rows, and packs each."""
     rows, out = _rows(column, counts), np.empty(10 * len(column), np.uint8)
     scratch = np.empty(max(counts, default=0) + 1, np.int64) if column.dtype == np.float64 else None
-    pieces = (_PieceOut * len(counts))(*map(_PieceOut, counts))
+    pieces = (_Piece * len(counts))(*map(_Piece, counts))
     _pack(pieces, len(counts), rows, None if scratch is None else scratch.ctypes.data, out.ctypes.data)
     return [
         Packed(
@@ -63,16 +59,23 @@ def pack(column: NDArray[np.int64] | NDArray[np.float64], counts: Sequence[int])
 
 def unpack(packed: Sequence[Packed], counts: Sequence[int], column: NDArray[Any]) -> None:
     """Fills the column with the pieces, one after another."""
-    rows, pieces = _rows(column, counts), (_PieceIn * len(counts))()
-    for number, (one, count) in enumerate(zip(packed, counts, strict=True)):
-        width, patches = len(one.planes) // (count or 1), len(one.patches) // 8
-        if width > 8 or (len(one.planes), len(one.patched_rows)) != (width * count, 4 * patches):
-            raise Malformed(f"a packed column does not have the size of its {count} rows")
-        pieces[number] = _PieceIn(
-            count, one.base, width, one.scale, patches, one.planes, one.patched_rows, one.patches
-        )
-    if _unpack(pieces, len(counts), rows) < 0:
-        raise Malformed("a packed column has a patch beyond its rows")
+    unpack_encoded(b"".join(map(msgspec.msgpack.encode, zip(packed))), counts, [column])
+
+
+def unpack_encoded(content: bytes, counts: Sequence[int], columns: Sequence[NDArray[Any]]) -> None:
+    """For each of `counts`, the content has an encoded list with a piece for each column."""
+    places = _words([_rows(column, counts) for column in columns])
+    if _unpack(content, len(content), _words(counts), len(counts), places, len(columns)) < 0:
+        raise Malformed("a packed column does not fit its rows")
+
+
+def count_off(firsts: Sequence[int], counts: Sequence[int], column: Integers) -> None:
+    """Fills the column with runs of consecutive numbers."""
+    _count_off(_words(firsts), _words(counts), min(len(firsts), len(counts)), _rows(column, counts))
+
+
+def _words(numbers: Sequence[int]) -> bytes:
+    return array("q", numbers).tobytes()
 
 
 def _rows(column: NDArray[Any], counts: Sequence[int]) -> int:

@@ -5,27 +5,26 @@ folds it uses a `Resolver`, which puts right the series that a gateway numbered 
 """
 
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cache, cached_property
+from functools import cache
+from itertools import compress
 from typing import Any
 
 import msgspec
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
 
 from galewatch.evidence.deploys.releases import bounded
-from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
 from galewatch.evidence.frames.frame import Detail, Frame
 from galewatch.evidence.frames.provenance import LABELLED
-from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled, mark_early
+from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
-from galewatch.native.deal import absent_rows, gathered
+from galewatch.native.deal import ROW_BYTES, columns_from, scattered
 from galewatch.native.library import Columns, Floats, Integers, new_columns
-from galewatch.native.planes import Packed, pack, unpack
-from galewatch.policy.catalog import STRAY, Key, Names
+from galewatch.native.planes import ZEROS, Packed, pack, unpack
+from galewatch.policy.catalog import STRAY, Key
 from galewatch.policy.world import World
 
 Span = tuple[int, float]
@@ -33,37 +32,21 @@ Span = tuple[int, float]
 
 PACKED_ROWS_MIN = 5000
 """Fewer are quicker to send as plain bytes."""
-_PLAIN_TYPES = "<u4", "<u4", "<f8", "<f8"
 
 
 class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
-    offsets: Packed | bytes
-    """From the first span's position."""
-    series: Packed | bytes
-    ts: Packed | bytes
-    value: Packed | bytes
+    """A resolved run, or one reader's rows of it."""
+
+    rows: bytes | list[Packed | None]
+    """As `native/deal.c` lays them out, or else each column, the optional ones too."""
+    extras: bytes
+    """In the first case: what the optional columns have other than 0."""
     count: int
     spans: list[Span]
     versions: dict[int, str]
-    variants: Packed | None
     strays: dict[int, Key]
-    catalog_versions: list[int]
-    pods: Packed | None = None
-    stray_instances: dict[int, str] = {}
-    kinships: Packed | None = None
-    labels: dict[int, dict[str, str]] = {}
-
-
-_decoder = msgspec.msgpack.Decoder(PackedSamples)
-
-
-def compress(pieces: Sequence[PackedSamples]) -> list[bytes]:
-    """To about half, in one long step that frees the interpreter."""
-    if not pieces:
-        return []
-    encoded: list[Any] = [msgspec.msgpack.encode(piece) for piece in pieces]
-    compressed = zstandard.ZstdCompressor(level=1).multi_compress_to_buffer(encoded)
-    return [compressed[number].tobytes() for number in range(len(pieces))]
+    stray_instances: dict[int, str]
+    labels: dict[int, dict[str, str]]
 
 
 @dataclass(frozen=True)
@@ -79,8 +62,8 @@ class Samples:
     """None if all are plain."""
     strays: dict[int, Key] = field(default_factory=dict)
     """What events with no series named, by position."""
-    catalog_versions: list[int] = field(default_factory=list)
-    """Under which each span was numbered. Empty if they are all of the present catalog."""
+    is_resolved: bool = True
+    """If not, each frame's series are as its gateway numbered them."""
     frames: Sequence[Frame] = ()
     """One for each span, if the run was read from the log. Then `annotate` fills the dictionaries."""
     pods: Integers | None = None
@@ -108,15 +91,18 @@ class Samples:
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
         if not frames:
             return _NONE
+        variants, pods, kinships = (
+            _joined(frames, list(map(read, frames))) for read in (Frame.variants, Frame.pods, Frame.kinships)
+        )
         return cls(
             *Frame.columns_of(frames),
             spans=[(frame.entry.first, frame.entry.time) for frame in frames],
             versions={},
-            variants=_joined(frames, [frame.variants() for frame in frames]),
-            catalog_versions=[frame.catalog_version for frame in frames],
+            variants=variants,
+            is_resolved=False,
             frames=frames,
-            pods=_joined(frames, [frame.pods() for frame in frames]),
-            kinships=_joined(frames, [frame.kinships() for frame in frames]),
+            pods=pods,
+            kinships=kinships,
         )
 
     def annotate(self, rows: Iterable[int], signals: Container[str]) -> None:
@@ -147,17 +133,11 @@ class Samples:
         detail = self._detail_at(position) if self.frames else None
         return (detail.labels if detail else self.labels.get(position)) or {}
 
-    def _labels_by_piece(
-        self, counts: Sequence[int], rows: Integers | None
-    ) -> list[dict[int, dict[str, str]]]:
-        pieces: list[dict[int, dict[str, str]]] = [{} for _ in counts]
-        if self.kinships is not None and self.kinships.max(initial=0) >= LABELLED:
-            chosen = np.arange(len(self.series)) if rows is None else rows
-            places = np.flatnonzero(self.kinships.take(chosen) >= LABELLED)
-            numbers = np.cumsum(counts).searchsorted(places, "right")
-            for number, row in zip(numbers.tolist(), chosen.take(places).tolist(), strict=True):
-                pieces[number][self.positions.item(row)] = self.labels_at(row)
-        return pieces
+    def _labels_among(self, start: int, stop: int) -> dict[int, dict[str, str]]:
+        if self.kinships is None:
+            return {}
+        rows = start + np.flatnonzero(self.kinships[start:stop] >= LABELLED)
+        return dict(zip(self.positions.take(rows).tolist(), map(self.labels_at, rows.tolist()), strict=True))
 
     def variant_of_statement(self, row: int) -> int:
         """Up to 0.6.0 a plain event's labels were only among its details."""
@@ -188,13 +168,6 @@ class Samples:
         return self.versions.get(self.positions.item(row)) or (
             str(int(value)) if value.is_integer() else None
         )
-
-    def resolved(self, world: World) -> "Samples":
-        """For a reader that does not fold, of a run with no edit in it. Deploys are annotated."""
-        resolver = Resolver(self)
-        resolver.resolve_before(2**63 - 1, world)
-        resolver.samples.annotate(world.deploys_among(resolver.samples.series).tolist(), world.policy.signals)
-        return resolver.samples
 
     def statements_among(self, world: World) -> list[int]:
         """The rows of facts and deploys, also of a subject that has no series. The run must be resolved."""
@@ -233,68 +206,81 @@ class Samples:
         row = self.positions.searchsorted(position, "right")
         return self.select(slice(row)), self.select(slice(row, None))
 
-    def pack(
-        self, counts: Sequence[int], compact: bool = True, rows: Integers | None = None
-    ) -> list[PackedSamples]:
-        """All rows, or these, as consecutive pieces of so many. `compact` ones are smaller and slower."""
-        first, pieces = self.spans[0][0], list[Sequence[Packed | bytes]]()
-
-        def planes(column: NDArray[Any]) -> list[Packed]:
-            return pack(column if rows is None else column.take(rows), counts)
-
-        if compact and sum(counts) >= PACKED_ROWS_MIN:
-            pieces.append([Packed(piece.base - first, piece.planes) for piece in planes(self.positions)])
-            pieces += map(planes, self.columns[1:])
+    def pack(self) -> PackedSamples:
+        """All rows, for one reader. The run must be resolved, and must not be empty."""
+        count = len(self.series)
+        if count < PACKED_ROWS_MIN:
+            rows, extras = self._scattered(np.ones(count, np.uint64), 0, count)[0]
         else:
-            chosen = np.arange(len(self.series)) if rows is None else rows
-            for column, base in zip(self.columns, (first, 0, None, None), strict=True):
-                pieces.append(gathered(column, chosen, counts, base))
-        optional = ([None] * len(counts) if its is None else planes(its) for its in self.optional_columns)
-        return [
-            PackedSamples(
-                offsets,
-                series,
-                ts,
-                value,
-                count,
-                self.spans,
-                self.versions,
-                its,
-                self.strays,
-                self.catalog_versions,
-                its_pods,
-                self.stray_instances,
-                its_kinships,
-                labels,
-            )
-            for (offsets, series, ts, value), count, its, its_pods, its_kinships, labels in zip(
-                zip(*pieces, strict=True), counts, *optional, self._labels_by_piece(counts, rows), strict=True
-            )
-        ]
+            rows, extras = b"", b""
+        words = self.versions, self.strays, self.stray_instances, self._labels_among(0, count)
+        return PackedSamples(rows or self._planes(), extras, count, self.spans, *words)
+
+    def deal(self, readers: NDArray[np.uint64], start: int, stop: int) -> dict[int, PackedSamples]:
+        """A piece of these rows for each reader that has any. `readers` has a bit for each, by row."""
+        pieces = {
+            reader: PackedSamples(rows, extras, len(rows) // ROW_BYTES, self.spans, {}, {}, {}, {})
+            for reader, (rows, extras) in self._scattered(readers, start, stop).items()
+        }
+        words: dict[str, dict[int, Any]] = {
+            "versions": self.versions,
+            "strays": self.strays,
+            "stray_instances": self.stray_instances,
+            "labels": self._labels_among(start, stop),
+        }
+        for name, by_position in words.items():
+            if by_position:
+                rows = self.positions.searchsorted(list(by_position))
+                bits = readers.take(rows, mode="clip") * ((start <= rows) & (rows < stop))
+                wanted = bits >> np.array(list(pieces), np.uint64)[:, None] & 1
+                for piece, its in zip(pieces.values(), wanted.astype(np.bool_), strict=True):
+                    getattr(piece, name).update(compress(by_position.items(), its.tobytes()))
+        return pieces
+
+    def _scattered(
+        self, readers: NDArray[np.uint64], start: int, stop: int
+    ) -> dict[int, tuple[bytes, bytes]]:
+        self._check_resolved()
+        return scattered(self.columns, self.optional_columns, self.spans[0][0], readers, start, stop)
+
+    def _planes(self) -> list[Packed | None]:
+        self._check_resolved()
+        columns: list[Any] = [*self.columns, *self.optional_columns]
+        return [None if one is None else pack(one, [len(one)])[0] for one in columns]
+
+    def _check_resolved(self) -> None:
+        if not self.is_resolved:
+            raise AssertionError("a run must be resolved before it is packed, since that takes its frames")
 
     @classmethod
-    def unpack(cls, piece: PackedSamples | bytes) -> "Samples":
-        """Of a piece as it is, or compressed."""
-        packed = _decoder.decode(zstandard.decompress(piece)) if isinstance(piece, bytes) else piece
-        columns, sent = new_columns(packed.count), (packed.offsets, packed.series, packed.ts, packed.value)
-        for column, one, dtype in zip(columns, sent, _PLAIN_TYPES, strict=True):
-            if isinstance(one, Packed):
-                unpack([one], [packed.count], column)
-            else:
-                column[:] = np.frombuffer(one, dtype)
-        np.add(columns[0], packed.spans[0][0], out=columns[0])
+    def unpack(cls, piece: PackedSamples) -> "Samples":
+        if isinstance(piece.rows, bytes):
+            columns, optional = columns_from(piece.rows, piece.extras, piece.spans[0][0])
+        else:
+            columns = new_columns(count := piece.count)
+            optional = [None if one in (None, ZEROS) else np.empty(count, np.int64) for one in piece.rows[4:]]
+            for packed, column in zip(piece.rows, (*columns, *optional), strict=True):
+                if packed and column is not None:
+                    unpack([packed], [count], column)
+        variants, pods, kinships = optional
         return cls(
             *columns,
-            spans=packed.spans,
-            versions=packed.versions,
-            variants=_unpacked(packed.variants, packed.count),
-            strays=packed.strays,
-            catalog_versions=packed.catalog_versions,
-            pods=_unpacked(packed.pods, packed.count),
-            stray_instances=packed.stray_instances,
-            kinships=_unpacked(packed.kinships, packed.count),
-            labels=packed.labels,
+            spans=piece.spans,
+            versions=piece.versions,
+            variants=variants,
+            strays=piece.strays,
+            pods=pods,
+            stray_instances=piece.stray_instances,
+            kinships=kinships,
+            labels=piece.labels,
         )
+
+
+def compacted(piece: PackedSamples) -> PackedSamples:
+    """In less than half the bytes, for several times the CPU."""
+    if piece.count < PACKED_ROWS_MIN // 10:
+        return piece
+    return msgspec.structs.replace(piece, rows=Samples.unpack(piece)._planes(), extras=b"")
 
 
 def _joined(frames: Sequence[Frame], columns: list[Integers | None]) -> Integers | None:
@@ -304,101 +290,4 @@ def _joined(frames: Sequence[Frame], columns: list[Integers | None]) -> Integers
     return np.concatenate([np.zeros(f.entry.count, np.int64) if its is None else its for f, its in pairs])
 
 
-def _unpacked(packed: Packed | None, count: int) -> Integers | None:
-    if packed is None:
-        return None
-    unpack([packed], [count], column := np.empty(count, np.int64))
-    return column
-
-
 _NONE = Samples(*new_columns(0), [], {})
-
-
-class Resolver:
-    """Reads each event as its names would be read at its position, whatever its gateway knew.
-
-    A patch can always overtake a frame. Then a stray may have a series by now, a number may have gone to
-    another subject, and a service and a host may stand for another instance.
-    """
-
-    def __init__(self, samples: Samples) -> None:
-        self._sent, count = samples, len(samples.series)
-        self._series = samples.series.copy()
-        self.variants = np.zeros(count, np.int64) if samples.variants is None else samples.variants.copy()
-        self._pods = np.zeros(count, np.int64)
-        if samples.pods is not None:
-            np.copyto(self._pods, samples.pods, where=samples.pods != NO_HOST)
-        self.samples = replace(samples, series=self._series, variants=self.variants, pods=self._pods)
-        """Right as far as they have been resolved. The original's columns stay as they were sent."""
-        self._done = 0
-
-    def resolve_before(self, end: int, world: World) -> None:
-        """The world must not have changed among the events since the last call."""
-        sent, catalog, spans = self._sent, world.catalog, self._sent.spans
-        start, self._done = self._done, bisect_left(spans, (end,), self._done)
-        for span, version in enumerate(sent.catalog_versions[start : self._done], start):
-            if version < catalog.version:
-                self._put_right(self._first_rows[span], self._first_rows[span + 1], version, world)
-
-    @cached_property
-    def _first_rows(self) -> list[int]:
-        """Of each span, and then the number of rows."""
-        positions = self._sent.positions
-        return [*positions.searchsorted([first for first, _ in self._sent.spans]).tolist(), len(positions)]
-
-    def _put_right(self, first: int, stop: int, version: int, world: World) -> None:
-        sent, series, freed = self._sent, self._sent.series, set[int]()
-        doubtful = set(absent_rows(world.present, series, first, stop).tolist())
-        if version < world.catalog.epoch_start:
-            freed.update(
-                (first + np.flatnonzero(world.catalog.freed_at(series[first:stop]) > version)).tolist()
-            )
-        if sent.pods is not None:
-            unnamed = first + np.flatnonzero(sent.pods[first:stop] == NO_INSTANCE)
-            if len(unnamed) and (doubtful or freed):
-                unnamed = unnamed[~np.isin(unnamed, [*doubtful, *freed])]
-            doubtful.update(unnamed[world.share_a_host(series.take(unnamed))].tolist())
-        if rows := sorted(doubtful | freed):
-            sent.annotate(
-                [row for row in rows if row in freed or series.item(row) == STRAY], world.policy.signals
-            )
-            for row in rows:
-                self._forward(row, version, row in freed, world)
-
-    def _forward(self, row: int, version: int, was_freed: bool, world: World) -> None:
-        sent, position = self._sent, self._sent.positions.item(row)
-        series, pod = sent.series.item(row), 0 if sent.pods is None else sent.pods.item(row)
-        names: Names | None
-        if (was_freed or series == STRAY) and (key := sent.strays.get(position)):
-            signal, names, pod = key[0], (*key[1:], sent.stray_instances.get(position)), 0
-        elif signal := world.signal_of(series) or "":
-            names = world.names_at(series, version, was_freed)
-        else:
-            return
-        found, pod = _series_and_pod(signal, names, pod, world) if names else (STRAY, 0)
-        if found == STRAY and not (was_freed or world.present[series]):
-            return  # Its number still has its names, by which a fact can wait for its subject.
-        self._series[row], self._pods[row] = found, pod
-        declared = world.policy.signals.get(signal)
-        if found == STRAY and was_freed and names and declared and declared.role != "sample":
-            sent.strays[position] = signal, *names[:3]
-            self.variants[row] = mark_early(self.variants.item(row))
-
-
-def _series_and_pod(signal: str, names: Names, pod: int, world: World) -> tuple[int, int]:
-    """`names` are those of the series that a gateway chose, and `pod` says how the event's differed."""
-    (service, host, tenant, id_), topology = names, world.topology
-    if pod == NO_INSTANCE:
-        id_, pod = None, 0
-    elif pod == NO_HOST:
-        host, pod = None, 0
-    elif pod:
-        id_ = next(
-            (one for one in topology.ids_at(service or "", host or "") if pod_number(one) == pod), None
-        )
-    series = world.series_named(signal, service, host, tenant, id_)
-    if series == STRAY or world.policy.signals[signal].of != "instance":
-        return series, 0
-    if topology.is_listed(world.instance_of(series)):
-        return (series, 0) if id_ else (STRAY, 0) if pod else (series, NO_INSTANCE)
-    return series, pod_number(id_) if id_ else pod

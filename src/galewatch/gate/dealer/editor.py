@@ -53,7 +53,7 @@ class Editor:
         clock, shards = self._clock, self._shards
         if clock.index < unlabelled_through:
             samples = samples.labelled_through(unlabelled_through)
-        shards.take(samples)
+        samples = shards.take(samples)
         for entry in entries:
             before = clock.now if entry.count and entry.kind is not Kind.EVENTS else None
             self._advance(entry)

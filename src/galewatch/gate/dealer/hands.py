@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import Samples
 from galewatch.gate import messages as cues
 from galewatch.gate.messages import Findings, Link, ShardCue
@@ -16,8 +17,8 @@ from galewatch.policy.world import World
 
 
 class Hands(Link[ShardCue, Findings], Protocol):
-    def take(self, samples: Samples) -> None:
-        """The rows of the next entries."""
+    def take(self, samples: Samples) -> Samples:
+        """Takes the next entries' rows. What it returns is resolved as far as the shards have come."""
 
     def reach(self, clock: Clock) -> None:
         """What follows takes effect here, after the rows so far."""
@@ -39,12 +40,15 @@ class WholeHand(Hands):
     """One shard that shares the dealer's world and samples, and so must follow each cue at once."""
 
     def __init__(self, end: ShardEnd) -> None:
-        self._end = end
+        self._end, self._resolver = end, Resolver(Samples.read([]))
 
-    def take(self, samples: Samples) -> None:
-        self._end.take(samples)
+    def take(self, samples: Samples) -> Samples:
+        self._resolver = Resolver(samples)
+        self._end.take(self._resolver.samples)
+        return self._resolver.samples
 
     def reach(self, clock: Clock) -> None:
+        self._resolver.resolve_before(clock.position + 1, self._end.shard.seen.world)
         self._end.ask(cues.Reach(clock.position, clock.time, clock.steady))
 
     def tell(self, cue: ShardCue) -> None:

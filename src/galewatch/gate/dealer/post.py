@@ -68,8 +68,9 @@ class Post:
 
     # Hands
 
-    def take(self, samples: Samples) -> None:
+    def take(self, samples: Samples) -> Samples:
         self._dealing = Dealing(samples, self._cutter)
+        return self._dealing.run
 
     def reach(self, clock: Clock) -> None:
         if clock.position != self._place.position or clock.time != self._place.time:

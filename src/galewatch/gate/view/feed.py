@@ -18,6 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import Standard
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import PackedSamples, Samples
 from galewatch.evidence.premises import Standing
 from galewatch.gate.api import Question, Seat, Update
@@ -140,17 +141,16 @@ class Feeds:
         update.edits.extend(_edits_of(output))
         readers = [one for one in self._feeds.values() if not one.remote and one.index < update.index]
         runs = [run for run in output.samples if readers and len(run.series)]
-        packed = [piece for run in runs for piece in run.pack([len(run.series)])]
+        packed = [run.pack() for run in runs]
         for feed in self._feeds.values():
             samples, groups = packed if feed in readers else [], feed.groups if have_moved else None
             feed.add(replace(update, samples=samples, groups=groups))
 
     def foretell(self, entry: Entry, world: World) -> list[Feed]:
         """The gate must fold this entry next, and by itself. Returns the feeds that now have it."""
-        run = Samples.read([entry])
-        resolved = run.resolved(world)
-        run.annotate(np.flatnonzero(resolved.series == STRAY).tolist(), world.policy.signals)
-        packed, feeds = run.pack([len(run.series)]), self._feeds.values()
+        run = resolved(Samples.read([entry]), world)
+        run.annotate(np.flatnonzero(run.series == STRAY).tolist(), world.policy.signals)
+        packed, feeds = [run.pack()], self._feeds.values()
         for feed in (told := [feed for feed in feeds if feed.index == entry.index - 1]):
             feed.add(Update(entry.index, entry.last, entry.time, [] if feed.remote else packed, {}, [], []))
         return told

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.native.deal import Route, Routes
-from galewatch.policy.catalog import SUBJECTS, lengthened
+from galewatch.policy.catalog import SUBJECTS, Numbers, lengthened
 from galewatch.policy.inventory import Patch
 from galewatch.policy.schema import Subject, Target
 from galewatch.policy.slices import opening
@@ -70,6 +70,10 @@ class Cutter:
         """As `reader_bits`, but quicker, and only once the last patch has been cut."""
         slot = self.world.targets[of].get(name)
         return self.reader_bits(of, name) if slot is None else self._readers[of].item(slot)
+
+    def readers_of_services(self, slots: Numbers) -> Bits:
+        """As `settled_reader_bits`."""
+        return self._readers["service"].take(slots)
 
     def opening(self, consumer: int) -> Iterator[bytes]:
         """The consumer's slice as it is now. The pieces may be read later, on any thread."""

@@ -22,6 +22,7 @@ from galewatch.errors import Unavailable
 from galewatch.evidence.deploys.releases import Failure, History, Notice, Verdict
 from galewatch.evidence.facts import facts
 from galewatch.evidence.facts.early import Early
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import BARE, PLAIN, Origin, origin_of
 from galewatch.evidence.observations import Observations
@@ -71,7 +72,7 @@ class Recollection:
         world, samples = self._seen.world, Samples.read(entries)
         if not samples.spans:
             return
-        samples = samples.resolved(world)
+        samples = resolved(samples, world)
         firsts, times = zip(*samples.spans, strict=True)
         for row in np.flatnonzero(np.isin(samples.series, [*self._facts, *self._cut_off])).tolist():
             position, series = samples.positions.item(row), samples.series.item(row)

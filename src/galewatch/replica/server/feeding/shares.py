@@ -240,7 +240,7 @@ class Shares:
             table.tell(self._board.about(table.arrived, self._world, update), updates)
         if retold:
             table.tell(self._board.everything(update), retold)
-        rows = table.dealing.finish(compact=any(share.is_far for share in table.shares.values()))
+        rows = table.dealing.finish(sum(share.is_far << number for number, share in table.shares.items()))
         for number, its in (updates | retold).items():
             share = table.shares[number]
             its.samples.extend([rows[number]] if number in rows else [])
