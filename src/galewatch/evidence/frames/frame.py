@@ -5,12 +5,11 @@ value are columns. Whatever else an event carries is a `Detail`, compressed apar
 rarely needs any, does not pay for text.
 """
 
+import struct
 import threading
-from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import repeat
-from operator import attrgetter
 from typing import Any, Literal
 
 import msgspec
@@ -20,8 +19,9 @@ import zstandard
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event
 from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
+from galewatch.native.forward import locate_details
 from galewatch.native.library import Columns, Floats, Integers, new_columns
-from galewatch.native.planes import Packed, pack, unpack
+from galewatch.native.planes import ZEROS, Packed, count_off, pack, unpack, unpack_encoded
 from galewatch.policy.catalog import Catalog, Key
 
 
@@ -106,14 +106,12 @@ class _PerThread(threading.local):
 _compressor = zstandard.ZstdCompressor(level=1)
 zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
-_columns = msgspec.msgpack.Decoder(tuple[Packed, Packed, Packed])
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
-_raw_details, _detail = msgspec.msgpack.Decoder(list[list[msgspec.Raw]]), msgspec.msgpack.Decoder(Detail)
+_detail = msgspec.msgpack.Decoder(Detail)
 _LONG_LIST = b"\xdd"
 _FLAGS_SHIFT = 40
 _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
-SEARCHES_MAX = 40
-"""After so many searches for one detail, it is quicker to decode all of a frame's."""
+_PLACE = struct.Struct("<II")
 
 
 def pack_frame(batches: Sequence[Rows]) -> bytes:
@@ -173,28 +171,39 @@ class Frame:
         self.entry = entry
         self._stored = _stored.decode(entry.payload)
         self.catalog_version, self.has_details = self._stored.catalog_version, bool(self._stored.details)
-        self._searches = 0
+        self._located = None if self.has_details else (b"", b"")
 
     @staticmethod
     def columns_of(frames: Sequence["Frame"]) -> Columns:
         """Of many frames, in a few long steps that free the interpreter."""
         entries = [frame.entry for frame in frames]
         counts = [sum(batch.count for batch in e.batches) if e.skipped else e.count for e in entries]
-        plain = zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
-        packed = [_columns.decode(plain[number].tobytes()) for number in range(len(frames))]
+        plain: Any = zstd.decompressor.multi_decompress_to_buffer([frame._stored.columns for frame in frames])
         positions, series, ts, value = new_columns(sum(counts))
-        for column, pieces in zip((series, ts, value), zip(*packed, strict=True), strict=True):
-            unpack(pieces, counts, column)
+        unpack_encoded(b"".join(plain), counts, [series, ts, value])
         if any(entry.skipped for entry in entries):
             batches = [(n not in e.skipped, b.count) for e in entries for n, b in enumerate(e.batches)]
             kept = np.repeat([keep for keep, _ in batches], [count for _, count in batches])
             positions, series, ts, value = positions[kept], series[kept], ts[kept], value[kept]
-        positions.fill(1)
-        row = last = 0
-        for entry in filter(attrgetter("count"), entries):
-            positions[row] = entry.first - last
-            row, last = row + entry.count, entry.last
-        return positions.cumsum(out=positions), series, ts, value
+        count_off([entry.first for entry in entries], [entry.count for entry in entries], positions)
+        return positions, series, ts, value
+
+    @staticmethod
+    def optional_columns_of(frames: Sequence["Frame"]) -> list[Integers | None]:
+        """Their variants, pods and kinships."""
+        stored, counts = [frame._stored for frame in frames], [frame.entry.count for frame in frames]
+        columns: list[Integers | None] = []
+        if any(one.format == 1 or one.flags for one in stored) or any(one.entry.skipped for one in frames):
+            for pieces in zip(*((one.variants(), one.pods(), one.kinships()) for one in frames), strict=True):
+                pairs = zip(counts, pieces, strict=True)
+                filled = (np.zeros(count, np.int64) if its is None else its for count, its in pairs)
+                columns.append(None if all(its is None for its in pieces) else np.concatenate(list(filled)))
+            return columns
+        for packed in zip(*[(one.variants, one.pods, one.kinships) for one in stored], strict=True):
+            columns.append(column := np.empty(sum(counts), np.int64) if any(packed) else None)
+            if column is not None:
+                unpack([one or ZEROS for one in packed], counts, column)
+        return columns
 
     @cached_property
     def columns(self) -> tuple[Integers, Floats, Floats]:
@@ -266,24 +275,20 @@ class Frame:
         }
 
     def detail(self, row: int) -> Detail | None:
-        """As `details.get`. A fold asks for few, and mostly for ones with a key, which gateways list last and
-        in order. So those are searched for, and the others decoded only if that fails."""
-        self._searches += 1
-        if self.has_details and self._searches <= SEARCHES_MAX and "details" not in self.__dict__:
-            firsts, batches = self._undecoded
-            number = bisect_right(firsts, row) - 1
-            batch, wanted = batches[number], row - firsts[number]
-            at = bisect_right(batch, wanted, key=_keyed_row)
-            if at and _keyed_row(batch[at - 1]) == wanted:
-                return _detail.decode(batch[at - 1])
-        return self.details.get(row)
+        """As `details.get`, but it decodes no other."""
+        details, places = self.located_details()
+        start, end = _PLACE.unpack_from(places, 8 * row) if 0 <= 8 * row < len(places) else (0, 0)
+        return _detail.decode(details[start:end]) if end else None
 
-    @cached_property
-    def _undecoded(self) -> tuple[list[int], list[list[msgspec.Raw]]]:
-        """Each batch's first row, and its details."""
-        batches = _raw_details.decode(zstd.decompressor.decompress(self._stored.details))
-        kept = dict(self._kept_batches())
-        return list(kept.values()), [batches[number] for number in kept]
+    def located_details(self) -> tuple[bytes, bytes]:
+        """The details, still encoded, and the place of each row's among them."""
+        if self._located is None:
+            entry, details = self.entry, zstd.decompressor.decompress(self._stored.details)
+            firsts = [-1] * len(entry.batches)
+            for number, row in self._kept_batches():
+                firsts[number] = row
+            self._located = details, locate_details(details, firsts, entry.count)
+        return self._located
 
     def events(self, catalog: Catalog, start: int, stop: int) -> list[Event]:
         """Rows `start` to `stop`, as they were sent."""
@@ -308,11 +313,6 @@ class Frame:
                 if detail.integer is not None:
                     event.value = int(detail.integer)
         return events
-
-
-def _keyed_row(raw: msgspec.Raw) -> int:
-    detail = _detail.decode(raw)
-    return detail.row if detail.key else -1
 
 
 def _unlabelled(source: str | None) -> int:

@@ -16,10 +16,10 @@ import numpy as np
 
 from galewatch.errors import Malformed
 from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
-from galewatch.evidence.frames.frame import Detail, Frame, zstd
+from galewatch.evidence.frames.frame import Detail, Frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import mark_early
-from galewatch.native.forward import BEYOND, CURRENT, WANTS_DETAILS, Answers, locate_details
+from galewatch.native.forward import BEYOND, CURRENT, WANTS_DETAILS, Answers
 from galewatch.native.library import Integers, address
 from galewatch.policy.catalog import STRAY, Names
 from galewatch.policy.topology import Touched
@@ -143,7 +143,7 @@ class Resolver:
             if why == BEYOND:
                 raise Malformed(f"a sample names a series beyond the catalog's {len(world.present)}")
             if why == WANTS_DETAILS:
-                details, places = _located_details(frame)
+                details, places = frame.located_details()
                 cursor.details, cursor.places = details, places
                 cursor.first_position, cursor.place_count = frame.entry.first, len(places) // 8
                 why = memo.go_on()
@@ -203,15 +203,6 @@ class Resolver:
             slot = world.targets["service"].get(service or "", _NO_SERVICE)
             memo.details[cursor.asked] = Detail(0, key=own.key, instance=id_)
         return memo.answer_and_go_on(*answer, slot, not is_early)
-
-
-def _located_details(frame: Frame) -> tuple[bytes, bytes]:
-    if not frame.has_details:
-        return b"", b""
-    details, firsts = zstd.decompressor.decompress(frame._stored.details), [-1] * len(frame.entry.batches)
-    for number, row in frame._kept_batches():
-        firsts[number] = row
-    return details, locate_details(details, firsts, frame.entry.count)
 
 
 def _series_and_pod(signal: str, names: Names, pod: int, world: World) -> tuple[int, int]:

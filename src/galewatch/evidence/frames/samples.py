@@ -91,9 +91,7 @@ class Samples:
         frames = [Frame(entry) for entry in entries if entry.kind is Kind.EVENTS and entry.count]
         if not frames:
             return _NONE
-        variants, pods, kinships = (
-            _joined(frames, list(map(read, frames))) for read in (Frame.variants, Frame.pods, Frame.kinships)
-        )
+        variants, pods, kinships = Frame.optional_columns_of(frames)
         return cls(
             *Frame.columns_of(frames),
             spans=[(frame.entry.first, frame.entry.time) for frame in frames],
@@ -281,13 +279,6 @@ def compacted(piece: PackedSamples) -> PackedSamples:
     if piece.count < PACKED_ROWS_MIN // 10:
         return piece
     return msgspec.structs.replace(piece, rows=Samples.unpack(piece)._planes(), extras=b"")
-
-
-def _joined(frames: Sequence[Frame], columns: list[Integers | None]) -> Integers | None:
-    if all(column is None for column in columns):
-        return None
-    pairs = zip(frames, columns, strict=True)
-    return np.concatenate([np.zeros(f.entry.count, np.int64) if its is None else its for f, its in pairs])
 
 
 _NONE = Samples(*new_columns(0), [], {})

@@ -12,7 +12,7 @@ import threading
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable
 from functools import partial
-from typing import NoReturn, TypeVar
+from typing import NoReturn
 
 import msgspec
 
@@ -32,15 +32,12 @@ from galewatch.gate.gate import blank_checkpoint
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.parts import ArbiterPart, ShardPart
-from galewatch.gate.shard.shard import readable
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.native.arenas import use_huge_pages
 
 log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 _encode = msgspec.msgpack.encode
 
@@ -96,15 +93,16 @@ class _Child:
         dealer.decides_after, dealer.stepwise = self._start.decides_after, self._start.stepwise
         desk, others = DealersDesk(dealer, self._start.epoch), [*self._shards, arbiter]
         handlers = desk.handlers | self._writer(lambda: checkpoint.dealers_sections(dealer.world, state))
-        async for message, samples in self._follow(self._parent, _prepare_for_dealer, lambda: dealer.clock):
-            if isinstance(message, Errand):
+        decode = msgspec.msgpack.Decoder(Run | Errand).decode
+        async for content in self._follow(self._parent, lambda: dealer.clock):
+            if isinstance(message := decode(content), Errand):
                 for line in filter(None, message.lines):
                     others[line - 1].send(_encode(message))
                 self._begin(message, handlers)
             elif message.is_set_aside:
                 desk.publish(dealer.set_aside(message.entries[0]))
             else:
-                desk.publish(dealer.apply(message.entries, samples or Samples.read(message.entries)))
+                desk.publish(dealer.apply(message.entries, Samples.read(message.entries)))
 
     async def _work_as_shard(self, dealer: Stream, arbiter: Stream) -> None:
         part = ShardPart(self._sealed(), dealer.send, arbiter.send)
@@ -112,7 +110,7 @@ class _Child:
             part.sections, lambda: part.shard.own if part.shard else ()
         )
         decode = msgspec.msgpack.Decoder(messages.ToShard | Errand).decode
-        async for content in self._follow(dealer, bytes, lambda: part.clock):
+        async for content in self._follow(dealer, lambda: part.clock):
             if isinstance(message := decode(content), Errand):
                 self._begin(message, handlers)
             else:
@@ -122,7 +120,7 @@ class _Child:
         news = [shard.receive for shard in self._shards]
         part = ArbiterPart(self._sealed(), dealer.send, news, outcomes.send, blank_checkpoint)
         decode = msgspec.msgpack.Decoder(messages.ToArbiter | Errand).decode
-        async for content in self._follow(dealer, bytes, lambda: part.end.memory.clock):
+        async for content in self._follow(dealer, lambda: part.end.memory.clock):
             if isinstance(message := decode(content), Errand):
                 self._begin(message, self._writer(part.sections))
             else:
@@ -134,13 +132,11 @@ class _Child:
         content_of = partial(self._files.content, unkept=self._start.unkept)
         return snapshot.Sealed(self._start.manifest, content_of) if self._start.manifest else None
 
-    async def _follow(
-        self, stream: Stream, prepare: Callable[[bytes], T], clock: Callable[[], Clock]
-    ) -> AsyncIterator[T]:
-        async for message in stream.read_ahead(prepare):
+    async def _follow(self, stream: Stream, clock: Callable[[], Clock]) -> AsyncIterator[bytes]:
+        """An errand takes its first step before the next message comes."""
+        async for message in stream.messages():
             yield message
             self._board.reach(self._plumbing.line, clock().position, clock().time)
-            await asyncio.sleep(0)  # An errand that has just begun takes its first step here.
 
     def _begin(self, errand: Errand, handlers: Handlers) -> None:
         """A handler sees this moment's state until it first waits."""
@@ -165,14 +161,3 @@ class _Child:
             return await asyncio.to_thread(snapshot.write_parts, *arguments)
 
         return {api.WRITE_PARTS: write, api.READY: partial(asyncio.sleep, 0)}
-
-
-_decode_for_dealer = msgspec.msgpack.Decoder(Run | Errand).decode
-
-
-def _prepare_for_dealer(content: bytes) -> tuple[Run | Errand, Samples | None]:
-    """Unpacking frames frees the interpreter, so it runs beside the dealing of earlier passes."""
-    message = _decode_for_dealer(content)
-    if isinstance(message, Run) and not message.is_alone:
-        return message, readable(message.entries)
-    return message, None

@@ -1,39 +1,71 @@
 """Ordered messages between a gate's processes, over pairs of sockets. Each has its length in front."""
 
 import asyncio
+import contextlib
 import socket
 import threading
-from collections.abc import AsyncIterator, Callable
-from typing import TypeVar
-
-T = TypeVar("T")
+from collections import deque
+from collections.abc import AsyncIterator
 
 _LENGTH_BYTES = 8
+_AT_ONCE, _WHOLE = int(socket.MSG_DONTWAIT), int(socket.MSG_WAITALL)
+_BUFFER_BYTES = 4 << 20
+"""So that a round's rows fit at once. The kernel may grant less."""
 
 
 class Stream:
-    """A child's end, which blocks. It raises `EOFError` once the other end has gone."""
+    """A child's end. It waits to receive, and never to send. It raises `EOFError` once the other has gone.
+
+    What the socket has no room for is left to a thread. That backlog needs no limit of its own, because the
+    history limits how much of the log is under way. No thread runs otherwise, since each hand-over of the
+    interpreter costs more than a message.
+    """
 
     def __init__(self, descriptor: int) -> None:
-        self._socket, self._sending = socket.socket(fileno=descriptor), threading.Lock()
+        self._socket, self._sending = socket.socket(fileno=descriptor), threading.Condition(threading.Lock())
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        self._backlog = deque[bytes | memoryview]()
+        self._sender = threading.Thread(target=self._send_backlog, daemon=True)
 
     def send(self, message: bytes) -> None:
         """Any thread may call it."""
-        try:
+        length = len(message).to_bytes(_LENGTH_BYTES)
+        with self._sending:
+            try:
+                sent = 0 if self._backlog else self._socket.sendmsg((length, message), (), _AT_ONCE)
+            except BlockingIOError:
+                sent = 0
+            except ConnectionError as error:
+                raise EOFError from error
+            if sent < _LENGTH_BYTES + len(message):
+                self._backlog += filter(
+                    len, (length[sent:], memoryview(message)[max(0, sent - _LENGTH_BYTES) :])
+                )
+                self._sending.notify()
+                if self._sender.ident is None:
+                    self._sender.start()
+
+    def _send_backlog(self) -> None:
+        while True:
             with self._sending:
-                self._socket.sendall(len(message).to_bytes(_LENGTH_BYTES) + message)
-        except ConnectionError as error:
-            raise EOFError from error
+                self._sending.wait_for(lambda: self._backlog)
+            try:
+                self._socket.sendall(self._backlog[0])
+            except OSError:  # Both ends must learn of it, and nothing may follow half a message.
+                with contextlib.suppress(OSError):
+                    self._socket.shutdown(socket.SHUT_RDWR)
+            with self._sending:
+                self._backlog.popleft()
 
     def receive(self) -> bytes:
         return self._read(int.from_bytes(self._read(_LENGTH_BYTES)))
 
-    def _read(self, count: int) -> bytes:
-        """In one call if it can, since a thread must wait for the interpreter after each."""
+    def _read(self, count: int, flags: int = _WHOLE) -> bytes:
+        """The flags are for the first bytes."""
         content = b""
         while len(content) < count:
             try:
-                more = self._socket.recv(count - len(content), socket.MSG_WAITALL)
+                more = self._socket.recv(count - len(content), _WHOLE if content else flags)
             except ConnectionError as error:
                 raise EOFError from error
             if not more:
@@ -41,25 +73,22 @@ class Stream:
             content += more
         return content
 
-    async def read_ahead(self, prepare: Callable[[bytes], T]) -> AsyncIterator[T]:
-        """Receives and prepares on another thread, so that the sender need not wait while this process works.
-
-        A socket's buffer may be smaller than one round's rows. The queue needs no limit of its own, because
-        the history limits how much of the log is under way.
-        """
-        ready, loop = asyncio.Queue[T | Exception](), asyncio.get_running_loop()
-
-        def read() -> None:
-            try:
-                while True:
-                    loop.call_soon_threadsafe(ready.put_nowait, prepare(self.receive()))
-            except Exception as error:
-                loop.call_soon_threadsafe(ready.put_nowait, error)
-
-        threading.Thread(target=read, daemon=True).start()
-        while not isinstance(message := await ready.get(), Exception):
-            yield message
-        raise message
+    async def messages(self) -> AsyncIterator[bytes]:
+        """Other tasks have a turn before each."""
+        is_readable, loop = asyncio.Event(), asyncio.get_running_loop()
+        loop.add_reader(self._socket.fileno(), is_readable.set)
+        self._socket.setblocking(True)  # uvloop has just turned that off.
+        try:
+            while True:
+                is_readable.clear()
+                await is_readable.wait()
+                try:
+                    length = int.from_bytes(self._read(_LENGTH_BYTES, _AT_ONCE))
+                except BlockingIOError:
+                    continue
+                yield self._read(length)
+        finally:
+            loop.remove_reader(self._socket.fileno())
 
 
 class AsyncStream:
@@ -70,6 +99,7 @@ class AsyncStream:
 
     @classmethod
     async def open(cls, end: socket.socket) -> "AsyncStream":
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
         return cls(*await asyncio.open_unix_connection(sock=end, limit=1 << 20))
 
     def send(self, message: bytes) -> None:
