@@ -259,7 +259,10 @@ def test_rows_of_0_6_0_get_their_debts(values, in_force, owes):
     stage.expire(after_s=200)
     scrape(stage, {SDA: 50}, times=values)
     stage.seen.tables.by_condition["host_faulty"].rows["flags"] &= ~np.uint32(OWES)
-    plain = msgspec.msgpack.decode(stage.saved())
+    saved = stage.seen.save()
+    plain, (table,) = msgspec.msgpack.decode(stage.saved()), saved.tables
+    plain["tables"][0]["rows"] |= {"offset": len(plain["records"]), "plan": []}  # 0.6.0 did not pack rows.
+    plain["records"] += table.rows.read(saved.records).tobytes()
     debts_from_0_6_0(plain, stage.world, [Need("drain_host", "h0")] * in_force)
     stage.seen = Observations(stage.world, stage.notes)
     stage.seen.restore(msgspec.msgpack.decode(msgspec.msgpack.encode(plain), type=Observed))

@@ -117,10 +117,7 @@ class Observations(Readings):
             self.share(self.survey(), time)
         self.time = max(float(time), self.time)
         changed = self._book.review(self.time, self._is_in_touch)
-        for signal, tables in self.tables.by_signal.items():
-            for table in tables.values():
-                if len(slots := table.expire(self.time)):
-                    changed.update(self.world.series[signal][slots].tolist())
+        changed.update(self.tables.expire(self.time))
         for name, table in self.tables.of_silence.items() if is_surveyed else ():
             since = arrivals.silent_since(self._surveyor.arrivals(name), table, self.time)
             series = self.world.series[self.world.policy.conditions[name].signal]
@@ -192,8 +189,7 @@ class Observations(Readings):
             if cursor.next == len(positions) or positions.item(cursor.next) >= end:
                 return
             resolver.resolve_before(end, self.world)
-            self.deploys.strays(samples, cursor.next, stop := int(positions.searchsorted(end)))
-            self.tables.announce(numbers[cursor.next : stop])
+            self.deploys.strays(samples, cursor.next, int(positions.searchsorted(end)))
             fold.aim(self.tables.routes, end)
             while why := fold.go():
                 at = cursor.next

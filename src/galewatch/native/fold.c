@@ -150,14 +150,18 @@ static inline void set_variant(struct table *t, struct row *row, int64_t variant
     row->variant = variant;
 }
 
+static void note_replaced(struct table *t, const struct row *row) {
+    struct series *series = series_to_write(t, row->slot);
+    series->replaced = larger(series->replaced, row->heard);
+}
+
 // Finds a row for a variant that is new, or has been silent in `row`. Null if there is no room, or if the
 // sample is a late copy from a variant that has been replaced.
 static struct row *open_row(struct table *t, int64_t slot, struct row *row, const struct sample *s, int *news) {
-    struct series *series = &t->series[slot];
     if (t->due[slot] < s->time && drop_silent_rows(t, slot, s->time)) *news |= CHANGED, row = find(t, slot, s);
-    if (!row && LABELS(s->variant) && !s->pod && s->ts <= series->replaced) return NULL;
+    if (!row && LABELS(s->variant) && !s->pod && s->ts <= series_of(t, slot)->replaced) return NULL;
     int count = 0;
-    bool is_watched = !t->first[slot] && !series->heard;  // A series starts clear.
+    bool is_watched = !t->first[slot] && !series_of(t, slot)->heard;  // A series starts clear.
     bool may_owe = false, has_kin = false, is_refused = false;
     struct row *left = NULL;
     FOR_ROWS(other, t, slot) {
@@ -171,7 +175,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
     }
     if (left) row = left, set_doubled(t, row, false);
     if (left && awaits_labels(row) && was_pooled_in(row, s)) row->flags = (row->flags & ~POOLED) | HEIR, row->ended = 0;
-    else if (left && LABELS(row->variant)) row->flags |= MOVED, series->replaced = larger(series->replaced, row->heard);
+    else if (left && LABELS(row->variant)) row->flags |= MOVED, note_replaced(t, row);
     const bool is_second = row && stood_beside_a_debtor(t, row);
     const double born = is_second ? row->born : s->ts;
     // One that may not pay a debt now never may, although the family's second exporters may go.
@@ -192,10 +196,10 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
         if (row->flags & OWES) state = UNKNOWN;
     } else {
         const bool is_bad = leads_by(t->overrides ? t->overrides + t->choices[slot] : &t->rule, s->value) == FIRING;
-        if (is_bad && t->rule.samples > 1 && (s->variant || s->pod)) count_stranger(t, series, s->time);
+        if (is_bad && t->rule.samples > 1 && (s->variant || s->pod)) count_stranger(t, series_to_write(t, slot), s->time);
         if (count >= VARIANTS_MAX || (count && t->is_full)) {
             if (overflows_until(t, slot) < s->time) *news |= CHANGED;
-            series->overflowed = s->time;
+            series_to_write(t, slot)->overflowed = s->time;
             uint32_t *link = is_bad ? least_wanted(t, slot) : NULL;
             if (!link) return NULL;
             if (row_at(t, *link)->pod) *news |= CHANGED;
@@ -244,7 +248,7 @@ static inline bool is_old_as_sent(const struct row *row, const struct sample *s)
     return row->ahead_from && s->sent_ts >= row->ahead_from;
 }
 
-static inline uint32_t fingerprint(const struct sample *s) { return s->stamp * 0x9E3779B1u + hash_of(s->value); }
+static inline uint32_t fingerprint(const struct sample *s) { return fingerprint_of(s->stamp, s->value); }
 
 // Samples that share a `ts`, or are all ahead of the log's clock, have no order but the log's. If they are
 // sent again, the last of them and the first would make a run that never happened. So a row remembers the
@@ -398,7 +402,7 @@ static void look_for_double(struct table *t, struct row *row, double time) {
     bool is_too_soon = false;
     FOR_ROWS(other, t, row->slot) {
         if (!is_elsewhere(t, other, row->variant, row->kinship, row->pod) || is_alert(other->variant) || is_alert(row->variant)) continue;
-        const double together_from = larger(larger(row->born, other->born), t->series[row->slot].replaced);
+        const double together_from = larger(larger(row->born, other->born), series_of(t, row->slot)->replaced);
         if (smaller(row->heard, other->heard) > together_from + t->rule.unknown_after_s)
             set_doubled(t, other->born <= row->born ? other : row, true);
         else is_too_soon |= silent_after(t, other) >= time;
@@ -424,7 +428,7 @@ static bool drop_predecessors(struct table *t, const struct row *row, const stru
         struct row *old = row_at(t, *link);
         const bool is_lost = old->flags & OWES && (old->flags & ENDED || silent_after(t, old) < s->time);
         if (is_lost && succeeds(t, row, old) && has_run_since(t, row, old)) {
-            t->series[row->slot].replaced = larger(t->series[row->slot].replaced, old->heard);
+            note_replaced(t, old);
             old->since = s->position;
             drop_row(t, link), any = true;
         } else {
@@ -438,7 +442,7 @@ static bool drop_predecessors(struct table *t, const struct row *row, const stru
 static int fired_before_deploys(const struct table *t, const struct row *row) {
     int bits = 0;
     for (int which = 0; which < 2; which++) {
-        const struct moment deploy = t->series[row->slot].resets[which];
+        const struct moment deploy = series_of(t, row->slot)->resets[which];
         const struct machine then = replay(t, row, deploy);
         bits |= (deploy.position && fired_before(row, &then, deploy.ts)) << which;
     }
@@ -453,7 +457,7 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     if (may_be_copy && (s->ts < ts[0] || is_repeat(row, s) || is_old_as_sent(row, s))) return END;
     if (may_be_copy && !is_new && is_same_scrape(t, row, s)) return END;
     const bool may_be_late = alert || row->base.resets_owed;
-    const struct moment *deploy = &t->series[row->slot].resets[1];
+    const struct moment *deploy = &series_of(t, row->slot)->resets[1];
     const bool is_late = may_be_late && s->sent_ts < deploy->ts && deploy->position;
     const int fired = is_late ? fired_before_deploys(t, row) : 0;
     const double born = row->born;
@@ -466,9 +470,10 @@ static inline int take_into(struct table *t, struct row *row, const struct sampl
     set_variant(t, row, stays_a_rule ? (s->variant & ~3) | RULE : s->variant);
     row->kinship = s->kinship, row->pod = s->pod, row->flags = (row->flags & ~BY_HOST) | (s->by_host ? BY_HOST : 0);
     if (row->flags & ENDED && has_value && s->ts >= row->ended) row->flags &= ~ENDED, news |= CHANGED;
-    struct series *series = &t->series[row->slot];
-    if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series->strangers)
+    if (has_one_sample(t, row) && leads_to(t, row, row->value[DEPTH - 1]) == FIRING && series_of(t, row->slot)->strangers) {
+        struct series *series = series_to_write(t, row->slot);
         series->strangers = 0, series->strangers_from = series->strangers_to = 0;
+    }
 
     if (s->ts < row->born && !alert) {  // It is older than the sample that opened the row.
         if (row->base.state == UNKNOWN) row->base.dated = smaller(row->base.dated, s->ts);
@@ -544,6 +549,7 @@ static void forget(struct table *t, const struct row *row) {
 // Any sample, and the row of its variant if there is one.
 __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct row *row, struct sample s, int mark) {
     const double newest_ts = row ? BUFFER_TS(t, row)[DEPTH - 1] : -INFINITY;
+    stir(t, slot);
     if (mark == MARK_ENDED) {
         if (!row || s.ts < newest_ts || row->flags & ENDED || is_alert(s.variant)) return END;
         row->flags |= ENDED, row->ended = s.ts;
@@ -555,8 +561,8 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
         s.value = 0, s.stamp = GAP_STAMP;
     }
     if (s.ts + t->rule.unknown_after_s < s.time) {
-        struct series *series = &t->series[slot];
-        if (t->first[slot] || series->heard || isnan(s.value)) return END;
+        if (t->first[slot] || series_of(t, slot)->heard || isnan(s.value)) return END;
+        struct series *series = series_to_write(t, slot);
         series->heard = series->sampled = larger(s.ts, 1);  // Its first sample is so old that it is silent already.
         return CHANGED;
     }
@@ -588,6 +594,7 @@ static inline bool take_routine(struct table *t, struct row *row, const struct s
     if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
     if (row->pod && (row->flags & GUESSED || row->until < t->time)) return false;
     if (another_owes(t, row) || (row->ahead_from && is_old_as_sent(row, s))) return false;
+    if (t->stirred && (leads == FIRING || row->pod || leads_to(t, row, row->value[DEPTH - 1]) == FIRING)) stir(t, row->slot);
     if (s->ts > ts[DEPTH - 1]) row->anchor = fingerprint(s);
     file(t, row, s, s->value);
     set_run(t, row, NEITHER, 0);
@@ -615,6 +622,7 @@ __attribute__((noinline)) static int take_sign_of_life(struct table *t, int64_t 
     if (mark || isnan(s->value)) return END;
     const struct sample sign = {.position = s->position, .stamp = s->stamp, .sent_ts = s->time, .ts = s->time, .time = s->time};
     struct row *row = find(t, slot, &sign);
+    if (row && row->heard <= t->quiet_since) stir(t, slot);
     return row && take_routine(t, row, &sign) ? END : take(t, slot, row, sign, 0);
 }
 
@@ -645,7 +653,7 @@ static struct row *meter_row(struct table *const *tables, int64_t slot, const st
     if (count >= VARIANTS_MAX || (count && t->is_full)) {
         for (; *tables; tables++) {
             if (overflows_until(*tables, slot) < s->time) *news |= CHANGED;
-            (*tables)->series[slot].overflowed = s->time;
+            series_to_write(*tables, slot)->overflowed = s->time;
             if (*news) set_due(*tables, slot);
         }
         return NULL;
@@ -661,7 +669,7 @@ static struct row *meter_row(struct table *const *tables, int64_t slot, const st
 // An edit of a pattern starts its count afresh, and the meter's `replaced` dates that edit. Until a window has
 // passed, matches may be missing, so the count shows nothing by being below a threshold.
 static bool is_too_low_to_tell(struct table *const *tables, int64_t slot, const struct sample *s) {
-    const double edited = (*tables)->series[slot].replaced;
+    const double edited = series_of(*tables, slot)->replaced;
     if (!edited || edited <= s->ts - (*tables)->rule.window_s) return false;
     while (*++tables) {
         const struct table *t = *tables;
@@ -768,8 +776,10 @@ int64_t fold(struct cursor *c) {
         };
         int news = END;
         struct table *const *tables = &c->tables[route->table];
-        for (struct table *const *t = tables; *t; t++)
+        for (struct table *const *t = tables; *t; t++) {
             if (!has_room(*t)) return NO_ROOM;
+            before_write(*t, route->slot);
+        }
         // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
         const bool is_metered = (*tables)->rule.meter;
         if (is_metered != (known >> METERED_SHIFT & 1)) continue;

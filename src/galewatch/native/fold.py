@@ -2,7 +2,7 @@
 
 import ctypes
 from collections.abc import Iterable, Sequence
-from ctypes import c_int64, c_void_p
+from ctypes import c_double, c_int64, c_void_p
 
 import numpy as np
 
@@ -34,6 +34,7 @@ instance that has left."""
 _ROUTE = np.dtype([("table", np.int32), ("slot", np.int32)])
 _SPAN = np.dtype([("position", np.int64), ("time", np.float64)])
 _fold = kernel("fold", c_void_p, brief=True)
+_expire = kernel("expire_tables", c_void_p, c_int64, c_double, c_void_p, brief=True)
 
 
 class Routes:
@@ -49,6 +50,7 @@ class Routes:
 
     def _locate(self) -> None:
         self.addresses = self.pointers.ctypes.data, self.by_series.ctypes.data
+        self._counts = (c_int64 * len(self.tables))()
 
     def add_signal(self, tables: Iterable[Table], series: Integers) -> int:
         """`series` has one for each of the tables' slots. Returns the `table` that leads a route to them."""
@@ -58,6 +60,13 @@ class Routes:
         self._locate()
         self.by_series["slot"][series] = np.arange(len(series))
         return number
+
+    def expire(self, time: float) -> list[tuple[Table, Integers]]:
+        """Moves the tables' time on. Returns views of the slots that may now read otherwise."""
+        if not _expire(self.addresses[0], len(self.pointers), time, self._counts):
+            return []
+        counts = zip(self.tables, self._counts, strict=True)
+        return [(table, table.changed[:count]) for table, count in counts if count]
 
 
 class _Cursor(ctypes.Structure):

@@ -1,37 +1,64 @@
 // A table as it was at one instant. native/frozen.py says how it is used.
 
+#include "packing.h"
 #include "table.h"
 
-enum { IN_TABLE = 0, UNWANTED = -1 };
+enum { IN_TABLE = 0, UNWANTED = -1, PREFETCH = 6 };
 
-// One slot's copy. Its record follows if that is not blank, and then its rows.
+// One slot's copy. Its record follows if that is not blank, and then its packed rows.
 struct copy {
-    int32_t has_record, rows;
+    uint16_t has_record, rows;
+    uint32_t size;  // Of the rows.
 };
 
 struct frozen {
+    struct frozen *next;  // Of the same table.
+    const struct plan *plan;
     int64_t slots;
-    int64_t *places;  // By slot: where its copy lies in `copies`, or one of the two above.
-    char *copies;
+    const int64_t *names;  // By slot: the number under which it is stored.
+    int64_t *places;  // By slot: where its copy lies in `copies`, or IN_TABLE or UNWANTED.
+    uint8_t *copies;
     int64_t used;
+    int64_t records_taken;  // By the last `frozen_take`.
 };
 
-static const struct series *record_of(const struct table *t, int64_t slot) {
-    static const struct series blank;
-    return memcmp(&t->series[slot], &blank, sizeof blank) ? &t->series[slot] : NULL;
+int64_t freeze(struct table *t, struct frozen *f) { return f->next = t->frozen, t->frozen = f, 0; }
+
+int64_t thaw(struct table *t, struct frozen *f) {
+    struct frozen **link = &t->frozen;
+    while (*link != f) link = &(*link)->next;
+    return *link = f->next, 0;
 }
 
-// Copies those of some slots that are still to be read from the table.
-int64_t frozen_keep(const struct table *t, struct frozen *f, const int64_t *slots, int64_t count) {
-    for (int64_t at = 0; at < count; at++) {
-        const int64_t slot = slots[at];
-        if (slot < 0 || slot >= f->slots || f->places[slot] != IN_TABLE) continue;
-        const struct series *record = record_of(t, slot);
-        struct copy *copy = (struct copy *)(f->copies + (f->places[slot] = f->used));
-        *copy = (struct copy){record != NULL, 0}, f->used += sizeof *copy;
-        if (record) memcpy(f->copies + f->used, record, sizeof *record), f->used += sizeof *record;
-        FOR_ROWS(row, t, slot) memcpy(f->copies + f->used, row, t->stride), f->used += t->stride, copy->rows++;
+static const struct series *unless_blank(const struct table *t, int64_t slot) {
+    return t->record_of[slot] && memcmp(series_of(t, slot), t->records, sizeof *t->records) ? series_of(t, slot) : NULL;
+}
+
+static uint8_t *pack_rows(const struct table *t, const struct frozen *f, int64_t slot, uint8_t *out) {
+    uint64_t words[f->plan->words + 1];
+    FOR_ROWS(row, t, slot) {
+        memcpy(words, row, t->stride);
+        words[0] = (uint64_t)f->names[slot] << 32, words[f->plan->words] = 0;  // The first has `next` and `slot`.
+        out = pack_record(f->plan, words, out);
     }
+    return out;
+}
+
+void keep_for_captures(const struct table *t, int64_t slot) {
+    for (struct frozen *f = t->frozen; f; f = f->next) {
+        if (slot < 0 || slot >= f->slots || f->places[slot] != IN_TABLE) continue;
+        const struct series *record = unless_blank(t, slot);
+        struct copy *copy = (struct copy *)(f->copies + (f->places[slot] = f->used));
+        uint8_t *rows = (uint8_t *)(copy + 1);
+        if (record) memcpy(rows, record, sizeof *record), rows += sizeof *record;
+        *copy = (struct copy){record != NULL, 0, pack_rows(t, f, slot, rows) - rows};
+        FOR_ROWS(row, t, slot) copy->rows++;
+        f->used = (rows + copy->size - f->copies + 3) & ~3;
+    }
+}
+
+int64_t frozen_keep(const struct table *t, const int64_t *slots, int64_t count) {
+    for (int64_t at = 0; at < count; at++) keep_for_captures(t, slots[at]);
     return 0;
 }
 
@@ -48,74 +75,26 @@ int64_t frozen_count(const struct table *t, const struct frozen *f, const int64_
     return rows;
 }
 
-static char *put_row(const struct table *t, const void *row, int64_t name, char *out) {
-    struct row *put = memcpy(out, row, t->stride);
-    put->next = 0, put->slot = name;
-    return out + t->stride;
-}
-
-// Writes out some slots, each under its number in `names`. Returns how many had a record.
+// Writes out some slots' packed rows, and returns their size. `owners` gets the name of each that has a record.
 int64_t frozen_take(
-    const struct table *t, struct frozen *f, const int64_t *slots, int64_t count, const int64_t *names, char *rows,
-    struct series *records, int64_t *remembered
+    const struct table *t, struct frozen *f, const int64_t *slots, int64_t count, uint8_t *rows, struct series *records,
+    int64_t *owners
 ) {
-    int64_t found = 0;
+    uint8_t *end = rows;
+    f->records_taken = 0;
     for (int64_t at = 0; at < count; at++) {
-        const int64_t slot = slots[at];
-        const struct series *record = NULL;
+        const int64_t slot = slots[at], soon = slots[at + PREFETCH < count ? at + PREFETCH : at];
+        if (f->places[soon] == IN_TABLE) prefetch_row(t, soon, t->stride);
+        const void *record = NULL;
         if (f->places[slot] == IN_TABLE) {
-            record = record_of(t, slot);
-            FOR_ROWS(row, t, slot) rows = put_row(t, row, names[slot], rows);
+            record = unless_blank(t, slot), end = pack_rows(t, f, slot, end);
         } else if (f->places[slot] != UNWANTED) {
             const struct copy *copy = (struct copy *)(f->copies + f->places[slot]);
-            const char *next = (const char *)(copy + 1);
-            if (copy->has_record) record = (const struct series *)next, next += sizeof *record;
-            for (int row = 0; row < copy->rows; row++) rows = put_row(t, next + row * t->stride, names[slot], rows);
+            if (copy->has_record) record = copy + 1;
+            memcpy(end, (const char *)(copy + 1) + copy->has_record * sizeof *records, copy->size), end += copy->size;
         }
-        if (record) memcpy(&records[found], record, sizeof *record), remembered[found++] = names[slot];
+        if (record) memcpy(&records[f->records_taken], record, sizeof *records), owners[f->records_taken++] = f->names[slot];
         f->places[slot] = UNWANTED;
     }
-    return found;
-}
-
-// Planes
-
-enum { RECORDS_AT_ONCE = 64 };  // They fit in the first cache.
-
-// Sets the bits in which some record differs from the first.
-static void find_varying(const uint64_t *restrict records, int64_t count, int64_t words, uint64_t *restrict varying) {
-    for (int64_t at = 1; at < count; at++)
-        for (int64_t word = 0; word < words; word++) varying[word] |= records[at * words + word] ^ records[word];
-}
-
-// Writes the first record, and then a plane for each byte that varies. Returns how many bytes that took.
-int64_t to_planes(const uint8_t *restrict records, int64_t count, int64_t size, uint64_t *varying, uint8_t *restrict out) {
-    find_varying((const uint64_t *)records, count, size / 8, varying);
-    memcpy(out, records, size);
-    uint8_t *plane = out + size;
-    for (int64_t start = 0; start < count; start += RECORDS_AT_ONCE) {
-        const int64_t stop = start + RECORDS_AT_ONCE < count ? start + RECORDS_AT_ONCE : count;
-        plane = out + size;
-        for (int64_t byte = 0; byte < size; byte++) {
-            if (!((const uint8_t *)varying)[byte]) continue;
-            for (int64_t at = start; at < stop; at++) plane[at] = records[at * size + byte];
-            plane += count;
-        }
-    }
-    return plane - out;
-}
-
-// The reverse. `varying` has a byte for each of a record's.
-int64_t from_planes(const uint8_t *restrict stored, int64_t count, int64_t size, const uint8_t *varying, uint8_t *restrict out) {
-    for (int64_t start = 0; start < count; start += RECORDS_AT_ONCE) {
-        const int64_t stop = start + RECORDS_AT_ONCE < count ? start + RECORDS_AT_ONCE : count;
-        const uint8_t *plane = stored + size;
-        for (int64_t at = start; at < stop; at++) memcpy(out + at * size, stored, size);
-        for (int64_t byte = 0; byte < size; byte++) {
-            if (!varying[byte]) continue;
-            for (int64_t at = start; at < stop; at++) out[at * size + byte] = plane[at];
-            plane += count;
-        }
-    }
-    return 0;
+    return end - rows;
 }

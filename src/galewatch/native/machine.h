@@ -88,6 +88,9 @@ static inline uint32_t hash_of(double number) {
     return bits ^ bits >> 32;
 }
 
+// Of a sample whose `ts`, as it was sent, has the hash `stamp`.
+static inline uint32_t fingerprint_of(uint32_t stamp, double value) { return stamp * 0x9E3779B1u + hash_of(value); }
+
 static inline double larger(double one, double other) { return one > other ? one : other; }
 static inline double smaller(double one, double other) { return one < other ? one : other; }
 

@@ -55,7 +55,7 @@ static bool is_taking_over(const struct table *t, const struct row *row) {
 }
 
 static struct reading combine(const struct table *t, const struct question *q, int64_t pod) {
-    const struct series *series = &t->series[q->slot];
+    const struct series *series = series_of(t, q->slot);
     struct reading out = {
         .since = series->recovered, .began = series->recovered, .toward = NEITHER, .pod = pod > 0 ? pod : 0,
         .counts = pod <= 0 && !(pod == 0 && q->has_pods), .fired_ts = INFINITY, .born = -INFINITY,
@@ -190,7 +190,7 @@ int64_t read_variants(const struct table *t, uint8_t *out, int64_t room, int64_t
 int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count, double ended_ts, double lasted_s, double *out) {
     for (int64_t at = 0; at < count; at++) {
         if (at + 8 < count) __builtin_prefetch(row_at(t, t->first[slots[at + 8]]));
-        out[at] = t->series[slots[at]].sampled && !lasted_s ? t->series[slots[at]].sampled : -INFINITY;
+        out[at] = series_of(t, slots[at])->sampled && !lasted_s ? series_of(t, slots[at])->sampled : -INFINITY;
         FOR_ROWS(row, t, slots[at])
             if (ORIGIN(row->variant) != ALERT && (!lasted_s || row->heard >= row->resumed + lasted_s))
                 out[at] = larger(out[at], row->flags & ENDED ? smaller(row->heard, ended_ts) : row->heard);
@@ -214,14 +214,14 @@ int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, do
 
 // For each series: 0 if it has never reported, 1 if it is healthy, and otherwise 2. It is healthy if it is clear,
 // no variant's newest sample is bad, and all were heard after `quiet_since`.
-int64_t read_health(const struct table *t, const int64_t *slots, int64_t count, double time, double quiet_since, int64_t *out) {
+int64_t read_health(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {
         const struct question q = ask(t, slots[at], time);
         const struct reading now = combine(t, &q, ALL_THAT_COUNT);
         out[at] = now.state != CLEAR ? 2 : now.heard > -INFINITY;
         FOR_ROWS(row, t, slots[at]) {
             if (silent_after(t, row) < time || row->flags & ENDED) continue;
-            if (row->heard <= quiet_since || leads_to(t, row, row->value[DEPTH - 1]) == FIRING) out[at] = 2;
+            if (row->heard <= t->quiet_since || leads_to(t, row, row->value[DEPTH - 1]) == FIRING) out[at] = 2;
         }
     }
     return count;
@@ -333,7 +333,7 @@ int64_t read_pasts_at(const struct table *t, uint8_t *out, int64_t room, const i
     struct writer w = {out, room, 0};
     put_array(&w, count);
     for (int64_t at = 0; at < count; at++) {
-        const struct series *series = &t->series[slots[at]];
+        const struct series *series = series_of(t, slots[at]);
         const bool has_parting = series->sampled > 0 && series->parting.count;
         put_array(&w, count_rows(t, slots[at]) + has_parting);
         FOR_ROWS(row, t, slots[at]) put_trace(&w, t, row);
@@ -357,7 +357,7 @@ int64_t read_parted_rows(const struct table *t, uint8_t *out, int64_t room, int6
 // Changes. Each writes the slots whose readings may have changed to `out`, and returns how many.
 
 // Moves the table's time on.
-int64_t expire(struct table *t, double time, int64_t *out) {
+static int64_t expire(struct table *t, double time, int64_t *out) {
     const double was = t->time;
     int64_t changed = 0;
     t->time = time;
@@ -368,13 +368,22 @@ int64_t expire(struct table *t, double time, int64_t *out) {
         for (int64_t slot = start; slot < start + SLOTS_PER_BLOCK && slot < t->slots; slot++) {
             if (t->due[slot] < time) {
                 const bool has_lapsed = next_change(t, slot, was) < time;
-                if (drop_silent_rows(t, slot, time) || has_lapsed) out[changed++] = slot;
+                before_write(t, slot);
+                if (drop_silent_rows(t, slot, time) || has_lapsed) out[changed++] = slot, stir(t, slot);
                 set_due(t, slot);
             }
             *block_due = smaller(*block_due, t->due[slot]);
         }
     }
     return changed;
+}
+
+// The same for some tables, among which there may be nulls. `counts` gets how many each has `changed`.
+int64_t expire_tables(struct table *const *tables, int64_t count, double time, int64_t *counts) {
+    int64_t total = 0;
+    for (int64_t at = 0; at < count; at++)
+        if (tables[at]) total += *counts++ = expire(tables[at], time, tables[at]->changed);
+    return total;
 }
 
 // True if a state changed, or the run that a firing one rests on may have.
@@ -411,7 +420,7 @@ int64_t end_unanswered(struct table *t, double ts, double time, int64_t position
 // A series has room for two deploys. If samples from before the older are still in the buffer, the base cannot take
 // it yet: it would break their run, and the trace would never show that they fired. The two newer ones do its work.
 static void part_with_oldest_reset(const struct table *t, struct row *row) {
-    const struct moment oldest = t->series[row->slot].resets[0];
+    const struct moment oldest = series_of(t, row->slot)->resets[0];
     const double *ts = BUFFER_TS(t, row);
     int place = 0;
     while (place < DEPTH && ts[place] == -INFINITY) place++;
@@ -427,7 +436,7 @@ int64_t add_reset(
     const struct moment deploy = {ts, notice};
     int64_t changed = 0;
     for (int64_t at = 0; at < count; at++) {
-        struct series *series = &t->series[slots[at]];
+        struct series *series = series_to_write(t, slots[at]);
         const bool is_newest = !series->resets[1].position || precedes(series->resets[1], deploy);
         const bool is_second = precedes(deploy, series->resets[1]) && (!series->resets[0].position || precedes(series->resets[0], deploy));
         if (!is_newest && !is_second) continue;
@@ -442,11 +451,18 @@ int64_t add_reset(
     return changed;
 }
 
+int64_t set_records(struct table *t, const int64_t *slots, int64_t count, const char *records) {
+    for (int64_t at = 0; at < count; at++) memcpy(series_to_write(t, slots[at]), records + at * sizeof *t->records, sizeof *t->records);
+    return 0;
+}
+
 // Their subjects have left.
 int64_t forget(struct table *t, const int64_t *slots, int64_t count) {
     for (int64_t at = 0; at < count; at++) {
         while (t->first[slots[at]]) drop_row(t, &t->first[slots[at]]);
-        t->series[slots[at]] = (struct series){0};
+        const uint32_t record = t->record_of[slots[at]];
+        if (record) t->records[record] = (struct series){.recovered = t->records_free}, t->records_free = record;
+        t->record_of[slots[at]] = 0;
     }
     return 0;
 }

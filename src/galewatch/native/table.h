@@ -73,7 +73,7 @@ struct moment {
     int64_t position;
 };
 
-// What a series remembers apart from its rows. It is all zeros for nearly every series.
+// What a series remembers apart from its rows. Nearly all series have nothing to remember, and share one of zeros.
 struct series {
     double heard, sampled;  // Of the rows that have been dropped. The second leaves out alerts.
     int64_t recovered;  // The latest `since` among those.
@@ -95,11 +95,14 @@ struct table {
     int64_t is_full;  // The fleet had too many of those at its last survey. See evidence/fleet.py.
     int64_t last_found;
     int64_t names_all;  // Healthy rows are NAMED too.
+    int64_t records_used, records_free;
+    struct series *records;  // With room for one a slot. Record 0 stays blank. A free one has the next in `recovered`.
+    struct frozen *frozen;  // The captures that are still being read. See frozen.c.
 
     // By the slot of the series' subject.
     int64_t slots;
     uint32_t *first;
-    struct series *series;
+    uint32_t *record_of;
     uint16_t *firing, *owing;  // How many of its rows have FIRES, and how many OWES.
     double *due;  // No reading changes by time alone before this.
     double *blocks_due;  // The earliest of each SLOTS_PER_BLOCK.
@@ -108,6 +111,13 @@ struct table {
     const uint8_t *choices;  // Which of `overrides` a new row gets. Both are null if the condition has none.
     const struct rule *overrides;  // By choice, with `rule` first. They differ only in `fires` and in `clears`.
     double time;  // Of the last `expire`.
+    double quiet_since;  // If it reads silence: a row that was last heard no later than this is not healthy.
+    int64_t *changed;  // Where `expire` writes the slots that it changed.
+
+    // For a brake: the slots whose `read_health` the fold or `expire` may have changed. Null if none asks.
+    uint32_t *stirred;
+    uint8_t *is_stirred;
+    int64_t stirred_count;
 
     // For replicas: the slots whose states have changed, or whose runs have grown or broken. Null in a gate.
     uint32_t *hints;
@@ -126,6 +136,33 @@ static inline struct row *row_at(const struct table *t, uint32_t number) {
 
 #define FOR_ROWS(name, t, slot) for (struct row *name = row_at(t, (t)->first[slot]); name; name = row_at(t, name->next))
 #define BUFFER_TS(t, row) ((row)->ts + (t)->rule.earlier)
+
+static inline void prefetch_row(const struct table *t, int64_t slot, int64_t bytes) {
+    const char *row = t->rows + t->first[slot] * t->stride;
+    for (int64_t at = 0; at < bytes; at += 64) __builtin_prefetch(row + at);
+    __builtin_prefetch(row + bytes - 1);
+}
+
+static inline const struct series *series_of(const struct table *t, int64_t slot) { return t->records + t->record_of[slot]; }
+
+static inline struct series *series_to_write(struct table *t, int64_t slot) {
+    if (!t->record_of[slot]) {
+        t->record_of[slot] = t->records_free ? t->records_free : t->records_used++;
+        t->records_free = series_of(t, slot)->recovered, t->records[t->record_of[slot]].recovered = 0;
+    }
+    return t->records + t->record_of[slot];
+}
+
+void keep_for_captures(const struct table *t, int64_t slot);
+
+// Whatever writes to a slot calls this first, unless Python has called `announce` for it.
+static inline void before_write(const struct table *t, int64_t slot) {
+    if (t->frozen) keep_for_captures(t, slot);
+}
+
+static inline void stir(struct table *t, int64_t slot) {
+    if (t->stirred && !t->is_stirred[slot]) t->is_stirred[slot] = true, t->stirred[t->stirred_count++] = slot;
+}
 
 // Of the samples that `base` has taken, or by `trace_alert`. It outlasts a `restart`. Null if nothing reads it.
 static inline struct stretch *trace_of(const struct table *t, const struct row *row) {
@@ -174,7 +211,7 @@ static inline double dropped_after(const struct table *t, const struct row *row)
 }
 
 static inline double overflows_until(const struct table *t, int64_t slot) {
-    return t->series[slot].overflowed ? t->series[slot].overflowed + t->rule.unknown_after_s : -INFINITY;
+    return series_of(t, slot)->overflowed ? series_of(t, slot)->overflowed + t->rule.unknown_after_s : -INFINITY;
 }
 
 // The first time, not before `time`, after which the series reads otherwise with no further event.
@@ -209,7 +246,7 @@ static inline void add_due(struct table *t, const struct row *row) {
 static inline void take_resets(
     struct machine *m, const struct table *t, const struct row *row, const double *last, struct moment before
 ) {
-    const struct series *series = &t->series[row->slot];
+    const struct series *series = series_of(t, row->slot);
     for (; m->resets_owed && precedes(series->resets[2 - m->resets_owed], before); m->resets_owed--) {
         const int which = 2 - m->resets_owed;
         const double ts = series->resets[which].ts;
@@ -406,7 +443,7 @@ static inline void empty_buffer(const struct table *t, struct row *row) {
 
 // Empties a row, which keeps its variant and what it owes. Its first sample will be dated `ts`.
 static inline void restart(struct table *t, struct row *row, int state, double ts) {
-    const struct series *series = &t->series[row->slot];
+    const struct series *series = series_of(t, row->slot);
     if (row->heard)  // It is not new.
         for (int place = 0; place < DEPTH; place++) trace_place(&row->base, trace_of(t, row), t, row, place);
     t->firing[row->slot] -= row->flags & FIRES;
@@ -441,7 +478,7 @@ static inline void drop_row(struct table *t, uint32_t *link) {
     const uint32_t number = *link;
     struct row *row = row_at(t, number);
     const uint32_t slot = row->slot;
-    struct series *series = &t->series[slot];
+    struct series *series = series_to_write(t, slot);
     series->heard = larger(series->heard, row->heard);
     if (ORIGIN(row->variant) != ALERT) series->sampled = larger(series->sampled, row->heard);
     struct stretch trace[STRETCHES];

@@ -93,15 +93,29 @@ class _Table(ctypes.Structure):
                 "is_full",
                 "last_found",
                 "names_all",
-                "slots",
+                "records_used",
+                "records_free",
             )
         ),
+        *((name, c_void_p) for name in ("records", "frozen")),
+        ("slots", c_int64),
         *(
             (name, c_void_p)
-            for name in ("first", "series", "firing", "owing", "due", "blocks_due", "doubled", "is_doubled")
+            for name in (
+                "first",
+                "record_of",
+                "firing",
+                "owing",
+                "due",
+                "blocks_due",
+                "doubled",
+                "is_doubled",
+            )
         ),
         *((name, c_void_p) for name in ("choices", "overrides")),
-        ("time", c_double),
+        *((name, c_double) for name in ("time", "quiet_since")),
+        *((name, c_void_p) for name in ("changed", "stirred", "is_stirred")),
+        ("stirred_count", c_int64),
         *((name, c_void_p) for name in ("hints", "hinted")),
         *((name, c_int64) for name in ("hint_count", "hint_run")),
         ("runs", c_int64 * RUNS_COUNTED),
@@ -140,11 +154,10 @@ _read_parted_rows = _writing("read_parted_rows", c_int64)
 _read_next_change = _of_table("read_next_change", c_int64, c_double, c_void_p)
 _read_machines = _of_table("read_machines", c_void_p, c_int64, c_void_p)
 _file_late = _of_table("file_late", c_void_p, c_int64, c_int64, c_double, c_double, c_int64)
-_expire = _of_table("expire", c_double, c_void_p)
 _unjudge_alerts = _of_table("unjudge_alerts", c_double, c_int64, c_void_p)
 _end_unanswered = _of_table("end_unanswered", c_double, c_double, c_int64, c_void_p)
 _take_silence = _of_table("take_silence", c_double, c_double, c_int64, c_void_p)
-_read_health = _of_slots("read_health", c_double, c_double, c_void_p)
+_read_health = _of_slots("read_health", c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
@@ -154,11 +167,19 @@ _copy_rows = _of_slots("copy_rows", c_void_p)
 _refresh = _of_slots("refresh", c_int64, c_void_p)
 _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
 _forget = _of_slots("forget")
+_set_records = _of_slots("set_records", c_void_p)
+_keep_for_captures = _of_slots("frozen_keep")
+
+
+def _with_room(records: Records, capacity: int) -> Records:
+    larger = np.zeros(capacity, records.dtype)
+    larger[: len(records)].view(np.uint8)[:] = records.view(np.uint8)
+    return larger
 
 
 class Listener(Protocol):
     def before_change(self, slots: Integers) -> None:
-        """The rows or the records of these slots may be about to change. A slot may come more than once."""
+        """The `health` of these slots may have changed, or be about to. A slot may come more than once."""
 
 
 class Table:
@@ -180,9 +201,10 @@ class Table:
             has_trace=has_trace,
             has_choice=bool(overrides),
         )
-        self.gives_hints, self.quiet_since = gives_hints, -math.inf
-        """If it reads silence: a row that was last heard no later than this is not healthy."""
-        self.native = _Table(stride=self.row_type.itemsize, used=1, hint_run=1)
+        self.gives_hints = gives_hints
+        self.native = _Table(
+            stride=self.row_type.itemsize, used=1, records_used=1, hint_run=1, quiet_since=-math.inf
+        )
         self.has_trace = has_trace
         self.native.trace_at = _offset_of("trace", self.row_type) if has_trace else 0
         self.address = ctypes.addressof(self.native)
@@ -190,7 +212,9 @@ class Table:
         self._make_buffer(4096)
         self.rows: Records = np.zeros(1, self.row_type)
         """Row 0 is none, and so is any other that is all zeros but for `next`."""
-        self.first, self.series = np.zeros(0, np.uint32), np.zeros(0, SERIES)
+        self.first, self._record_of = np.zeros(0, np.uint32), np.zeros(0, np.uint32)
+        self._records: Records = np.zeros(1, SERIES)
+        self._stirred, self._is_stirred = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
         self.firing, self.owing, self._due = np.zeros(0, np.uint16), np.zeros(0, np.uint16), np.zeros(0)
         self._hints, self._hinted = np.zeros(0, np.uint32), np.zeros(0, np.uint8)
         self._doubled = np.zeros(FAMILIES, np.uint32)
@@ -201,7 +225,7 @@ class Table:
         self.rules = rule, *overrides
         self.grow(slots)
         self.set_rules(*self.rules)
-        self._hold(slots + 64)
+        self._hold(_FEW)
 
     def set_rules(self, rule: Rule, *overrides: Rule) -> None:
         """They must need the same rows as those that the table was made for."""
@@ -230,38 +254,76 @@ class Table:
         self._is_doubled[:], self.native.is_full = 0, is_full
         self._is_doubled[doubled_families] = 1
 
-    # Captures
+    @property
+    def quiet_since(self) -> float:
+        """If it reads silence: a row that was last heard no later than this is not healthy."""
+        return float(self.native.quiet_since)
+
+    @quiet_since.setter
+    def quiet_since(self, ts: float) -> None:
+        self.native.quiet_since = ts
+
+    # Captures and listeners
 
     def tell_of_changes(self, listener: Listener) -> None:
         """For as long as something else refers to the listener."""
         self.listeners = [*(one for one in self.listeners if one()), weakref.ref(listener)]
+        self._follow_stirs()
+
+    def _follow_stirs(self) -> None:
+        more = 0, len(self.first) - len(self._stirred)
+        self._stirred, self._is_stirred = np.pad(self._stirred, more), np.pad(self._is_stirred, more)
+        self.native.stirred, self.native.is_stirred = self._stirred.ctypes.data, self._is_stirred.ctypes.data
+
+    def tell_of_folded(self) -> None:
+        """Tells the listeners what samples and time have changed since it was last called."""
+        if count := self.native.stirred_count:
+            slots = self._stirred[:count].astype(np.int64)
+            self._is_stirred[slots], self.native.stirred_count = 0, 0
+            self._tell(slots)
 
     def announce(self, slots: Integers | list[int] | None = None) -> None:
-        """Whatever writes to some slots, or with None may write to any, must call this first."""
+        """Python calls this before it writes to some slots, or with None may write to any."""
+        if self.native.frozen or self.listeners:
+            its = np.arange(len(self.first)) if slots is None else np.ascontiguousarray(slots, np.int64)
+            _keep_for_captures(self.address, address(its, np.int64, 0), len(its))
+            self._tell(its)
+
+    def _tell(self, slots: Integers) -> None:
         for reference in self.listeners:
             if listener := reference():
-                listener.before_change(
-                    np.arange(len(self.first)) if slots is None else np.asarray(slots, np.int64)
-                )
+                listener.before_change(slots)
             else:
                 self.listeners = [one for one in self.listeners if one()]
 
-    # Memory. Pages of zeros that are never written take none.
+    # Memory. Pages that are never written take none, so rows and records have ample room, and seldom move.
+
+    @property
+    def is_unused(self) -> bool:
+        """Whether it has never had a row or a record."""
+        return bool(self.native.used == self.native.records_used == 1)
 
     def grow(self, slots: int) -> None:
-        self.announce()  # No other thread may be reading the arrays while they move.
-        remembered, series = self.remembered(), np.zeros(slots, SERIES)
-        series[remembered] = self.series[remembered]
         more, native = (0, slots - len(self.first)), self.native
-        self.first, self.firing, self.series = np.pad(self.first, more), np.pad(self.firing, more), series
-        self._sampled = series["sampled"]
-        self.owing, self._due = np.pad(self.owing, more), np.pad(self._due, more, constant_values=math.inf)
+        # A capture reads these three on another thread, so each old one is kept until C has the new.
+        first, record_of = np.pad(self.first, more), np.pad(self._record_of, more)
+        records = self._records
+        if len(records) <= slots:
+            records = _with_room(records[: native.records_used], 2 * slots)
+        native.first, native.record_of, native.records = (
+            its.ctypes.data for its in (first, record_of, records)
+        )
+        self.first, self._record_of, self._records, native.slots = first, record_of, records, slots
+        self.firing, self.owing = np.pad(self.firing, more), np.pad(self.owing, more)
+        self._due = np.pad(self._due, more, constant_values=math.inf)
         self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
-        self._changed = np.empty(slots, np.int64)
-        self._changed_at = self._changed.ctypes.data
-        native.slots, native.first, native.series = slots, self.first.ctypes.data, series.ctypes.data
+        self.changed = np.empty(slots, np.int64)
+        """Where kernels write the slots that they have changed."""
+        self._changed_at = native.changed = self.changed.ctypes.data
         native.firing, native.due = self.firing.ctypes.data, self._due.ctypes.data
         native.owing, native.blocks_due = self.owing.ctypes.data, self._blocks_due.ctypes.data
+        if native.stirred:
+            self._follow_stirs()
         if len(self.rules) > 1:
             self.choices = np.pad(self.choices, more)
             native.choices = self.choices.ctypes.data
@@ -272,13 +334,12 @@ class Table:
     def make_room(self) -> None:
         """For one more row."""
         if not self.native.free and self.native.used == self.native.capacity:
-            self._hold(self.native.capacity * 3 // 2)
+            self._hold(2 * max(self.native.capacity, len(self.first)))
 
     def _hold(self, capacity: int) -> None:
-        self.announce()
-        rows, used = np.zeros(capacity, self.row_type), self.native.used
-        rows[:used].view(np.uint8)[:] = self.rows[:used].view(np.uint8)
-        self.rows, self.native.rows, self.native.capacity = rows, rows.ctypes.data, capacity
+        rows = _with_room(self.rows[: self.native.used], capacity)
+        self.native.rows, self.native.capacity = rows.ctypes.data, capacity
+        self.rows = rows  # Only now may the old ones go: a capture reads them on another thread.
 
     def _checked(self, slot: int) -> int:
         if not 0 <= slot < len(self.first):
@@ -351,7 +412,7 @@ class Table:
         return self._column(_read_near, slots, np.int64, state, run_min)
 
     def health(self, slots: Integers, time: float) -> Integers:
-        return self._column(_read_health, slots, np.int64, time, self.quiet_since)
+        return self._column(_read_health, slots, np.int64, time)
 
     def last_arrival(self) -> float:
         """Of any value, if it reads silence. 0 if none has come."""
@@ -399,12 +460,32 @@ class Table:
                 break
         return filed[: len(rows) + stride * is_new].tobytes()
 
+    def records(self, slots: Integers) -> Records:
+        """Copies of what these slots' series remember apart from their rows."""
+        return self._records.take(self._record_of.take(slots))
+
+    def recorded(self, name: str, slots: Integers) -> NDArray[Any]:
+        """One column of `records`."""
+        column: NDArray[Any] = self._records[name][self._record_of.take(slots)]
+        return column
+
+    def set_records(self, slots: Integers, records: Records) -> None:
+        self.announce(slots := np.ascontiguousarray(slots, np.int64))
+        records = np.ascontiguousarray(records, SERIES).reshape(len(slots))
+        self._on(_set_records, slots, records.ctypes.data)
+
     def remembered(self, among: Integers | None = None) -> Integers:
-        """The slots whose record in `series` is not blank."""
-        records = self.series if among is None else self.series.take(among)
+        """The slots whose record is not blank."""
+        slots = np.flatnonzero(self._record_of) if among is None else among[self._record_of.take(among) != 0]
+        records = self.records(slots)
         names = "heard", "recovered", "replaced", "overflowed", "strangers", "reset_position"
-        found = np.flatnonzero(np.logical_or.reduce([records[name] != 0 for name in names]))
-        return found if among is None else among[found]
+        return slots.compress(np.logical_or.reduce([records[name] != 0 for name in names]))
+
+    def recorded_at_least(self, name: str, least: float) -> Integers:
+        """The slots that have a record with so much in one column, and not 0."""
+        column = self._records[name][: self.native.records_used]
+        is_found = (column >= least) & (column != 0)
+        return np.flatnonzero(is_found.take(self._record_of)) if is_found.any() else _NO_SLOTS
 
     def unwell(self) -> Integers:
         """The slots with a row that is not clear, or is turning."""
@@ -424,27 +505,20 @@ class Table:
 
     # Changes. Each returns the slots whose readings may have changed.
 
-    def expire(self, time: float) -> Integers:
-        """The result lasts until the next call."""
-        if self.listeners:
-            self.announce(np.flatnonzero(self._due < time))
-        count = _expire(self.address, time, self._changed_at)
-        return self._changed[:count] if count else _NO_SLOTS
-
     def unjudge_alerts(self, time: float, position: int) -> Integers:
         """Gives every alert a notification with no value. The result lasts until the next call."""
         self.announce()
-        return self._changed[: _unjudge_alerts(self.address, time, position, self._changed_at)]
+        return self.changed[: _unjudge_alerts(self.address, time, position, self._changed_at)]
 
     def end_unanswered(self, ts: float, time: float, position: int) -> Integers:
         """Ends every row that has no sample of a query's answer. The result lasts until the next call."""
         self.announce()
-        return self._changed[: _end_unanswered(self.address, ts, time, position, self._changed_at)]
+        return self.changed[: _end_unanswered(self.address, ts, time, position, self._changed_at)]
 
     def take_silence(self, since: float, time: float, position: int) -> Integers:
         """Makes each row fire that has had no value since a time. The result lasts until the next call."""
         self.announce()
-        return self._changed[: _take_silence(self.address, since, time, position, self._changed_at)]
+        return self.changed[: _take_silence(self.address, since, time, position, self._changed_at)]
 
     def set_debt(self, row: np.void, owes: bool) -> None:
         """Of one of `rows_of`. Whatever this says, a row owes while it fires, and not while it is clear."""
@@ -498,7 +572,7 @@ class Table:
         self.announce()
         self.native.used, self.native.free, self.native.further, self.native.last_found = 1, 0, 0, 0
         self.first[:] = self.firing[:] = self.owing[:] = self._doubled[:] = 0
-        self.load(rows, remembered := self.remembered(), self.series[remembered])
+        self.load(rows, remembered := self.remembered(), self.records(remembered))
 
     def load(self, rows: Records, slots: Integers, series: Records) -> None:
         """Fills some empty slots with rows, which are in order of slot, and gives some their records."""
@@ -508,7 +582,7 @@ class Table:
             raise Malformed("a stored table's rows are out of order, repeated, or beyond the catalog")
         self.announce(filled := np.append(owners, slots))
         if start + count > self.native.capacity:
-            self._hold((start + count) * 5 // 4 + 64)
+            self._hold(2 * max(start + count, len(self.first)))
         loaded, numbers = self.rows[start : start + count], np.arange(start, start + count)
         loaded.view(np.uint8)[:] = np.ascontiguousarray(converted(rows, self.row_type)).view(np.uint8)
         if len(self.rules) > 1:
@@ -520,5 +594,5 @@ class Table:
         for counts, flag in (self.firing, FIRES), (self.owing, OWES):
             np.add.at(counts, owners[loaded["flags"] & flag != 0], 1)
         np.add.at(self._doubled, (loaded["variant"][loaded["flags"] & DOUBLED != 0] >> 48) % FAMILIES, 1)
-        self.series[slots] = converted(series, SERIES)
+        self.set_records(slots, converted(series, SERIES))
         self._due[filled] = self._blocks_due[filled // _SLOTS_PER_BLOCK] = 0

@@ -118,7 +118,7 @@ def test_a_dropped_capture_costs_the_fold_nothing():
     stage = busy()
     stage.seen.capture()
     stage.expire()
-    assert not any(table.listeners for _, _, table in stage.seen.tables)
+    assert not any(table.native.frozen for _, _, table in stage.seen.tables)
 
 
 def test_parts_in_any_order_make_the_whole_again():

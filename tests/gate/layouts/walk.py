@@ -92,7 +92,7 @@ def shrink_limits(monkeypatch):
     watch(
         Table,
         "follow_fleet",
-        lambda _, its, __, is_full: is_full and its.series["overflowed"].any() and "variants",
+        lambda _, its, __, is_full: is_full and len(its.recorded_at_least("overflowed", 0)) and "variants",
     )
     return short
 

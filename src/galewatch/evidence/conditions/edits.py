@@ -130,16 +130,18 @@ def _follow_overrides(
 
 def _date_fresh_count(meter: Table, table: Table, time: float) -> None:
     """For the slots of a table that a low count could clear or fire. See `is_too_low_to_tell` in `fold.c`."""
-    slots, edited = np.flatnonzero(table.owing), meter.series["replaced"]
+    slots = np.flatnonzero(table.owing)
     if any(rule.fires_sign < 0 for rule in table.rules):
         slots = np.union1d(slots, table.remembered())
+    records = meter.records(slots)
     # `time` is that of the last round, and texts may have come since.
-    edited[slots] = np.maximum(edited[slots], table.series["heard"][slots]).clip(min=time)
+    records["replaced"] = np.maximum(records["replaced"], table.records(slots)["heard"]).clip(min=time)
+    meter.set_records(slots, records)
 
 
 def _copy(old: Table, new: Table) -> None:
     remembered = old.remembered()
-    new.load(old.copy_rows(np.flatnonzero(old.first)), remembered, old.series[remembered])
+    new.load(old.copy_rows(np.flatnonzero(old.first)), remembered, old.records(remembered))
 
 
 def _listen_to_the_heard(old: Table, new: Table) -> None:
@@ -149,14 +151,14 @@ def _listen_to_the_heard(old: Table, new: Table) -> None:
     rows = layouts.blank_rows(len(slots), new.row_type)
     rows["slot"] = slots
     rows["heard"] = rows["born"] = rows["resumed"] = heard[slots]
-    new.load(rows, slots[:0], new.series[:0])
+    new.load(rows, slots[:0], new.records(slots[:0]))
 
 
 def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, position: int) -> None:
     """Gives some slots of a table the samples that an old one has, and machines that have seen only those.
     The two may be the same table."""
     rows, remembered = old.copy_rows(slots), old.remembered(slots)
-    was, old_limits, records = old.machines(rows), _limits(old, rows), old.series[remembered]
+    was, old_limits, records = old.machines(rows), _limits(old, rows), old.records(remembered)
     rows = layouts.converted(rows, new.row_type)
     if len(new.rules) > 1:
         rows["choice"] = new.choices[rows["slot"]]
@@ -190,8 +192,9 @@ def _work_out(old: Table, new: Table, slots: Integers, is_its_successor: bool, p
     rows["base_fired_ts"][has_recovered] = rows["base_cleared_ts"][has_recovered] = was["cleared_ts"][
         has_recovered
     ]
+    resets = old.records(rows["slot"])
     for which in "older", "reset":
-        rows["base_resets_owed"] += old.series[f"{which}_ts"][rows["slot"]] >= np.maximum(oldest_ts, 1)
+        rows["base_resets_owed"] += resets[f"{which}_ts"] >= np.maximum(oldest_ts, 1)
     if new is old:
         new.forget(slots.tolist())
     new.load(rows, remembered, records)

@@ -77,7 +77,7 @@ def with_debts(table: Table, name: str, forerunner: str, old: Tables, world: Wor
     """A table like that of the condition `name`, which also has the debts of a forerunner."""
     source, signal = old.by_condition[forerunner], world.policy.conditions[name].signal
     old_signal = old.world.policy.conditions[forerunner].signal
-    rows, records = table.copy_rows(np.flatnonzero(table.first)), table.series.copy()
+    rows, records = table.copy_rows(np.flatnonzero(table.first)), table.records(np.arange(len(table.first)))
     is_unheard = (table.first == 0) & (records["heard"] == 0)
     has_same_subjects = old.world.policy.signals[old_signal].of == world.policy.signals[signal].of
     if has_same_subjects:

@@ -28,4 +28,5 @@ def merged(by_shard: Iterable[Mapping[str, float | None]]) -> LastHeard:
 
 def _newest(table: Table) -> float:
     """A series' record remembers the rows that have been dropped for their silence."""
-    return float(max(its["heard"].max(initial=0) for its in (table.rows[: table.native.used], table.series)))
+    both = table.rows[: table.native.used], table.records(table.remembered())
+    return float(max(its["heard"].max(initial=0) for its in both))

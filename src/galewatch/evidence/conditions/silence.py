@@ -63,17 +63,18 @@ def lost_firing(tables: Tables, time: float) -> list[int]:
 def crowded(tables: Tables, time: float) -> list[int]:
     unknown_after_s, found = tables.world.policy.unknown_after_s, set[int]()
     for signal, _, table in tables:
-        slots = np.flatnonzero(table.series["strangers"] >= STRANGERS_MIN)
-        first, last = (table.series[name][slots] for name in ("strangers_from", "strangers_to"))
+        slots = table.recorded_at_least("strangers", STRANGERS_MIN)
+        full = table.recorded_at_least("overflowed", time - unknown_after_s)
+        if not len(slots) and not len(full):
+            continue
+        first, last = (table.recorded(name, slots) for name in ("strangers_from", "strangers_to"))
         is_lasting = (last - first >= min(STRANGERS_FOR_S, unknown_after_s / 2)) & (
             time <= last + unknown_after_s
         )
         found.update(tables.world.series[signal][slots[is_lasting]].tolist())
         if table.rule.meter:  # It cannot tell which of the counters that find no room are bad.
-            is_full = time <= table.series["overflowed"] + unknown_after_s
-            found.update(tables.world.series[signal][np.flatnonzero(is_full)].tolist())
-        firing = np.flatnonzero(table.firing)
-        for slot in firing[time <= table.series["overflowed"][firing] + unknown_after_s].tolist():
+            found.update(tables.world.series[signal][full].tolist())
+        for slot in full[table.firing[full] != 0].tolist():
             if reading_of(table.read(slot, time)).state is not FIRING:  # It has too many pods to count.
                 found.add(tables.world.series[signal].item(slot))
     return sorted(found)

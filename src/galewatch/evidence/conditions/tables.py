@@ -16,9 +16,9 @@ from galewatch.errors import Malformed
 from galewatch.evidence.conditions.conditions import meter_of, rules_of
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.native.fold import DEPARTED, IGNORED, STATED, Routes
-from galewatch.native.frozen import from_planes
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
+from galewatch.native.packing import Plan, unpack
 from galewatch.native.table import Rule, Table
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Policy
@@ -44,19 +44,17 @@ class StoredRecords(msgspec.Struct, frozen=True, omit_defaults=True):
     columns: list[Column]
     offset: int
     count: int
-    varying: bytes = b""
-    """Given if they are stored as planes. See `to_planes`."""
+    plan: Plan = ()
+    """Given if they are packed."""
 
     @classmethod
-    def of(cls, dtype: np.dtype[Any], offset: int, count: int) -> "StoredRecords":
-        return cls(_columns_of(dtype), offset, count)
+    def of(cls, dtype: np.dtype[Any], offset: int, count: int, plan: Plan = ()) -> "StoredRecords":
+        return cls(_columns_of(dtype), offset, count, plan)
 
     def read(self, data: memoryview | NDArray[np.uint8]) -> Records:
         dtype = np.dtype([(name, kind, (items,) if items else ()) for name, kind, items in self.columns])
-        if self.varying:
-            return from_planes(
-                self.varying, np.frombuffer(data, np.uint8, -1, self.offset), self.count, dtype
-            )
+        if self.plan:
+            return unpack(self.plan, np.frombuffer(data, np.uint8, -1, self.offset), self.count, dtype)
         return np.frombuffer(data, dtype, self.count, self.offset)
 
 
@@ -163,12 +161,14 @@ class Tables:
         """Call it again whenever the catalog has grown."""
         world = self.world
         self.routes, self._numbers = Routes(world.catalog.size), dict[str, int]()
+        self._series_by_table: dict[Table, Integers] = {}
         self._targets, self.slots = self.routes.by_series["table"], self.routes.by_series["slot"]
         for signal, series in world.series.items():
             if signal not in self.by_signal:
                 self._targets[series] = STATED
                 continue
             for table in self.by_signal[signal].values():
+                self._series_by_table[table] = series
                 if len(table.first) < len(series):
                     table.grow(len(series))
             meter_first = sorted(self.by_signal[signal].values(), key=lambda table: not table.rule.meter)
@@ -216,16 +216,12 @@ class Tables:
         for table in self.by_signal[signal].values():
             table.forget(slots)
 
-    # Checkpoints
+    def expire(self, time: float) -> Iterator[int]:
+        """Moves every table's time on. Yields the series that may now read otherwise, some more than once."""
+        changed = self.routes.expire(time)
+        return (series for table, slots in changed for series in self._series_by_table[table][slots].tolist())
 
-    def announce(self, series: Integers) -> None:
-        """Call it before folding samples of these series, for the captures that are still being read."""
-        if any(table.listeners for table in self.routes.tables):
-            routes = self.routes.by_series.take(series, mode="clip")
-            for signal, tables in self.by_signal.items():
-                if len(slots := routes["slot"][routes["table"] == self._numbers[signal]]):
-                    for table in tables.values():
-                        table.announce(slots)
+    # Checkpoints
 
     def restore(self, tables: list[StoredTable], data: memoryview, numbers: FleetNumbers) -> None:
         """Takes what is stored of its own subjects, and passes over the rest."""

@@ -6,7 +6,7 @@ own numbers, of where rows lay, or of restores on the way.
 
 from collections.abc import Collection
 from functools import cached_property, reduce
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,17 +15,16 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import Observed
-from galewatch.native.frozen import FrozenTable, to_planes
-from galewatch.native.layouts import Records
+from galewatch.native.frozen import FrozenTable
+from galewatch.native.layouts import SERIES
+from galewatch.native.packing import SERIES_PLAN, Plan, pack
 from galewatch.policy.catalog import SUBJECTS, Numbers
 
 T = TypeVar("T")
 
-PLANES_RECORDS_MIN = 4
-
 
 class Capture:
-    """While it is referred to, the fold copies the rows that it changes."""
+    """While it is referred to, the fold packs the rows that it changes."""
 
     def __init__(
         self,
@@ -43,10 +42,12 @@ class Capture:
             of: numbers.fleet_slots(of, np.arange(world.catalog.subjects(of))) for of in SUBJECTS
         }
         self._signal_of, self._slot_of = world.series_signal, tables.slots
-        self._tables = {
-            (signal, name): FrozenTable(table, None if only is None else only[world.series[signal]])
-            for signal, name, table in tables
-        }
+        self._tables: dict[str, dict[str, FrozenTable]] = {}
+        for signal, name, table in tables:
+            if not table.is_unused:
+                wanted = None if only is None else only[world.series[signal]]
+                frozen = FrozenTable(table, self._fleet_slots[self._signals[signal].of], wanted)
+                self._tables.setdefault(signal, {})[name] = frozen
         self._keys: dict[int, NDArray[np.bool_]] = {}
 
     def close(self) -> None:
@@ -89,26 +90,28 @@ class Capture:
     def _stored_tables(self, series: Numbers) -> tuple[list[StoredTable], memoryview]:
         signals, names = self._signal_of[series], [None, *self._signals]
         tables, out = [], _Output()
-        for (signal, name), table in self._tables.items():
+        for signal, frozen in self._tables.items():
             if not len(its := series[signals == names.index(signal)]):
                 continue
-            slots, fleet_slots = (
-                self._slot_of[its].astype(np.int64),
-                self._fleet_slots[self._signals[signal].of],
-            )
-            rows, records, owners = table.take(slots[fleet_slots[slots].argsort(kind="stable")], fleet_slots)
-            if len(rows) or len(records):
-                tables.append(StoredTable(signal, name, *map(out.add, (rows, records, owners.view(SLOT)))))
+            slots = self._slot_of[its].astype(np.int64)
+            slots = slots[self._fleet_slots[self._signals[signal].of][slots].argsort(kind="stable")]
+            for name, table in frozen.items():
+                rows, count, records, owners = table.take(slots)
+                if count or len(records):
+                    stored = (
+                        out.add(rows, count, table.row_type, table.plan),
+                        out.add(pack(SERIES_PLAN, records), len(records), SERIES, SERIES_PLAN),
+                        out.add(owners.tobytes(), len(owners), SLOT),
+                    )
+                    tables.append(StoredTable(signal, name, *stored))
         return tables, memoryview(b"".join(out.pieces))
 
 
 class _Output:
     def __init__(self) -> None:
-        self.pieces: list[memoryview] = []
+        self.pieces, self._size = list[bytes](), 0
 
-    def add(self, records: Records) -> StoredRecords:
-        stored = StoredRecords.of(records.dtype, sum(map(len, self.pieces)), len(records))
-        is_worth_it = len(records) >= PLANES_RECORDS_MIN
-        varying, data = to_planes(records) if is_worth_it else (b"", records.view(np.uint8))
-        self.pieces.append(data.data)
-        return replace(stored, varying=varying)
+    def add(self, data: bytes, count: int, dtype: np.dtype[Any], plan: Plan = ()) -> StoredRecords:
+        offset, self._size = self._size, self._size + len(data)
+        self.pieces.append(data)
+        return StoredRecords.of(dtype, offset, count, plan if count else ())

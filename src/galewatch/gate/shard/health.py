@@ -1,6 +1,6 @@
 """For each `brake` rule: how many of a shard's own subjects it selects, and how many of those are healthy.
 
-The tables say which slots they are about to change, so a round costs only what it touched. Nothing here is
+The tables say whose health may have changed, so a round costs only what it touched. Nothing here is
 stored: a count that was kept says the same as a new one would.
 """
 
@@ -66,6 +66,8 @@ class Health:
 
     def count(self, time: float) -> tuple[int, int]:
         """The healthy subjects, and all that it counts. The tables must have expired up to this time."""
+        for table in self._tables:
+            table.tell_of_folded()
         if self._changed:
             slots, self._changed = np.concatenate(self._changed), []
             worst = np.maximum.reduce([table.health(slots, time) for table in self._tables])
