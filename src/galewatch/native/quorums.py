@@ -1,6 +1,7 @@
 """Counts instances by target, through `quorums.c`."""
 
 import ctypes
+from array import array
 from ctypes import c_char_p, c_double, c_int64, c_void_p
 
 import numpy as np
@@ -9,11 +10,12 @@ from galewatch.native.library import Integers, address, kernel
 from galewatch.native.table import Table
 
 _recount = kernel("recount", c_void_p, c_char_p, c_int64, c_void_p, c_void_p, brief=True)
+_is_far = kernel("is_far", c_void_p, c_int64, c_int64, brief=True)
 
 
 class _Native(ctypes.Structure):
     _fields_ = (
-        *((name, c_void_p) for name in ("table", "targets", "counted", "counts")),
+        *((name, c_void_p) for name in ("table", "targets", "counted", "near", "agreeing")),
         *((name, c_int64) for name in ("instances", "state")),
         ("share", c_double),
         ("few_max", c_int64),
@@ -28,18 +30,22 @@ class Counter:
     ) -> None:
         """`targets` is by instance. A target has enough with more than that `share`, or than `few_max`."""
         instances = min(len(table.first), len(targets))
-        counted, self._counts = np.zeros((instances, 2), np.int32), np.zeros(target_count, np.int64)
-        self._kept_alive = table, targets, counted
+        counted, (near, self.agreeing) = np.zeros(instances, np.int64), np.zeros((2, target_count), np.int32)
+        """The last is by target: how many of its instances' rows are in the state."""
+        self._kept_alive = table, targets, counted, near
         pointers = table.address, address(targets, np.int64, instances), counted.ctypes.data
-        self._native = _Native(*pointers, self._counts.ctypes.data, instances, state, share, few_max)
+        counts = near.ctypes.data, self.agreeing.ctypes.data
+        self._native = _Native(*pointers, *counts, instances, state, share, few_max)
+        self._address = ctypes.addressof(self._native)
+
+    def is_far(self, target: int, total: int) -> bool:
+        """Whether none of its `total` instances is in the state, and too few are about to be."""
+        return 0 <= target < len(self.agreeing) and bool(_is_far(self._address, target, total))
 
     def recount(self, slots: Integers, totals: Integers) -> set[int]:
-        """Counts some instances again, each once. Returns the targets that have enough, or had until now."""
-        out, at = np.empty(len(slots), np.int64), address(totals, np.int64, len(self._counts))
-        if (
-            listed := _recount(
-                ctypes.addressof(self._native), slots.tobytes(), len(slots), at, out.ctypes.data
-            )
-        ) < 0:
+        """Counts some instances again, each once. Returns the targets that have enough, or had until now.
+        Each is doubled, with 1 added if it had enough already and an instance has only come nearer."""
+        out, at = array("q", bytes(8 * len(slots))), address(totals, np.int64, len(self.agreeing))
+        if (listed := _recount(self._address, slots.tobytes(), len(slots), at, out.buffer_info()[0])) < 0:
             raise IndexError(f"a slot is beyond the table's {self._native.instances}")
-        return set(out[:listed].tolist())
+        return set(out[:listed])

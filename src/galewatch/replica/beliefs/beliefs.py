@@ -55,6 +55,8 @@ class Beliefs:
         self.unseen = Unseen(part.world.topology, self.groups)
         self.stirred: set[Need] = set()
         """Needs whose beliefs have changed, until the stances have been rechecked."""
+        self.nearer: set[Need] = set()
+        """The same, for those on which samples may have done no more than was foreseen."""
         self.revised: set[int] = set()
         """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
 
@@ -192,11 +194,12 @@ class Beliefs:
             self.unseen.seat(self.groups)
 
     def moved(self, series: int, position: int) -> None:
-        self.stirred.update(self.world.needs_reading(series))
-        if (role := self.world.policy.signals[self.world.signal_of(series) or ""].role) != "sample":
+        role = self.world.policy.signals[self.world.signal_of(series) or ""].role
+        (self.nearer if role == "sample" else self.stirred).update(self.world.needs_reading(series))
+        if role != "sample":
             self.revised.add(series)
-            if role == "deploy":
-                self.surroundings.redeployed([self.world.subject_of(series)])
+        if role == "deploy":
+            self.surroundings.redeployed([self.world.subject_of(series)])
 
     def absorb(self, runs: Iterable[Samples], changes: Sequence[Change]) -> Iterator[Effect]:
         """Folds events, and each change at its place among them. It yields each change's effect."""
@@ -227,7 +230,7 @@ class Beliefs:
     def catch_up(self, time: float, position: int) -> None:
         """Ends a pass. Stirs the needs that silence has changed, or that runs in progress may soon."""
         self.seen.expire(time, position)
-        self.stirred.update(self.foresight.stirred())
+        self.foresight.stir(self.stirred, self.nearer)
         if not self._is_seated:
             slots = self.world.targets["service"]
             lacks_a_symptom = not self.unseen.signals.isdisjoint(self.surroundings.sources)

@@ -47,6 +47,15 @@ class Forecast(NamedTuple):
     """Where the episode will have begun, if it goes on like this."""
 
 
+class Shortfall(NamedTuple):
+    """A premise that does not hold yet."""
+
+    premise: int
+    """Its place in the action's `when`."""
+    enough: int
+    """How many instances it takes."""
+
+
 class Spikes:
     """How often one condition's runs towards firing have lately broken, by the length that they reached."""
 
@@ -89,10 +98,20 @@ class Quorums:
             table, targets, world.catalog.subjects(self._of), state, premise.on_more_than, few_max
         )
 
-    def recount(self, slots: Integers) -> list[Need]:
-        """Counts some instances again, each once. Returns the needs that have enough, or had until now."""
+    def recount(self, slots: Integers, stirred: set[Need], nearer: set[Need]) -> None:
+        """Counts some instances again, each once. A need that has enough, or had until now, is added to
+        `nearer` if all went as foreseen, and otherwise to `stirred`."""
         names, totals = self._world.catalog.names(self._of), self._world.topology.instances[self._of].counts
-        return [Need(self._kind, names[target]) for target in self._counter.recount(slots, totals)]
+        for one in self._counter.recount(slots, totals):
+            (nearer if one & 1 else stirred).add(Need(self._kind, names[one >> 1]))
+
+    def agreeing(self, target: str) -> int:
+        count: int = self._counter.agreeing.item(self._world.targets[self._of][target])
+        return count
+
+    def is_far(self, target: str) -> bool:
+        slot = self._world.targets[self._of][target]
+        return self._counter.is_far(slot, self._world.topology.instances[self._of].counts.item(slot))
 
 
 class Foresight:
@@ -107,14 +126,18 @@ class Foresight:
         }
         self._quorums: dict[str, list[Quorums]] = {}
         """By condition, for those of instances."""
+        self._quorums_of: dict[str, dict[int, Quorums]] = {kind: {} for kind in policy.actions}
+        """The same by kind, and by the premise's place. Only those of firing instances are exact."""
         self._in_unions: set[str] = set()
         """The members of the conditions with `any` that actions read. No quorum counts those."""
         for kind, action in policy.actions.items():
-            for premise in action.when:
+            for place, premise in enumerate(action.when):
                 condition = policy.conditions[premise.condition]
                 self._in_unions.update(condition.any)
                 if policy.signals[condition.signal].of == "instance" and not condition.any:
-                    self._quorums.setdefault(premise.condition, []).append(Quorums(seen, kind, premise))
+                    self._quorums.setdefault(premise.condition, []).append(its := Quorums(seen, kind, premise))
+                    if premise.state == "firing":
+                        self._quorums_of[kind][place] = its
         self._read = {premise.condition for action in policy.actions.values() for premise in action.when}
         self._read |= self._in_unions
         for name, table in seen.tables.by_condition.items():
@@ -130,9 +153,9 @@ class Foresight:
             else _NO_RUN
         )
 
-    def stirred(self) -> set[Need]:
-        """The needs whose forecasts may have changed since it was last asked."""
-        seen, needs = self._seen, set[Need]()
+    def stir(self, stirred: set[Need], nearer: set[Need]) -> None:
+        """Adds the needs whose forecasts may have changed since it was last asked."""
+        seen = self._seen
         elapsed_s = seen.time - self._learned_at
         if elapsed_s >= LEARN_EVERY_S or any(spikes.is_untried for spikes in self._spikes.values()):
             self._learned_at = seen.time
@@ -144,12 +167,25 @@ class Foresight:
             if not table.native.hint_count:
                 continue
             slots = table.take_hints()
-            if name in self._quorums:
-                needs.update(*[quorums.recount(slots) for quorums in self._quorums[name]])
+            for quorums in self._quorums.get(name, ()):
+                quorums.recount(slots, stirred, nearer)
             if name in self._read and not self._is_only_counted(name):
                 for series in seen.world.series[signal][slots].tolist():
-                    needs.update(seen.world.needs_reading(series))
-        return needs
+                    stirred.update(seen.world.needs_reading(series))
+
+    def is_far(self, need: Need) -> bool:
+        """Whether the counts alone show that it is too early to reason, which saves a census."""
+        return any(one.is_far(need.target) for one in self._quorums_of[need.kind].values())
+
+    def shortfall(self, found: Premises) -> Shortfall | None:
+        """Of a premise that is counted."""
+        for place in self._quorums_of[found.need.kind]:
+            if len((census := found.censuses[place]).witnesses) < (enough := census.enough):
+                return Shortfall(place, enough)
+        return None
+
+    def is_still_short(self, need: Need, shortfall: Shortfall) -> bool:
+        return self._quorums_of[need.kind][shortfall.premise].agreeing(need.target) < shortfall.enough
 
     def forecast(self, found: Premises) -> Forecast | None:
         """None if it is too early to reason."""

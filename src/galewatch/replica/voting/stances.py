@@ -45,6 +45,7 @@ from galewatch.replica.voting.load import LoadMeter
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.outbox import Outbox
 from galewatch.replica.voting.plans import Plans
+from galewatch.replica.voting.prospects import Prospect, Prospects
 from galewatch.replica.voting.questions import Questions, proposal_of, reuse
 from galewatch.replica.voting.stance import Stance
 
@@ -78,7 +79,9 @@ class Stances:
         self._awaiting: set[Need] = set()
         """Needs whose surveys wait for other workers' summaries."""
         self._is_unanswered = False
-        self._head_starts, self._plans = HeadStarts(), Plans()
+        self._due: set[Need] = set()
+        """Needs to take up at the next recheck, although their evidence has not changed."""
+        self._head_starts, self._plans, self._prospects = HeadStarts(), Plans(), Prospects()
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
@@ -150,10 +153,11 @@ class Stances:
             self._withdraw(seat)
             self.beliefs.stirred.add(seat.need)
             self.urgent = True
-        self._findings = Findings() if kinds is None or kinds else self._findings
+        if kinds is None or kinds:
+            self._findings, self._prospects = Findings(), Prospects()
 
     def _follow_policy(self, old: World) -> None:
-        world = self._world
+        world, self._prospects = self._world, Prospects()
         self.reconsider(world.changed_kinds(old))
         self.beliefs.stirred.update(self._asked, (seat.need for seat in self._stances))
         for key in [*self._standings, *self._shadow_standings]:
@@ -170,7 +174,7 @@ class Stances:
             elif (key := target_key(of, target)) in self._standings or key in self._shadow_standings:
                 self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
         for need in world.needs_on_all(touched.targets):
-            if need in self._asked or need in self._seconds or Seat(need) in self._stances:
+            if self._has_in_mind(need):
                 self.beliefs.stirred.add(need)
                 if not world.knows(need):
                     self._drop(need)
@@ -242,32 +246,55 @@ class Stances:
             if question == api.Question(question.need):
                 del self._asked[question.need]
             (self._open.add if question.open else self._open.discard)(question.need)
-            stirred.add(question.need)
-        if self._alarms.advance(self._time, bool(runs or update.edits), stirred):
+            (self._due if question.mood == "settled" else stirred).add(question.need)
+        if self._alarms.advance(self._time, bool(runs or update.edits), self._due):
             self._findings.sweep(self._time, self._is_asking)
             self._questions.outcomes.judge(self.beliefs.seen)
         self._look_for_recoveries()
-        stirred.update(self._pace.advance(self._time))
+        self._due.update(self._pace.advance(self._time))
         self.recheck()
 
     def recheck(self) -> None:
-        """Looks again at every need that has been stirred."""
-        stirred = sorted(self.beliefs.stirred)
-        self.beliefs.stirred.clear()
-        for need in stirred:
+        """Takes up every need that is due, or whose evidence has changed."""
+        beliefs, prospects = self.beliefs, self._prospects
+        world, changed = beliefs.world, beliefs.stirred
+        for need in beliefs.nearer - changed:
+            if not (world.knows(need) and prospects.foresees(need, beliefs.foresight)):
+                changed.add(need)
+        for need in changed:
+            prospects.forget(need)
+        needs = sorted(changed | self._due)
+        for emptied in changed, beliefs.nearer, self._due:
+            emptied.clear()
+        for need in needs:
             self._alarms.cancel(need)
-            if not self._world.knows(need):
+            if not world.knows(need):
                 self._drop(need)
                 continue
-            if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
+            if not self._has_in_mind(need) and self._is_far(need):
                 continue
-            backlog.hurry_if_failing(need, self.beliefs.seen)
+            if (kept := prospects.of(need, self._time)) is None:
+                if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
+                    continue
+                backlog.hurry_if_failing(need, beliefs.seen)
             seats = self._seats(need)
             for seat in self._held(need):
                 if seat not in seats:
                     self._withdraw(seat)
             if seats:
-                self._recheck(need, seats)
+                self._recheck(need, seats, kept)
+            else:
+                prospects.forget(need)
+
+    def _has_in_mind(self, need: Need) -> bool:
+        has_stance = (need, "") in self._stances or need in self._seconds
+        return has_stance or need in self._asked or need in self._prospects
+
+    def _is_far(self, need: Need) -> bool:
+        """Whether it is plainly not worth a call: there is nothing to undo, or too few instances turn."""
+        if self._world.policy.actions[need.kind].undoes is None:
+            return self.beliefs.foresight.is_far(need)
+        return (key := self._world.key_of(need)) not in self._standings and key not in self._shadow_standings
 
     def _can_wait(self, need: Need) -> bool:
         """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
@@ -293,6 +320,7 @@ class Stances:
         for seat in self._held(need):
             self._withdraw(seat)
         self._asked.pop(need, None)
+        self._prospects.forget(need)
         self._open.discard(need)
 
     def _standing(self, need: Need) -> Standing:
@@ -300,14 +328,17 @@ class Stances:
         standing = self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
         return replace(standing, unheeded=its) if (its := self._unheeded.get(need.kind)) else standing
 
-    def _recheck(self, need: Need, seats: list[Seat]) -> None:
-        standing = self._standing(need)
-        found = self._prospect(need, standing)
+    def _recheck(self, need: Need, seats: list[Seat], kept: Prospect | None) -> None:
+        standing, time = self._standing(need), self._time
+        found = kept if kept and (kept.holds or need not in self._open) else self._prospect(need, standing)
         if found is None:
+            self._prospects.forget(need)
             for seat in seats:
                 self._withdraw(seat)
             return
-        plan, began, outlook = found
+        plan, began, found.awaits_turn = found.plan, found.began, False
+        asked, asked_at = self._asked.get(need) or (api.Question(need), time)
+        outlook = turns.Outlook(found.due_s, standing.free_at - time, found.holds, asked, time - asked_at)
         for seat in seats:
             if (stance := self._stances.get(seat)) and self._is_outdated(
                 stance, plan, standing, began, outlook
@@ -324,9 +355,10 @@ class Stances:
             self.urgent |= outlook.holds and stance.is_told and not outlook.asked.parked
             if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
                 self._ask(stance)
+            found.awaits_turn |= seat not in self._stances and asked.mood != "settled"
 
-    def _prospect(self, need: Need, standing: Standing) -> tuple[Plan, int, turns.Outlook] | None:
-        """The action, where its episode began, and how pressing it is. None if it is not worth a call."""
+    def _prospect(self, need: Need, standing: Standing) -> Prospect | None:
+        """Reads the evidence. None if the need is not worth a call."""
         seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
         if standing.unfinished is not None:
             return None
@@ -353,9 +385,12 @@ class Stances:
             due_s, began = expected
         else:
             return None
-        asked, asked_at = self._asked.get(need) or (api.Question(need), time)
-        outlook = turns.Outlook(due_s, standing.free_at - time, symptoms is not None, asked, time - asked_at)
-        return plan, max(began, plan.deploy), outlook
+        holds = symptoms is not None
+        shortfall = None if holds else self.beliefs.foresight.shortfall(found)
+        prospect = Prospect(plan, max(began, plan.deploy), due_s, holds, shortfall, time)
+        if action.undoes is None and not has_items:  # The fold does not announce all that bears on those.
+            self._prospects.keep(need, prospect)
+        return prospect
 
     def _is_outdated(
         self, stance: Stance, plan: Plan, standing: Standing, began: int, outlook: turns.Outlook
@@ -428,7 +463,7 @@ class Stances:
             if stance.is_told or not survey.awaits_s or survey.bearing is None:
                 self.urgent |= stance.is_told
                 self._withdraw(stance.seat)
-                self.beliefs.stirred.add(stance.seat.need)
+                self._due.add(stance.seat.need)
         elif (survey.awaits_s and stance.is_told) or stance.abstains:
             self._hold_back(stance)
         elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
@@ -451,7 +486,7 @@ class Stances:
     def fetched(self, is_unanswered: bool = False) -> None:
         """Other workers have been asked for summaries. For some, perhaps, none answered."""
         self._is_unanswered = is_unanswered
-        self.beliefs.stirred.update(self._awaiting)
+        self._due.update(self._awaiting)
         self._awaiting.clear()
         self.recheck()
 
@@ -495,7 +530,7 @@ class Stances:
         if stance is None or stance.asking is not question:
             return
         stance.asking = None
-        self.beliefs.stirred.add(need)
+        self._due.add(need)
         if conclusion is None:
             return
         proposal = proposal_of(self.beliefs, stance, question, conclusion)
