@@ -23,6 +23,7 @@ struct witnesses {
     // By slot: the worker's own slot, or the complement of a place among the guests. NULL if all are its own.
     const int32_t *places;
     const struct told *guests;
+    const uint8_t *told_trouble;  // By slot: the `trouble` of other workers' series, as their bulletins have it.
     const struct summary *rows;  // By own slot, as is the next.
     const int64_t *series;
     const bool *present;  // By series.
@@ -131,16 +132,32 @@ int64_t read_witnesses(
     return count;
 }
 
-// In order: each own slot that fires or whose newest sample is elevated. It is doubled, with 1
-// added if it fires or its two newest are. `out` has room for all.
-int64_t find_trouble(const struct witnesses *w, double now, int64_t *out) {
+// RISING if its newest sample is elevated. RISEN if its two newest are, or it fires.
+enum trouble { CALM, RISING, RISEN };
+
+static inline enum trouble own_trouble(const struct witnesses *w, int64_t own) {
+    const struct summary *row = &w->rows[own];
+    const bool fires = w->table->firing[own] > 0;
+    if (!(fires || row->elevated & 1) || !w->present[w->series[own]]) return CALM;
+    if (w->time - row->heard > w->unknown_after_s && row->heard > -INFINITY) return CALM;
+    return fires || (row->elevated & 3) == 3 ? RISEN : RISING;
+}
+
+int64_t read_trouble(const struct witnesses *w, const int64_t *slots, int64_t count, uint8_t *out) {
+    if (!are_in_range(w, slots, count)) return -1;
+    for (int64_t at = 0; at < count; at++) {
+        const int64_t own = place_of(w, slots[at]);
+        out[at] = own < 0 ? w->told_trouble[slots[at]] : own_trouble(w, own);
+    }
+    return count;
+}
+
+// In order: each own slot that is not calm. It is doubled, with 1 added if it has risen. `out` has room for all.
+int64_t find_trouble(const struct witnesses *w, int64_t *out) {
     int64_t found = 0;
-    for (int64_t slot = 0; slot < w->own_slots; slot++) {
-        const struct summary *row = &w->rows[slot];
-        const bool fires = w->table->firing[slot] > 0;
-        if (!(fires || row->elevated & 1) || !w->present[w->series[slot]]) continue;
-        if (w->time - row->heard <= w->unknown_after_s || row->heard == -INFINITY)
-            out[found++] = 2 * slot + (fires || (row->elevated & 3) == 3);
+    for (int64_t own = 0; own < w->own_slots; own++) {
+        const enum trouble trouble = own_trouble(w, own);
+        if (trouble) out[found++] = 2 * own + (trouble == RISEN);
     }
     return found;
 }

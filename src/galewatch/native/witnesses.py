@@ -2,6 +2,7 @@
 
 import ctypes
 import math
+from array import array
 from ctypes import c_bool, c_char_p, c_double, c_int64, c_void_p
 from typing import Any
 
@@ -27,6 +28,10 @@ TOLD = np.dtype([("row", ROW), ("fired_ts", "<f8"), ("at", "<f8")])
 there is no summary, it says since when. With one, which has that, it is minus infinity."""
 UNTOLD = np.array((BLANK_ROW, math.nan, -math.inf), TOLD)
 
+CALM, RISING, RISEN = range(3)
+"""A series' trouble. It is rising if its newest sample is elevated, and has risen if its two newest are,
+or it fires."""
+
 Slots = bytes
 """As 64-bit numbers. A survey asks about a few at a time, and passing an array costs more than that."""
 
@@ -39,12 +44,14 @@ _read_told = _of_slots("read_told", c_double, c_void_p)
 _count_doubted = _of_slots("count_doubted", c_double)
 _read_witnesses = _of_slots("read_witnesses", c_double, c_double, c_double, c_bool, c_bool, c_void_p)
 _read_rises = _of_slots("read_rises", c_void_p, c_void_p)
-_find_trouble = kernel("find_trouble", c_void_p, c_double, c_void_p, brief=True)
+_read_trouble = _of_slots("read_trouble", c_void_p)
+_find_trouble = kernel("find_trouble", c_void_p, c_void_p, brief=True)
 
 
 class _Native(ctypes.Structure):
     _fields_ = (
-        *((name, c_void_p) for name in ("places", "guests", "rows", "series", "present", "table", "ratios")),
+        *((name, c_void_p) for name in ("places", "guests", "told_trouble")),
+        *((name, c_void_p) for name in ("rows", "series", "present", "table", "ratios")),
         *((name, c_int64) for name in ("slots", "own_slots", "guest_count")),
         *((name, c_double) for name in ("time", "unknown_after_s", "floor", "surely", "no_alert")),
     )
@@ -59,18 +66,19 @@ class Reader:
         series: Integers,
         present: NDArray[np.bool_],
         table: Table,
-        hearsay: tuple[NDArray[np.int32], Records] | None,
+        hearsay: tuple[NDArray[np.int32], Records, NDArray[np.uint8]] | None,
         ratios: Floats,
         time: float,
         floor: float,
     ) -> None:
         """The first two are by own slot, and `present` is by series. A worker that has only a slice brings
-        `hearsay`: the `places` and `guests` of `struct witnesses`."""
+        `hearsay`: the `places`, `guests` and `told_trouble` of `struct witnesses`."""
         self._own_count = count = min(len(rows), len(series), len(table.first))
         self._count, self._guests = len(hearsay[0]) if hearsay else count, hearsay[1] if hearsay else None
         self._series, self._kept_alive = series, (rows, present, table, hearsay, ratios)
         self._native = _Native(
             *((address(hearsay[0], np.int32, 0), hearsay[1].ctypes.data) if hearsay else (None, None)),
+            address(hearsay[2], np.uint8, self._count) if hearsay else None,
             *(rows.ctypes.data, address(series, np.int64, count)),
             *(address(present, np.bool_, 0), table.address, address(ratios, np.float64, RECENT << RECENT)),
             *(self._count, count, len(hearsay[1]) if hearsay else 0),
@@ -117,8 +125,13 @@ class Reader:
         columns = self._table(_read_rises, 5, slots, self._cited).T.tolist()
         return columns, (self._cited[0], self._cited[1])
 
-    def in_trouble(self, now: float) -> Integers:
-        """Each own slot that fires, or whose newest sample is elevated. It is doubled, with 1 added if it
-        fires or its two newest are."""
+    def trouble(self, slots: Slots) -> bytes:
+        """Of each: `CALM`, `RISING` or `RISEN`."""
+        out = array("B", bytes(len(slots) // 8))
+        self._call(_read_trouble, slots, out.buffer_info()[0])
+        return out.tobytes()
+
+    def in_trouble(self) -> Integers:
+        """Each own slot that is not calm. It is doubled, with 1 added if it has risen."""
         out = np.empty(self._own_count, np.int64)
-        return out[: _find_trouble(self._address, now, out.ctypes.data)]
+        return out[: _find_trouble(self._address, out.ctypes.data)]

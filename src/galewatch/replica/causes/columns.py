@@ -109,6 +109,7 @@ class Names:
 
     def __init__(self, names: Sequence[str]) -> None:
         self._names = np.array(names, np.dtypes.StringDType())
+        self._are_named: NDArray[np.bool_] = self._names != ""
         self._found: dict[str, list[int]] = {}
 
     def __len__(self) -> int:
@@ -123,19 +124,19 @@ class Names:
         return names
 
     def are_named(self, slots: NDArray[np.int64]) -> NDArray[np.bool_]:
-        named: NDArray[np.bool_] = self._names[slots] != ""
-        return named
+        return self._are_named[slots]
 
     def fit(self, count: int) -> None:
         if more := count - len(self._names):
             self._names = np.concatenate([self._names, np.zeros(more, self._names.dtype)])
+            self._are_named = lengthened(self._are_named, count)
 
     def rename(self, slot: int, name: str) -> bool:
         """Returns whether that changed it."""
         if (old := self[slot]) != name:
             self._found.pop(old, None)
             self._found.pop(name, None)
-            self._names[slot] = name
+            self._names[slot], self._are_named[slot] = name, bool(name)
         return old != name
 
     def slots_of(self, name: str) -> list[int]:

@@ -41,7 +41,8 @@ class Rewired:
     """These two have other instances."""
     dependencies: set[int] = field(default_factory=set)
     """These have other dependants."""
-    has_other_services: bool = False
+    renamed: list[int] = field(default_factory=list)
+    """Services that have come or gone."""
 
 
 class Rewirer:
@@ -174,7 +175,8 @@ class Graph:
             rewired.services += self.by_service.move(slot, service), service
             rewired.hosts += self.by_host.move(slot, host), host
         for slot, name, dependencies in rewiring.services:
-            rewired.has_other_services |= self.services.rename(slot, name)
+            if self.services.rename(slot, name):
+                rewired.renamed.append(slot)
             rewired.dependencies |= self.depends_on.point(slot, dependencies)
         for slot, name, rack in rewiring.hosts:
             self.hosts.rename(slot, name)

@@ -5,7 +5,6 @@ It keeps the summaries that its surveys have lately asked for, and each other wo
 
 import math
 from collections.abc import Collection, Sequence
-from functools import reduce
 
 import msgspec
 import numpy as np
@@ -14,7 +13,7 @@ from numpy.typing import NDArray
 
 from galewatch.native.layouts import Records
 from galewatch.native.library import Integers
-from galewatch.native.witnesses import TOLD, UNTOLD
+from galewatch.native.witnesses import CALM, RISEN, RISING, TOLD, UNTOLD
 
 GUESTS_MIN = 4096
 GUESTS_KEPT_S = 5.0
@@ -31,7 +30,7 @@ class Bulletin(msgspec.Struct, frozen=True):
     troubled: bytes
     """`Reader.in_trouble`, by the fleet's slots, as 32-bit numbers."""
     deployed: dict[float, bytes]
-    """For each rollback's window: a bit for each service that was deployed, or made progress, within it."""
+    """For each rollback's window: the services that were deployed, or made progress, within it."""
 
 
 def hashed(groups: Collection[str]) -> bytes:
@@ -81,19 +80,28 @@ class Bulletins:
     def troubled(self) -> Integers:
         return np.frombuffer(b"".join([one.troubled for one in self._current]), "<u4").astype(np.int64)
 
-    def deployed(self, within_s: float, services: int) -> bytes:
-        """A bit for each of so many services."""
-        size = (services + 7) // 8
-        each = (one.deployed.get(within_s, b"")[:size].ljust(size, b"\0") for one in self._current)
-        bits = (np.frombuffer(its, np.uint8) for its in each)
-        return reduce(np.bitwise_or, bits, np.zeros(size, np.uint8)).tobytes()
+    def deployed(self, within_s: float, services: int) -> NDArray[np.bool_]:
+        """For each of so many services."""
+        slots = np.frombuffer(b"".join([one.deployed.get(within_s, b"") for one in self._current]), "<u4")
+        flags = np.zeros(services, np.bool_)
+        flags[slots[slots < services]] = True
+        return flags
 
 
 class Hearsay:
     def __init__(self, places: NDArray[np.int32]) -> None:
         self.places = places
         """Each subject's own slot if the worker reads it, or else the complement of its row in `guests`."""
+        self.trouble = np.zeros(len(places), np.uint8)
+        """Of each subject, as the bulletins have it."""
         self._make_room(np.zeros(0, _RAW), np.zeros(0, np.int64), GUESTS_MIN)
+
+    def take_trouble(self, troubled: Integers) -> None:
+        """In place of all that it had. If two zones have spoken of a subject, its graver state counts."""
+        troubled = troubled[troubled < 2 * len(self.trouble)]
+        self.trouble.fill(CALM)
+        self.trouble[troubled >> 1] = RISING
+        self.trouble[troubled[troubled & 1 == 1] >> 1] = RISEN
 
     def _make_room(self, kept: Records, slots: Integers, count: int) -> None:
         self._raw, self._slots, self._used = np.zeros(count, _RAW), np.zeros(count, np.int64), 1 + len(kept)

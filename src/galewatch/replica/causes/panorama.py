@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.causes import Culprit
 from galewatch.native.library import Floats, Integers
-from galewatch.native.witnesses import NO_ALERT
+from galewatch.native.witnesses import CALM, NO_ALERT, RISEN
 from galewatch.policy.catalog import BLANK
-from galewatch.replica.causes.columns import Members, Slots
+from galewatch.replica.causes.columns import Slots
 from galewatch.replica.causes.weighing import CLEARED, Suspect, Witness
 from galewatch.replica.causes.witnesses import (
     FAILING,
@@ -42,6 +42,8 @@ _MOST = int(SHARES.searchsorted(0.5, "right"))
 _PRIOR_ODDS_OF_MOST = float(CHANCES[_MOST:].sum() / CHANCES[:_MOST].sum())
 SPREADING_SHARE, SPREADING_MIN, SPREADS_WITHIN_S = 0.08, 4, 8.0
 RISING_SHARE = 0.02
+NOISY_SHARE = 0.03
+"""Noise alone may elevate so much of the sample at once. It is well short of `SPREADING_SHARE`."""
 FLEET_RARITY = 8.0
 """An outage of everything is so much rarer than one of a given dependency or place."""
 INDEPENDENTS_SLACK = 100.0
@@ -55,7 +57,7 @@ def _are_among(items: Integers | Slots, others: Collection[int]) -> Flags:
 
 
 class Panorama:
-    """Whatever costs more than its sample is worked out in columns, once, and only if something fails."""
+    """Nothing in it costs more in a larger fleet."""
 
     def __init__(self, witnesses: Witnesses) -> None:
         self.witnesses, self.graph, self.dependencies = (
@@ -64,12 +66,14 @@ class Panorama:
             witnesses.draws.dependencies,
         )
         self._looks: dict[tuple[Onset, int], Look] = {}
-        services = [service for service in witnesses.draws.services() if not witnesses.is_deployed(service)]
-        each = max(1, SERVICES_MAX // max(len(services), 1))
-        pairs = [(service, slot) for service in services for slot in witnesses.slots_of(service)[:each]]
-        self.services, self.slots = np.array(pairs, np.int64).reshape(-1, 2).T
+        self._failing: dict[int, bool] = {}
+        self._local: dict[int, bool] = {}
+        sample = witnesses.draws.sample(witnesses.of)
+        drawn, undeployed = np.array(sample.drawn, np.int64), ~witnesses.are_deployed(sample.drawn)
+        self.sampled: set[int] = set(drawn[undeployed].tolist())
+        taken = undeployed[sample.owners] & (sample.ranks < max(1, SERVICES_MAX // max(len(self.sampled), 1)))
+        self.services, self.slots = drawn[sample.owners[taken]], sample.slots[taken]
         """The sample's series, each with its service."""
-        self.sampled = set(services)
         self.weights = 1 / np.bincount(self.services)[self.services]
 
     @cached_property
@@ -81,33 +85,37 @@ class Panorama:
         return _are_among(self.services, services)
 
     @cached_property
-    def _trouble(self) -> tuple[set[int], set[int]]:
-        """The services that fail on most of their instances. And the instances that fail with most of their
-        host, while their service does not fail everywhere."""
-        elevated, failing = self.witnesses.in_trouble()
-        if self.witnesses.of != "instance":
-            return set(failing.tolist()), set()
-        by_service = self.graph.by_service
-        services, counts = np.unique(by_service.owners[failing], return_counts=True)
+    def _trouble(self) -> bytes:
+        return self.witnesses.reader.trouble(self.slots.tobytes())
 
-        def beside(members: Members) -> tuple[Integers, Slots]:
-            """For each elevated instance: how many of its service or host are, and how many that has."""
-            its = members.owners[elevated]
-            return np.bincount(its)[its], members.counts[its]
-
-        (of_service, in_service), (of_host, on_host) = beside(by_service), beside(self.graph.by_host)
-        is_local = (of_service < in_service) & (2 * (of_host - 1) > on_host - 1)
-        most = services[2 * counts > by_service.counts[services]]
-        return set(most.tolist()), set(elevated[is_local].tolist())
+    @cached_property
+    def is_calm(self) -> bool:
+        """Whether no more of the sample is elevated than noise accounts for."""
+        return len(self._trouble) - self._trouble.count(CALM) <= NOISY_SHARE * len(self._trouble)
 
     def fails(self, service: int) -> bool:
-        return service in self._trouble[0]
+        """Whether most of its series have risen."""
+        if (found := self._failing.get(service)) is None:
+            slots = self.graph.by_service.of(service) if self.witnesses.of == "instance" else [service]
+            found = self._failing[service] = 2 * self.witnesses.trouble(slots).count(RISEN) > len(slots)
+        return found
 
     def is_local(self, slot: int) -> bool:
-        return slot in self._trouble[1]
+        """Whether it is an instance that fails with most of its host, and not with all of its service."""
+        if (found := self._local.get(slot)) is None:
+            found = self._local[slot] = self.witnesses.of == "instance" and self._fails_with_its_host(slot)
+        return found
+
+    def _fails_with_its_host(self, slot: int) -> bool:
+        trouble, by_host, by_service = self.witnesses.trouble, self.graph.by_host, self.graph.by_service
+        if CALM in trouble([slot]):
+            return False
+        others = trouble(one for one in by_host.of(by_host.owner_of[slot]) if one != slot)
+        is_with_most = 2 * others.count(CALM) < len(others)
+        return is_with_most and CALM in trouble(by_service.of(by_service.owner_of[slot]))
 
     def has_failing_dependency(self, service: int) -> bool:
-        return bool(its := self.dependencies(service)) and not self._trouble[0].isdisjoint(its)
+        return any(map(self.fails, self.dependencies(service)))
 
     @cached_property
     def are_independent(self) -> Flags:
@@ -117,7 +125,9 @@ class Panorama:
 
     @cached_property
     def are_local(self) -> Flags:
-        return _are_among(self.slots, self._trouble[1])
+        found = np.frombuffer(self._trouble, np.uint8).astype(np.bool_)
+        found[found] = list(map(self.is_local, self.slots[found].tolist()))
+        return found
 
     def read(self, hearing: Hearing, service: int) -> Reading:
         """A service that has been fetched, less what failing hosts explain."""

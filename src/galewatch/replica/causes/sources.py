@@ -4,7 +4,7 @@ Slots are the fleet's, unless they are called own.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -65,6 +65,12 @@ class Sources:
             services = self.seen.world.catalog.instances["service"][own] if self.of == "instance" else own
             own[np.isin(services, list(unseen))] = BLANK
         self.hearsay, self._unseen, self._reader = Hearsay(own.astype(np.int32)), unseen, None
+        self.take_bulletins(())
+
+    def take_bulletins(self, bulletins: Sequence[tuple[float, Bulletin]]) -> None:
+        if self.hearsay:
+            self.bulletins.take(bulletins)
+            self.hearsay.take_trouble(self.bulletins.troubled())
 
     def follow(self, rewiring: Rewiring) -> None:
         if not self.hearsay or rewiring.sizes:
@@ -78,8 +84,8 @@ class Sources:
 
     def forget_hearsay(self) -> None:
         if self.hearsay:
-            self.seat(self._unseen)
             self.bulletins.forget()
+            self.seat(self._unseen)
 
     def own_slots(self, slots: Integers) -> Integers:
         """Negative for any that it does not read."""
@@ -133,28 +139,15 @@ class Sources:
                 series,
                 seen.world.present,
                 seen.tables.by_condition[symptom.condition],
-                (hearsay.places, hearsay.guests) if hearsay else None,
+                (hearsay.places, hearsay.guests, hearsay.trouble) if hearsay else None,
                 ratios(min(round(summaries.noise(signal), 2), 0.45)),
                 seen.time,
                 symptom.floor,
             )
         return old
 
-    def in_trouble(self, reader: Reader) -> tuple[Integers, Integers]:
-        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are.
-        One that fires is among both."""
-        found = self._own_trouble(reader)
-        if self.hearsay:
-            told = self.bulletins.troubled()
-            told = told[told >> 1 < len(self.hearsay.places)]
-            told = told[self.graph.are_live(self.of, told >> 1) & (self.hearsay.places[told >> 1] < 0)]
-            # Two zones may both have spoken of one, and then its graver state counts.
-            found = np.sort(np.concatenate([found, told]))
-            found = found[np.diff(found >> 1, append=-1) != 0]
-        return found >> 1, found[found & 1 == 1] >> 1
-
-    def _own_trouble(self, reader: Reader) -> Integers:
-        found = reader.in_trouble(self.seen.time)
+    def _own_trouble(self) -> Integers:
+        found = self.reader().in_trouble()
         if not self.hearsay:
             return found
         slots = self.part.fleet_slots(self.of, found >> 1)
@@ -164,6 +157,15 @@ class Sources:
     def own_service(self, service: int) -> int:
         """`BLANK` unless it reads that service."""
         return BLANK if (own := self.part.own_slot("service", service)) in self._unseen else own
+
+    def have_deploys(self, services: Integers) -> NDArray[np.bool_]:
+        """Whether its own fold has a history of each."""
+        world, own = self.seen.world, self.part.own_slots("service", services)
+        if not (world.deploy_signal and (own != BLANK).any()):
+            return np.zeros(len(own), np.bool_)
+        series = world.series[world.deploy_signal][own].tolist()
+        found = np.fromiter(map(self.seen.histories.by_series.__contains__, series), np.bool_, len(own))
+        return found & (own >= 0)
 
     def latest_deploy(self, own_service: int) -> tuple[float, float]:
         """When it began, and when it last made progress."""
@@ -185,10 +187,9 @@ class Sources:
         actions, deployed = self.seen.world.policy.actions.values(), {}
         for within_s in filter(None, {action.reverts_deploy_within_s for action in actions}):
             own = np.flatnonzero(self._deploy_times() >= self.seen.time - within_s)
-            bits = np.zeros(len(self.graph.services) + 1, np.bool_)  # A blank slot takes the last place.
-            bits[self.part.fleet_slots("service", own)] = True
-            deployed[within_s] = np.packbits(bits[:-1], bitorder="little").tobytes()
-        return Bulletin(groups, self._own_trouble(self.reader()).astype("<u4").tobytes(), deployed)
+            slots = self.part.fleet_slots("service", own)
+            deployed[within_s] = slots[slots != BLANK].astype("<u4").tobytes()
+        return Bulletin(groups, self._own_trouble().astype("<u4").tobytes(), deployed)
 
     def _deploy_times(self) -> Floats:
         world = self.seen.world

@@ -164,8 +164,8 @@ class Surroundings:
         others = hashed(() if reads_across(world.policy) else set(world.groups) - groups)
         self._spoken_for, self._bulletins = hashed(groups - lacking), {}
         for sources in self.sources.values() if not self._part.is_whole else ():
-            sources.seat(unseen)
             sources.bulletins.expect(others + hashed(lacking))
+            sources.seat(unseen)
         self._surveyor.refresh()
 
     def start_over(self, series: Integers) -> None:
@@ -250,7 +250,7 @@ class Surroundings:
             guests = hearsay.guests
             hearsay.take(slots, told, self._seen.time)
             if bulletins:
-                sources.bulletins.take(bulletins)
+                sources.take_bulletins(bulletins)
             if bulletins or guests is not hearsay.guests or self._surveyor.has_sampled(slots):
                 self._surveyor.refresh()
 

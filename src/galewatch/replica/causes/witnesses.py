@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import astuple
+from numpy.typing import NDArray
 
 from galewatch.native.layouts import Records
 from galewatch.native.library import Floats, Integers
@@ -58,13 +59,26 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     """When it began to fail, if it does."""
 
 
+class Sample(NamedTuple):
+    """Of the whole fleet."""
+
+    drawn: list[int]
+    """Its services."""
+    owners: Integers
+    ranks: Integers
+    slots: Integers
+    """These three are by series: its service's place in `drawn`, and its own among that service's series."""
+
+
 class Draws:
     """One worker's own sample of the fleet. It stays the same for as long as the fleet does."""
 
     def __init__(self, graph: Graph, seed: int) -> None:
         self._graph, self._seed = graph, seed
-        self._order = np.random.default_rng(seed).permutation(len(graph.services))
+        self._order = np.random.default_rng(seed).permutation(len(graph.services)).astype(np.int32)
         self._services: list[int] | None = None
+        self._samples: dict[Subject, Sample] = {}
+        self._sampled: set[int] = set()
         self._dependencies: dict[int, list[int]] = {}
         self._all_dependants: dict[int, set[int]] = {}
         self._dependants: dict[int, list[int]] = {}
@@ -82,8 +96,10 @@ class Draws:
             self._residents.pop(host, None)
         for service in rewired.dependencies:
             self._all_dependants.pop(service, None)
-        if rewired.has_other_services or rewired.dependencies:
+        if rewired.renamed or rewired.dependencies:
             self._services = None
+        if not self._sampled.isdisjoint(rewired.services):
+            self._samples = {}
         if rewired.dependencies:
             self._dependencies = {}
             self._forget_downstream()
@@ -104,6 +120,15 @@ class Draws:
             roots = (one for one in drawn[SERVICES_MAX:] if not depends_on.targets(one))
             self._services = [*drawn[:SERVICES_MAX], *islice(roots, ROOTS_MAX if depends_on.count else 0)]
         return self._services
+
+    def sample(self, of: Subject) -> Sample:
+        drawn = self.services()
+        if (kept := self._samples.get(of)) is None or kept.drawn != drawn:
+            each = [self.instances(one) if of == "instance" else [one] for one in drawn]
+            rows = [(owner, *ranked) for owner, slots in enumerate(each) for ranked in enumerate(slots)]
+            kept = self._samples[of] = Sample(drawn, *np.array(rows, np.int64).reshape(-1, 3).T)
+            self._sampled = set(drawn)
+        return kept
 
     def dependencies(self, service: int) -> list[int]:
         if (found := self._dependencies.get(service)) is None:
@@ -173,7 +198,7 @@ class Witnesses:
         self.graph, self.signal, self.of, self.draws = sources.graph, sources.signal, sources.of, draws
         self.policy, self.time, self.reader = sources.seen.world.policy, sources.seen.time, sources.reader()
         self._are_deployed: dict[int, bool] = {}
-        self._others_deployed = sources.bulletins.deployed(within_s, len(self.graph.services))
+        self._others_deployed = sources.bulletins.deployed(within_s, len(self.graph.services)).data
 
     def deployed_at(self, service: int) -> float:
         """When the latest deploy of one of the worker's own services began."""
@@ -182,10 +207,17 @@ class Witnesses:
     def is_deployed(self, service: int) -> bool:
         if (found := self._are_deployed.get(service)) is None:
             if (own := self._sources.own_service(service)) == BLANK:
-                found = bool(self._others_deployed[service >> 3] >> (service & 7) & 1)
+                found = bool(self._others_deployed[service])
             else:
                 found = self.time - max(self._sources.latest_deploy(own)) <= self._within_s
             self._are_deployed[service] = found
+        return found
+
+    def are_deployed(self, services: list[int]) -> NDArray[np.bool_]:
+        """Few of its own services have had any deploy, and only those take a step of Python."""
+        found: NDArray[np.bool_] = np.asarray(self._others_deployed)[listed := np.array(services, np.int64)]
+        for at in np.flatnonzero(found | self._sources.have_deploys(listed)).tolist():
+            found[at] = self.is_deployed(services[at])
         return found
 
     def rows(self, slots: Integers) -> Records:
@@ -202,9 +234,9 @@ class Witnesses:
         services = self.graph.by_service.owner_of
         return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
 
-    def in_trouble(self) -> tuple[Integers, Integers]:
-        """Of the whole fleet: the slots whose newest sample is elevated, and those whose two newest are."""
-        return self._sources.in_trouble(self.reader)
+    def trouble(self, slots: Iterable[int]) -> bytes:
+        """Of each: `CALM`, `RISING` or `RISEN`. Bulletins tell this of any series, so none need be fetched."""
+        return self.reader.trouble(array("q", slots).tobytes())
 
     def fired_at(self, slots: Slots) -> float:
         """For a service that only alerts speak of: when the first of these began to fire, or else now."""
