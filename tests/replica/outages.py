@@ -119,7 +119,7 @@ class Scene:
         self.errors[np.isin(self.host, hosts)] = BAD
 
     def survey(self, service):
-        return self.surveyor.survey(Need("rollback_deploy", f"s{service}"), self.time)
+        return self.surveyor.inquiry(Need("rollback_deploy", f"s{service}"), self.time).survey(self.time)
 
     def is_due(self, service):
         """Whether most of its instances fire, and nothing more is worth waiting for."""

@@ -42,8 +42,8 @@ _MOST = int(SHARES.searchsorted(0.5, "right"))
 _PRIOR_ODDS_OF_MOST = float(CHANCES[_MOST:].sum() / CHANCES[:_MOST].sum())
 SPREADING_SHARE, SPREADING_MIN, SPREADS_WITHIN_S = 0.08, 4, 8.0
 RISING_SHARE = 0.02
-NOISY_SHARE = 0.03
-"""Noise alone may elevate so much of the sample at once. It is well short of `SPREADING_SHARE`."""
+NOISY_SHARE = 0.05
+"""Noise alone may elevate so much of the sample at once. It is short of `SPREADING_SHARE`."""
 FLEET_RARITY = 8.0
 """An outage of everything is so much rarer than one of a given dependency or place."""
 INDEPENDENTS_SLACK = 100.0

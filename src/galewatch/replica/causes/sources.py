@@ -124,7 +124,8 @@ class Sources:
 
     def unheard(self, slots: Integers, within_s: float) -> Integers:
         """Those that other workers read, and of which none has spoken so lately."""
-        if not (self.hearsay and len(slots := self.hearsay.unheard(slots, self.seen.time - within_s))):
+        since = self.seen.time - within_s
+        if not (self.hearsay and len(slots) and len(slots := self.hearsay.unheard(slots, since))):
             return slots[:0]
         return slots[self.graph.are_live(self.of, slots)]
 

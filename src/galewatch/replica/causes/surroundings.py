@@ -40,6 +40,8 @@ older than the second."""
 BULLETIN_EVERY_S = 0.1
 """Whoever asks sooner gets the same one."""
 
+_NO_SLOTS = np.zeros(0, np.int64)
+
 
 class Pace:
     """When surveys are made. Each costs a millisecond, and no outage may delay a worker's other needs."""
@@ -189,12 +191,19 @@ class Surroundings:
             self.summaries.forget(series[series < self._seen.world.catalog.size])
             for sources in self.sources.values():
                 sources.forget_hearsay()
-            self._surveyor.refresh()
+            self._surveyor.start_over()
 
     # Questions. Each gives None while other workers' summaries are awaited.
 
-    def survey(self, need: Need) -> Survey | None:
-        found = self._surveyor.survey(need, self._seen.time) or NOTHING_SUSPECTED
+    def survey(self, need: Need, last: Survey | None = None) -> Survey | None:
+        """It gives the `last` again if that is an acquittal which still stands."""
+        if (inquiry := self._surveyor.inquiry(need, time := self._seen.time)) is None:
+            return NOTHING_SUSPECTED
+        if last and last.acquittal and not self.is_new and inquiry.upholds(last.acquittal):
+            return last if self._has([(signal, _NO_SLOTS) for signal, _ in last.heard]) else None
+        if not (self._part.is_whole or self._has(inquiry.first_heard())):
+            return None
+        found = inquiry.survey(time)
         return found if self._has(found.heard) and not (self.is_new and self._is_new(need, found)) else None
 
     def is_over(self, culprit: Culprit, since: float) -> bool | None:

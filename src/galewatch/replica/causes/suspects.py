@@ -3,12 +3,17 @@
 A survey asks a bounded sample of witnesses, drawn by the worker's own seed. It yields beliefs for the
 reasoner to weigh, and says how long it is still worth waiting for witnesses that have yet to report. So it
 can delay or withdraw a vote, and never supplies one.
+
+Most surveys clear every suspect. Such an *acquittal* stands for as long as no witness rises, which a glance
+can tell.
 """
 
 import math
+import weakref
 from array import array
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -17,11 +22,11 @@ from msgspec.structs import replace
 from galewatch.evidence.causes import Culprit
 from galewatch.evidence.observations import Observations
 from galewatch.native.library import Integers
-from galewatch.native.witnesses import Slots
+from galewatch.native.witnesses import RISEN, RISING, Slots
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.world import Need
 from galewatch.replica.causes.graph import Graph, Rewired
-from galewatch.replica.causes.panorama import SPREADS_WITHIN_S, Panorama
+from galewatch.replica.causes.panorama import SPREADS_WITHIN_S, Look, Panorama
 from galewatch.replica.causes.sources import Sources
 from galewatch.replica.causes.weighing import (
     BLAMED,
@@ -64,6 +69,29 @@ Heard = list[tuple[str, Integers]]
 """Signals, each with the fleet's slots of the witnesses that were read."""
 
 
+class Circle(NamedTuple):
+    """The witnesses that every survey of a service asks. Others are asked only if some of these fail."""
+
+    hosts: list[int]
+    """All that it fails on."""
+    neighbours: dict[int, list[int]]
+    """By each of the hosts that are asked."""
+    dependencies: list[int]
+    dependants: list[int]
+    """A few of each dependency's."""
+    instances: list[int]
+    """A few of each host's."""
+
+
+class Acquittal(NamedTuple):
+    """What a survey went by, if it cleared every suspect and waits for nothing."""
+
+    onset_ts: float
+    failing: list[int]
+    dependencies: list[int]
+    draws: "weakref.ref[Draws]"
+
+
 class Survey(NamedTuple):
     suspects: tuple[Suspect, ...]
     awaits_s: float
@@ -72,6 +100,7 @@ class Survey(NamedTuple):
     """It changes only when new evidence could change a conclusion. None if nothing else is implicated."""
     beliefs: list[Belief]
     heard: Heard
+    acquittal: Acquittal | None = None
 
 
 class Revisit(NamedTuple):
@@ -91,9 +120,13 @@ class Surveyor:
     def follow(self, rewired: Rewired) -> None:
         """The slots in a draw must not come to mean other subjects."""
         if rewired.has_grown or self._epoch_start != self._graph.epoch_start:
-            self._drawn_at, self._epoch_start = -math.inf, self._graph.epoch_start
+            self.start_over()
         else:
             self._draws.follow(rewired)
+
+    def start_over(self) -> None:
+        """The next survey draws afresh, and no acquittal stands."""
+        self._drawn_at, self._epoch_start = -math.inf, self._graph.epoch_start
 
     def has_sampled(self, slots: Integers) -> bool:
         """Whether its present view of the whole fleet rests on one of these."""
@@ -118,33 +151,26 @@ class Surveyor:
             self._panoramas[key] = Panorama(Witnesses(self._sources[signal], self._draws, key[1]))
         return self._panoramas[key]
 
-    def survey(self, need: Need, time: float) -> Survey | None:
+    def inquiry(self, need: Need, time: float) -> "Inquiry | None":
         """None unless the action reverts a deploy."""
         if (panorama := self._panorama(need.kind, time)) is None:
             return None
         part = self._sources[panorama.witnesses.signal].part
-        service = part.fleet_slot("service", self._seen.world.targets["service"][need.target])
-        found = (inquiry := _Inquiry(panorama, service)).survey(time)
-        if found.bearing is None and inquiry.has_doubts():
-            # If it takes the past that this worker missed to tell, a yes waits.
-            feared = _Inquiry(panorama, service, is_wary=True).survey(time)
-            awaits_s = max(found.awaits_s, DOUBTED_FOR_S * (feared.bearing is not None))
-            return found._replace(awaits_s=awaits_s, heard=found.heard + feared.heard)
-        return found
+        return Inquiry(panorama, part.fleet_slot("service", self._seen.world.targets["service"][need.target]))
 
     def revisit(self, culprit: Culprit, since: float, time: float) -> Revisit:
         """Looks at something that was blamed at `since`, for every kind of rollback."""
         panoramas = dict.fromkeys(self._panorama(kind, time) for kind in self._seen.world.policy.actions)
         is_place = culprit.kind in ("host", "rack")  # Only signals of instances can speak of one.
         able = [one for one in panoramas if one and not (is_place and one.witnesses.of != "instance")]
-        inquiries = [_Inquiry(one, BLANK, Onset(since, time), is_wary=True) for one in able]
+        inquiries = [Inquiry(one, BLANK, Onset(since, time), is_wary=True) for one in able]
         found = [inquiry.odds_now(culprit) for inquiry in inquiries]
         # Silence is no recovery. But a signal that says nothing must not outweigh one that says all is well.
         is_over = min(found, default=0) < CLEARED and max(found, default=0) < 1 / CLEARED
         return Revisit(is_over, [one.heard() for one in inquiries])
 
 
-class _Inquiry:
+class Inquiry:
     """One survey about a failing service. With a `BLANK` one and an onset, a second look at a culprit."""
 
     def __init__(
@@ -158,13 +184,67 @@ class _Inquiry:
         """It did not cause what was failing by then: when all its failing series were last seen well, or
         if they never were, at the deploy."""
         self._failing, self._onset = ([], onset) if onset else self._own_failure()
-        # What is only feared of the rest of the fleet must not make a failing witness seem common.
-        self._yardstick = panorama.look(self._onset, service, self._harmless_until)
-        self._fleet = self._yardstick
         if is_wary:
             self._onset = self._onset._replace(is_wary=True)
-            self._fleet = panorama.look(self._onset, service, self._harmless_until)
         self._hearing = Hearing(self._witnesses, self._onset)
+
+    @cached_property
+    def _fleet(self) -> Look:
+        return self._panorama.look(self._onset, self._service, self._harmless_until)
+
+    @cached_property
+    def _yardstick(self) -> Look:
+        """What is only feared of the rest of the fleet must not make a failing witness seem common."""
+        if not self._onset.is_wary:
+            return self._fleet
+        return self._panorama.look(self._onset._replace(is_wary=False), self._service, self._harmless_until)
+
+    @cached_property
+    def _circle(self) -> Circle:
+        hosts, draws = self._failing_hosts(), self._draws
+        neighbours = {host: draws.neighbours(host, self._service) for host in draws.among(hosts, HOSTS_MAX)}
+        direct = draws.dependencies(self._service)[:DEPENDENCIES_MAX]
+        dependants = [other for one in direct for other in draws.dependants(one, DEPENDANTS_FIRST)]
+        nearest = [slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST]]
+        return Circle(hosts, neighbours, direct, dependants, nearest)
+
+    def _slots_of(self, services: list[int]) -> list[int]:
+        return [slot for one in services for slot in self._witnesses.slots_of(one)]
+
+    def _glance_at_dependants(self, dependency: int) -> Integers:
+        return self._draws.glance_at_dependants(dependency, DEPENDANTS_MAX, self._witnesses.of)
+
+    def first_heard(self) -> Heard:
+        """What a survey would read first. To learn that costs a fraction of the survey."""
+        circle = self._circle
+        near = np.array(self._slots_of(circle.dependencies + circle.dependants) + circle.instances, np.int64)
+        glanced = map(self._glance_at_dependants, circle.dependencies)
+        return [(self._witnesses.signal, np.concatenate([self._panorama.slots, near, *glanced]))]
+
+    def upholds(self, old: Acquittal) -> bool:
+        """Whether the failure is the same, and no witness that could accuse a suspect is elevated."""
+        circle, witnesses = self._circle, self._witnesses
+        if old.draws() is not self._draws or self._onset.ts > old.onset_ts or not self._panorama.is_calm:
+            return False
+        if circle.dependencies != old.dependencies or not set(self._failing).issuperset(old.failing):
+            return False
+        others = self._slots_of(circle.dependants) + circle.instances
+        if circle.dependencies:
+            glanced = np.concatenate(list(map(self._glance_at_dependants, circle.dependencies))).tolist()
+            if any(witnesses.trouble(self._slots_of(circle.dependencies))) or self._accuses(glanced, RISEN):
+                return False
+        if self._accuses(others, RISING):
+            return False
+        return not witnesses.reader.has_doubts(array("q", others).tobytes(), self._onset.ts)
+
+    def _accuses(self, slots: list[int], least: int) -> bool:
+        """Whether one of these is in so much trouble, although its service was not deployed."""
+        witnesses = self._witnesses
+        return max(trouble := witnesses.trouble(slots), default=0) >= least and not all(
+            witnesses.is_deployed(self._services[slot] if witnesses.of == "instance" else slot)
+            for slot, its in zip(slots, trouble, strict=True)
+            if its >= least
+        )
 
     def _own_failure(self) -> tuple[list[int], Onset]:
         """The slots of its series that are elevated, and since when."""
@@ -186,17 +266,24 @@ class _Inquiry:
         return list(map(int, failing)), Onset(began, lately, began - JITTERED_PERIODS * period)
 
     def survey(self, time: float) -> Survey:
+        if (found := self._weigh(time)).bearing is not None:
+            return found
+        if self._has_doubts():  # If it takes the past that this worker missed to tell, a yes waits.
+            feared = Inquiry(self._panorama, self._service, is_wary=True)._weigh(time)
+            awaits_s = max(found.awaits_s, DOUBTED_FOR_S * (feared.bearing is not None))
+            return found._replace(awaits_s=awaits_s, heard=found.heard + feared.heard)
+        if found.awaits_s or self._fleet.is_spreading or any(map(_is_in_question, found.suspects[1:])):
+            return found
+        acquittal = Acquittal(self._onset.ts, self._failing, self._circle.dependencies, weakref.ref(self._draws))
+        return Survey(*found[:-1], acquittal)
+
+    def _weigh(self, time: float) -> Survey:
         suspects = [self._fleet.suspect]
         if odds(suspects[0]) < CONVICTED or suspects[0].depth < ELSEWHERE_MIN:
-            hosts = self._failing_hosts()
-            asked = self._draws.among(hosts, HOSTS_MAX)
-            neighbours = {host: self._draws.neighbours(host, self._service) for host in asked}
-            direct = self._panorama.dependencies(self._service)[:DEPENDENCIES_MAX]
-            dependants = (other for one in direct for other in self._draws.dependants(one, DEPENDANTS_FIRST))
-            nearest = (slot for its in neighbours.values() for slot in its[:NEIGHBOURS_FIRST])
-            self._hearing.fetch([*direct, *dependants], nearest)
+            circle = self._circle
+            self._hearing.fetch(circle.dependencies + circle.dependants, circle.instances)
             self._await(self._fleet.odds_of_most, [self._fleet.due])
-            suspects += [*self._dependencies(), *self._places(hosts, neighbours)]
+            suspects += [*self._dependencies(), *self._places(circle.hosts, circle.neighbours)]
         if cause := weigh(suspects):
             suspects = [replace(one, is_implicated=one.cause == cause) for one in suspects]
         elif self._fleet.is_spreading:
@@ -222,7 +309,7 @@ class _Inquiry:
     def heard(self) -> tuple[str, Integers]:
         return self._witnesses.signal, np.frombuffer(self._slots(), np.int64)
 
-    def has_doubts(self) -> bool:
+    def _has_doubts(self) -> bool:
         """Whether a wary reading would differ."""
         return self._witnesses.reader.has_doubts(self._slots(), self._onset.ts)
 
@@ -295,9 +382,7 @@ class _Inquiry:
         depth: int,
     ) -> tuple[Suspect, float]:
         """Also its odds. Only a few of its dependants are asked, unless a glance shows that some fail."""
-        self._glanced.append(
-            glanced := self._draws.glance_at_dependants(dependency, DEPENDANTS_MAX, self._witnesses.of)
-        )
+        self._glanced.append(glanced := self._glance_at_dependants(dependency))
         asked = DEPENDANTS_FIRST
         if self._closer_looks < CLOSER_LOOKS_MAX and self._witnesses.any_undeployed_rising(glanced):
             asked, self._closer_looks = DEPENDANTS_MAX, self._closer_looks + 1
@@ -474,6 +559,12 @@ class _Inquiry:
 
 def _has_failing_witness(suspect: Suspect) -> bool:
     return any(one.ratio >= FAILING and not one.is_deployed for one in suspect.witnesses)
+
+
+def _is_in_question(suspect: Suspect) -> bool:
+    """Whether witnesses beyond the circle had to be asked about it, or several speak against it."""
+    is_beyond = suspect.cause.kind == "rack" or suspect.depth > 1
+    return is_beyond or sum([one.ratio > 1 and not one.is_deployed for one in suspect.witnesses]) > 1
 
 
 def _state(reading: Reading, onset: Onset) -> str:

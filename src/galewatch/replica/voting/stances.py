@@ -430,7 +430,7 @@ class Stances:
 
     # Other causes
 
-    def _survey(self, stance: Stance, is_urgent: bool = False) -> Survey | None:
+    def _survey(self, stance: Stance, is_urgent: bool = False, is_for_a_call: bool = False) -> Survey | None:
         """Its survey, made again if that is due. None while it waits for its turn, or for summaries."""
         need = stance.seat.need
         if not (self.options.neighbours and self._world.policy.actions[need.kind].reverts_deploy_within_s):
@@ -441,7 +441,8 @@ class Stances:
             if not (is_told or self._pace.admits(need, need in self._open, stance.is_held)):
                 stance.survey_at = 0.0
                 return None
-            if (survey := self.beliefs.surroundings.survey(need)) is None:
+            last = None if is_for_a_call else stance.survey
+            if (survey := self.beliefs.surroundings.survey(need, last)) is None:
                 stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None
@@ -505,7 +506,7 @@ class Stances:
         self._stances[seat] = stance
         if second:
             self._seconds[need] = second
-        if (survey := self._survey(stance)) is None:
+        if (survey := self._survey(stance, is_for_a_call=True)) is None:
             return
         stance.bearing = survey.bearing
         if culprit := implicated(survey.suspects):
