@@ -31,6 +31,7 @@ from galewatch.gate.gate import Gate
 from galewatch.gate.state import roster
 from galewatch.gate.view.feed import Feed, Feeds
 from galewatch.lab.replay import zone as zones
+from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.server.feeder import PASS_GAP_S
 from galewatch.replica.server.worker import FETCH_GAP_S
 from galewatch.replica.voting.stances import Stances
@@ -128,10 +129,8 @@ def play(options):
                 ) if name == "whole" else zone.deliver(name)
         for name, player in players.items():
             with bill.to(name):
-                if (
-                    player.stances.beliefs.surroundings.wants_summaries
-                    and now >= fetched_at[name] + FETCH_GAP_S
-                ):
+                gap_s = FETCH_GAP_S if player.stances.presses_for_summaries else FETCHED_EVERY_S
+                if player.stances.beliefs.surroundings.wants_summaries and now >= fetched_at[name] + gap_s:
                     fetched_at[name] = now
                     player.counts["fetches"] += 1
                     zones.fetch_witnesses(player.stances, list(names))

@@ -135,7 +135,9 @@ class Foresight:
                 condition = policy.conditions[premise.condition]
                 self._in_unions.update(condition.any)
                 if policy.signals[condition.signal].of == "instance" and not condition.any:
-                    self._quorums.setdefault(premise.condition, []).append(its := Quorums(seen, kind, premise))
+                    self._quorums.setdefault(premise.condition, []).append(
+                        its := Quorums(seen, kind, premise)
+                    )
                     if premise.state == "firing":
                         self._quorums_of[kind][place] = its
         self._read = {premise.condition for action in policy.actions.values() for premise in action.when}

@@ -123,7 +123,7 @@ class Names:
         names: list[str] = self._names.tolist()
         return names
 
-    def are_named(self, slots: NDArray[np.int64]) -> NDArray[np.bool_]:
+    def are_named(self, slots: NDArray[np.int64] | Slots) -> NDArray[np.bool_]:
         return self._are_named[slots]
 
     def fit(self, count: int) -> None:

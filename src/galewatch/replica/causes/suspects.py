@@ -274,7 +274,9 @@ class Inquiry:
             return found._replace(awaits_s=awaits_s, heard=found.heard + feared.heard)
         if found.awaits_s or self._fleet.is_spreading or any(map(_is_in_question, found.suspects[1:])):
             return found
-        acquittal = Acquittal(self._onset.ts, self._failing, self._circle.dependencies, weakref.ref(self._draws))
+        acquittal = Acquittal(
+            self._onset.ts, self._failing, self._circle.dependencies, weakref.ref(self._draws)
+        )
         return Survey(*found[:-1], acquittal)
 
     def _weigh(self, time: float) -> Survey:

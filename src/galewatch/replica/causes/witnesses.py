@@ -235,7 +235,7 @@ class Witnesses:
         return not all(self.is_deployed(services[one] if self.of == "instance" else one) for one in rising)
 
     def trouble(self, slots: Iterable[int]) -> bytes:
-        """Of each: `CALM`, `RISING` or `RISEN`. Bulletins tell this of any series, so none need be fetched."""
+        """Of each: `CALM`, `RISING` or `RISEN`. Bulletins tell this of all, so none need be fetched."""
         return self.reader.trouble(array("q", slots).tobytes())
 
     def fired_at(self, slots: Slots) -> float:

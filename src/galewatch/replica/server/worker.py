@@ -33,6 +33,7 @@ from galewatch.gate.support import VOTE_LASTS_S
 from galewatch.log.client import LogClient
 from galewatch.replica import api
 from galewatch.replica.beliefs.texts import read_texts
+from galewatch.replica.causes.surroundings import FETCHED_EVERY_S
 from galewatch.replica.models import setting
 from galewatch.replica.models.bounds import Abstention
 from galewatch.replica.models.choice import Reasoners
@@ -64,7 +65,8 @@ RESIZE_TURN_S = 15.0
 PAST_EVERY_S = 0.25
 """Between requests for the past of targets that have moved to it. Each costs its gate a capture."""
 FETCH_GAP_S = 0.05
-"""Between fetches of other workers' summaries, each of which wakes every worker of its zone."""
+"""Between fetches of other workers' summaries, each of which wakes every worker of its zone. One that
+nothing presses for waits longer."""
 RESEND_GAP_S = 0.01
 AFTER_FAILURE_S = 2.0
 """Before a replica asks a failing reasoner the same question again."""
@@ -86,7 +88,7 @@ class Worker:
         self._gates = GateClient(site, self._log)
         self._peers = Peers(site, self._log, self._gates)
         self._tasks = asyncio.TaskGroup()
-        self._bell, self._wants_summaries = Bell(), asyncio.Event()
+        self._bell = Bell()
         self._crew = None if site.number else Crew(site)
         self._feeder = Feeder(self._gates, self._log) if self._crew and site.machine.holds_log else None
         self._failed_feeder: Link | None = None
@@ -272,8 +274,6 @@ class Worker:
             if question is not None:
                 self._calls_made += 1
                 self._calls[seat] = self._tasks.create_task(self._reason(stances, question))
-        if stances.beliefs.surroundings.wants_summaries:
-            self._wants_summaries.set()
         self._bell.ring()
 
     async def _reason(self, stances: Stances, question: Question) -> None:
@@ -321,7 +321,8 @@ class Worker:
         stances, reported_in = self._stances, -1
         self._unseen.clear()
         for seq in itertools.count(1):
-            await self._bell.wait(is_due, stances.report_every_s if self._is_voting else REPORT_IDLE_S)
+            every_s = max(stances.report_every_s if self._is_voting else REPORT_IDLE_S, self._report_gap_s)
+            is_urgent = await self._bell.wait(is_due, every_s)
             began, heading = time.monotonic(), (self._name, self._session.session, seq)
             is_idle = not (stances.groups or self._waiting_for)
             if self._is_voting:
@@ -338,7 +339,8 @@ class Worker:
                     await asyncio.sleep(RESEND_GAP_S)
             if not is_idle:
                 self._unseen.append((index, time.monotonic()))
-            if (early_s := began + self._report_gap_s - time.monotonic()) > 0:
+            # A report with no news must not make a vote wait.
+            if is_urgent and (early_s := began + self._report_gap_s - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
 
     # Comparing
@@ -355,20 +357,23 @@ class Worker:
                 await self._peers.compare_summaries(stances)
 
     async def _keep_fetching(self) -> NoReturn:
+        stances = self._stances
         while True:
-            await self._wants_summaries.wait()
-            self._wants_summaries.clear()
-            if self._stances.beliefs.surroundings.wants_summaries:
-                next_at = time.monotonic() + FETCH_GAP_S
-                await self._peers.fetch_wanted(self._stances)
+            if await self._bell.wait(lambda: stances.beliefs.surroundings.wants_summaries, COMPARE_EVERY_S):
+                began = time.monotonic()
+                await self._peers.fetch_wanted(stances)
                 self._end_pass()
-                await asyncio.sleep(next_at - time.monotonic())
+                await asyncio.sleep(began + FETCH_GAP_S - time.monotonic())
+                rest_s = began + FETCHED_EVERY_S - time.monotonic()
+                await self._bell.wait(lambda: stances.presses_for_summaries, rest_s)
 
-    async def _offer(self, wanted: exchange.Wanted) -> exchange.Offer | None:
+    def _offer(self, wanted: exchange.Wanted) -> "asyncio.Future[exchange.Offer | None]":
         """A worker that is starting may have summaries that a retraction has yet to reach."""
-        return (
-            None if self._waiting_for else exchange.offer(self._stances.beliefs, self._stances.prefix, wanted)
+        stances, answer = self._stances, asyncio.get_running_loop().create_future()
+        answer.set_result(
+            None if self._waiting_for else exchange.offer(stances.beliefs, stances.prefix, wanted)
         )
+        return answer
 
     async def _compare(self, view: View) -> Comparison | None:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(view.prefix), 0.3)

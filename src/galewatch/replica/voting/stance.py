@@ -39,6 +39,11 @@ class Stance:
     sampled_at: list[int] = field(default_factory=list)
 
     @property
+    def is_unsuspecting(self) -> bool:
+        """Its first call is in flight, and nothing else was implicated. It is surveyed when that ends."""
+        return self.asking is not None and self.proposal is None and self.bearing is None
+
+    @property
     def abstains(self) -> bool:
         """The reasoner said yes to a rollback, although the replica's own survey names another cause."""
         return bool(self.proposal and self.proposal.act and self.bearing is not None)

@@ -33,6 +33,7 @@ from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World, split_key, target_key
 from galewatch.replica.beliefs.beliefs import Beliefs
+from galewatch.replica.beliefs.foresight import LEAD_S
 from galewatch.replica.beliefs.steps import Change, Past
 from galewatch.replica.causes.surroundings import NOTHING_SUSPECTED, Pace
 from galewatch.replica.causes.suspects import Survey
@@ -50,7 +51,7 @@ from galewatch.replica.voting.questions import Questions, proposal_of, reuse
 from galewatch.replica.voting.stance import Stance
 
 REPORT_BUSY_S = 0.1
-"""Between reports while one of this worker's slots is open."""
+"""Between reports while it has a vote on an open slot, since that counts only with a recent prefix."""
 REPORT_IDLE_S = 0.5
 RENEW_AFTER_S = VOTE_LASTS_S - 15
 """Leaves time for the next call before a vote lapses."""
@@ -101,7 +102,14 @@ class Stances:
 
     @property
     def report_every_s(self) -> float:
-        return REPORT_BUSY_S if self._open else REPORT_IDLE_S
+        stances = (self._stances.get(seat) for need in self._open for seat in self._held(need))
+        return REPORT_BUSY_S if any(one and one.is_told for one in stances) else REPORT_IDLE_S
+
+    @property
+    def presses_for_summaries(self) -> bool:
+        """Whether a need waits for them, and has no long head start."""
+        prospects = (self._prospects.of(need, self._time) for need in self._awaiting)
+        return not all(one and one.due_s > LEAD_S for one in prospects)
 
     @property
     def wakes_at(self) -> float:
@@ -347,7 +355,8 @@ class Stances:
             elif stance and (stance.is_held or not outlook.asked.parked):
                 # The report that shows the premises to hold may decide, so the vote must be current by then.
                 is_urgent, stance.holds = outlook.holds and not stance.holds, outlook.holds
-                self._review(stance, is_urgent)
+                if not stance.is_unsuspecting:
+                    self._review(stance, is_urgent)
             stance = self._stances.get(seat) or Stance(
                 seat, plan, standing.settled_at, self._world.owner(need)
             )
