@@ -70,6 +70,26 @@ def test_reasoning_starts_on_the_shortest_run_that_noise_seldom_makes(spikes, ta
     assert has_begun.index(True) + 1 == samples
 
 
+def test_a_rollback_takes_few_readings_of_its_evidence(monkeypatch):
+    fleet, readings, read = Fleet(), [], Stances._prospect
+    fleet.report(9)
+    monkeypatch.setattr(Stances, "_prospect", lambda *given: readings.append(1) or read(*given))
+    fleet.deploy("s6")
+    fleet.report(4, failing=["s6"])
+    assert [decision.kind for decision in fleet.decisions if decision.action] == ["rollback_deploy"]
+    assert len(readings) <= 5 * 4
+
+
+def test_a_run_that_breaks_ends_its_stances_at_once():
+    fleet = Fleet()
+    fleet.deploy("s6")
+    fleet.report(9)
+    fleet.report(2, failing=["s6"])
+    assert all(stances._stances for _, stances in fleet._replicas.values())
+    fleet.report(1)
+    assert not any(stances._stances for _, stances in fleet._replicas.values())
+
+
 def test_a_wide_service_gets_a_head_start_and_its_series_are_read_a_few_times_each(monkeypatch):
     fleet, reads = Fleet(hosts=900, width=900), []
     one, each = Observations.reading, Observations.pods_of_each

@@ -81,6 +81,22 @@ def test_a_sudden_symptom_calls_on_the_second_group_only_just_before_it_fires():
     assert host.calls() == (5, 5)
 
 
+@pytest.mark.parametrize("catches_up", [False, True])
+def test_a_lagging_workers_reserves_wait_until_it_catches_up_or_time_is_short(catches_up):
+    host = Host(period_s=0.2)
+    think = host._reasoner.think
+    host._reasoner.think = lambda question: (20, think(question)[1])
+    for _, stances in host._replicas.values():
+        stances.take_lag(3)
+    host.reports(BAD, BAD, BAD)
+    host.wait(2)
+    assert host.calls() == (3, 0)
+    for _, stances in host._replicas.values():
+        stances.take_lag(0 if catches_up else 3)
+    host.wait(0.1 if catches_up else 3.3)
+    assert host.calls() == (5, 5)
+
+
 def test_the_reserves_join_a_split_before_the_slot_opens():
     host = Host(period_s=6, errs=lambda number: number <= 2)
     host.reports(BAD, BAD, BAD)

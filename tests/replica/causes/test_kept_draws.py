@@ -48,8 +48,24 @@ def test_draws_of_instances_follow_each_move():
             compared += 1
         new = Draws(Graph.of(world.topology), 3)
         assert [kept.instances(one) for one in range(40)] == [new.instances(one) for one in range(40)]
+        assert all(map(np.array_equal, kept.sample("instance"), new.sample("instance")))
         assert [kept.neighbours(one, 0) for one in range(20)] == [new.neighbours(one, 0) for one in range(20)]
     assert compared > 20
+
+
+@pytest.mark.parametrize("rises", ["nothing", "a neighbour", "its dependency", "a dependant", "the fleet"])
+def test_an_acquittal_stands_until_a_witness_rises(rises):
+    on = {0: [0, 1, 2], 1: [3, 4, 5], 2: [6, 7, 8], 3: [0, 1, 2]} | {n: [9 + n % 11] for n in range(4, 190)}
+    scene = Scene({0: [1], 2: [1]}, services=190, noise=0, on=on)
+    scene.deploy(0)
+    scene.fail(0)
+    assert scene.verdict(0) == "the deploy"
+    acquittal = scene.survey(0).acquittal
+    failing = {"a neighbour": [3], "its dependency": [1], "a dependant": [2], "the fleet": range(4, 20)}
+    scene.fail(*failing.get(rises, [4]))
+    scene.run(1)
+    inquiry = scene.surveyor.inquiry(Need("rollback_deploy", "s0"), scene.time)
+    assert inquiry.upholds(acquittal) == (rises == "nothing")
 
 
 def test_a_kept_plan_ends_on_time_and_follows_the_standing():

@@ -195,13 +195,14 @@ class Surroundings:
 
     # Questions. Each gives None while other workers' summaries are awaited.
 
-    def survey(self, need: Need, last: Survey | None = None) -> Survey | None:
-        """It gives the `last` again if that is an acquittal which still stands."""
+    def survey(self, need: Need, last: Survey | None = None, needs_news: bool = False) -> Survey | None:
+        """It gives the `last` again if that is an acquittal which still stands. One that `needs_news` waits
+        for every summary that it asks for again."""
         if (inquiry := self._surveyor.inquiry(need, time := self._seen.time)) is None:
             return NOTHING_SUSPECTED
         if last and last.acquittal and not self.is_new and inquiry.upholds(last.acquittal):
             return last if self._has([(signal, _NO_SLOTS) for signal, _ in last.heard]) else None
-        if not (self._part.is_whole or self._has(inquiry.first_heard())):
+        if not (self._part.is_whole or self._has(inquiry.first_heard(), needs_news)):
             return None
         found = inquiry.survey(time)
         return found if self._has(found.heard) and not (self.is_new and self._is_new(need, found)) else None
@@ -224,14 +225,16 @@ class Surroundings:
 
     # Other workers
 
-    def _has(self, heard: Heard) -> bool:
+    def _has(self, heard: Heard, needs_news: bool = False) -> bool:
         has_all, time = True, self._seen.time
         for signal, slots in heard if not self._part.is_whole else ():
             sources = self.sources[signal]
             due, age_s = sources.unheard(slots, FETCHED_EVERY_S), time - sources.bulletins.complete_at
             if len(due) or age_s >= FETCHED_EVERY_S:
                 self._wanted.setdefault(signal, []).append(due)
-                has_all &= age_s < FETCHED_FOR_S and not len(sources.unheard(due, FETCHED_FOR_S))
+                has_all &= not (
+                    needs_news or age_s >= FETCHED_FOR_S or len(sources.unheard(due, FETCHED_FOR_S))
+                )
         return has_all
 
     @property

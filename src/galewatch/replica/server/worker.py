@@ -100,6 +100,8 @@ class Worker:
         """The second is the gate's, which a worker with no groups reports as its prefix."""
         self._unseen = deque[tuple[int, float]]()
         """The index and the time of each report that its stream has yet to reach."""
+        self._round_trip_s = 0.0
+        """How long the last one took to come back."""
         self._waiting_for: str | None = "its first session"
         self._mute_since = self._assigned_at = math.inf
         """Since when it has had groups without voting, and when a gate last said that it has any."""
@@ -241,7 +243,9 @@ class Worker:
                 if past and past.position <= delivery.update.position + 1:
                     insort_left(delivery.changes, past, key=attrgetter("position"))
                     past = None
+                stances.take_lag(max(self._behind_for_s, self._round_trip_s))
                 stances.absorb(*delivery)
+                self._time_reports()
 
     async def _watch_feeder(self, stream: Subscriber) -> NoReturn:
         """Leaves a feeder that is behind, but only for a gate and a feeder that are not. In an overload all
@@ -301,11 +305,14 @@ class Worker:
             return question
         return dataclasses.replace(question, texts=await read_texts(self._log, positions))
 
+    def _time_reports(self) -> None:
+        while self._unseen and self._unseen[0][0] <= self._stances.index:
+            self._round_trip_s = time.monotonic() - self._unseen.popleft()[1]
+
     @property
     def _behind_for_s(self) -> float:
         """The age of the oldest of its own reports that its stream has yet to bring back."""
-        while self._unseen and self._unseen[0][0] <= self._stances.index:
-            self._unseen.popleft()
+        self._time_reports()
         return time.monotonic() - self._unseen[0][1] if self._unseen else 0.0
 
     @property

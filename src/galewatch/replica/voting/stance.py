@@ -33,7 +33,7 @@ class Stance:
     """Whether the premises held at the last recheck."""
     survey: Survey | None = None
     survey_at: float = 0.0
-    """When the next is due."""
+    """When the next is due. 0 once that has been put off."""
     bearing: Hashable = None
     """That of the survey behind its call and its proposal."""
     sampled_at: list[int] = field(default_factory=list)
@@ -42,6 +42,11 @@ class Stance:
     def is_unsuspecting(self) -> bool:
         """Its first call is in flight, and nothing else was implicated. It is surveyed when that ends."""
         return self.asking is not None and self.proposal is None and self.bearing is None
+
+    @property
+    def needs_news(self) -> bool:
+        """Its vote waits only for witnesses, and its next survey has not waited for them yet."""
+        return bool(self.is_held and self.holds and self.survey and self.survey.awaits_s and self.survey_at)
 
     @property
     def abstains(self) -> bool:

@@ -95,6 +95,7 @@ class Stances:
         self.prefix, self._time = 0, 0.0
         self.index = 0
         """Of the entry that ends the prefix."""
+        self._lag_s = 0.0
         self.urgent = False
         """Whether the gate is waiting for something that the next report will say."""
         self.calls: dict[Seat, Question | None] = {}
@@ -147,6 +148,12 @@ class Stances:
         """It has no groups, and so needs no beliefs."""
         self.start(Beliefs(Slice.whole(World.empty()), self.zone))
         self.index = self.prefix = 0
+
+    def take_lag(self, lag_s: float) -> None:
+        """How long a report now takes to come back in the updates."""
+        if lag_s <= turns.LAGGING_S < self._lag_s:
+            self._due.update(self._open)
+        self._lag_s = lag_s
 
     def tell_again(self) -> None:
         """For a new session, of which the gate has no votes."""
@@ -346,7 +353,8 @@ class Stances:
             return
         plan, began, found.awaits_turn = found.plan, found.began, False
         asked, asked_at = self._asked.get(need) or (api.Question(need), time)
-        outlook = turns.Outlook(found.due_s, standing.free_at - time, found.holds, asked, time - asked_at)
+        held_s, asked_s = standing.free_at - time, time - asked_at
+        outlook = turns.Outlook(found.due_s, held_s, found.holds, asked, asked_s, self._lag_s)
         for seat in seats:
             if (stance := self._stances.get(seat)) and self._is_outdated(
                 stance, plan, standing, began, outlook
@@ -451,7 +459,7 @@ class Stances:
                 stance.survey_at = 0.0
                 return None
             last = None if is_for_a_call else stance.survey
-            if (survey := self.beliefs.surroundings.survey(need, last)) is None:
+            if (survey := self.beliefs.surroundings.survey(need, last, stance.needs_news)) is None:
                 stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None

@@ -16,12 +16,17 @@ import xxhash
 
 from galewatch.cluster.config import ZONES
 from galewatch.gate.api import Question
+from galewatch.gate.state.clock import LAG_S_MAX
 from galewatch.policy.world import Need
 
 HOLD_DOWN_LEAD_S = 16.0
 """How long before the end of a hold-down the first line starts."""
 CONFIRMED_WITHIN_S = 0.25
-"""If a slot is still open so long after its votes were settled, they may be a dead machine's."""
+"""If a slot is still open so long after its votes were settled, they may be a dead machine's. A
+worker adds its lag, since the voters' prefixes take about that long to follow."""
+LAGGING_S, LAGGING_PATIENCE_S = LAG_S_MAX, 5.0
+"""A worker that lags further cannot tell whether the first line has voted, and its own votes would be too
+stale to count. So its reserves wait until it has caught up, or the slot has been open for the second."""
 
 
 class Turn(NamedTuple):
@@ -65,6 +70,8 @@ class Outlook(NamedTuple):
     asked: Question
     asked_s: float
     """Since the gate last said anything new of it."""
+    lag_s: float
+    """How long the worker's own reports take to come back to it."""
 
 
 def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outlook: Outlook) -> float | None:
@@ -73,13 +80,18 @@ def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outloo
     if asked.mood == "dismissed":
         return None
     if asked.mood == "settled":
-        return CONFIRMED_WITHIN_S - outlook.asked_s if asked.open else None
+        return (
+            CONFIRMED_WITHIN_S + min(outlook.lag_s, LAGGING_PATIENCE_S) - outlook.asked_s
+            if asked.open
+            else None
+        )
     if asked.mood == "split" and not is_second:
         return outlook.held_s - HOLD_DOWN_LEAD_S
     place = (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
     turn = schedule.second_group if is_second else schedule.owners[place]
-    if turn.patience_s:
-        return turn.patience_s - outlook.asked_s if asked.open else None
+    is_held_back = outlook.lag_s > LAGGING_S and (is_second or place > ZONES // 2)
+    if patience_s := max(turn.patience_s, LAGGING_PATIENCE_S * is_held_back):
+        return patience_s - outlook.asked_s if asked.open else None
     if asked.parked:
         is_due = turn.symptom_lead_s == math.inf or turn == _WHEN_IT_HOLDS
     else:
