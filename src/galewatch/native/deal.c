@@ -18,10 +18,10 @@ static inline int64_t block_of(const struct directory *d, uint64_t series) {
     return block;
 }
 
-// A block's readers. Where all its series have the same, `step` is 0.
+// A block's readers, in `step` bytes for each series. Where all its series have the same, `step` is 0.
 struct route {
-    const uint64_t *readers;
-    uint64_t first, step, is_stated;
+    uintptr_t readers;
+    uint64_t first, step, mask, is_stated;
 };
 
 // One run's columns, and room for `route_rows` to list any of its rows.
@@ -32,8 +32,7 @@ struct routing {
 };
 
 // Gives rows `start` to `stop` their readers, one bit for each. Lists the rows of stated blocks, less the strays
-// that have no variant, and returns how many there are, or -1 at a series beyond the catalog. No branch waits for
-// a reader, so the cache's misses overlap.
+// that have no variant, and returns how many there are, or -1 at a series beyond the catalog.
 int64_t route_rows(
     const struct directory *directory, const struct route *routes, const struct routing *run, int64_t start,
     int64_t stop
@@ -41,13 +40,24 @@ int64_t route_rows(
     const struct directory d = *directory;
     const uint64_t *restrict series = run->series;
     uint64_t *restrict readers = run->readers;
+    enum { CHUNK = 256 };
+    uint64_t masks[CHUNK];
     int64_t count = 0;
-    for (int64_t row = start; row < stop; row++) {
-        if (series[row] >= d.size) return -1;
-        const struct route *route = &routes[block_of(&d, series[row])];
-        readers[row] = route->readers[(series[row] - route->first) * route->step];
-        if (__builtin_expect(route->is_stated, 0) && (series[row] || (run->variants && run->variants[row])))
-            run->stated[count++] = row;
+    for (; start < stop; start += CHUNK) {
+        const int64_t end = stop - start < CHUNK ? stop : start + CHUNK;
+        // The tables are too big for the cache, so this loop only asks for each row's place.
+        for (int64_t row = start; row < end; row++) {
+            if (series[row] >= d.size) return -1;
+            const struct route *route = &routes[block_of(&d, series[row])];
+            readers[row] = route->readers + (series[row] - route->first) * route->step;
+            masks[row - start] = route->mask;
+            __builtin_prefetch((const void *)readers[row]);
+            if (__builtin_expect(route->is_stated, 0) && (series[row] || (run->variants && run->variants[row])))
+                run->stated[count++] = row;
+        }
+        // An item of any width lies within one aligned word, and such a word never crosses into another page.
+        for (int64_t row = start; row < end; row++)
+            readers[row] = *(const uint64_t *)(readers[row] & ~7ull) >> 8 * (readers[row] & 7) & masks[row - start];
     }
     return count;
 }

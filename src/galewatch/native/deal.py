@@ -5,7 +5,7 @@ from bisect import bisect_right, insort
 from collections.abc import Callable, Iterable, Sequence
 from ctypes import PYFUNCTYPE, c_char_p, c_int64, c_ssize_t, c_void_p, py_object, pythonapi
 from itertools import accumulate, compress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -53,7 +53,7 @@ class Route(NamedTuple):
     """One block of a catalog."""
 
     size: int
-    readers: NDArray[np.uint64] | int
+    readers: NDArray[np.unsignedinteger[Any]] | int
     """A bit for each consumer: by series, or the same for all. An array may go on changing in place."""
     is_stated: bool
 
@@ -66,8 +66,9 @@ class Routes:
         ):
             table, step = (np.array([readers], np.uint64), 0) if isinstance(readers, int) else (readers, 1)
             self._tables.append(table)
-            rows.append((address(table, np.uint64, size * step), first, step, is_stated))
-        self._native = np.array(rows, np.int64)
+            at, width = address(table, table.dtype.type, size * step), table.itemsize
+            rows.append((at, first, step * width, 256**width - 1, is_stated))
+        self._native = np.array(rows, np.uint64)
         self.addresses = self.directory.address, self._native.ctypes.data
 
 

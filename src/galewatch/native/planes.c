@@ -4,6 +4,7 @@
 // a power of ten, with the few values that do not fit patched in afterwards. Then the smallest is subtracted,
 // and bytes of equal weight are stored together, which is what lets the compressor find their pattern.
 
+#include "msgpack.h"
 #include "msgpack_reader.h"
 
 #if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
@@ -157,20 +158,35 @@ static bool scale_up(struct piece *piece, const double *restrict rows, word *res
     return true;
 }
 
-// Fills in pieces that have only their counts. `out` has room for 10 bytes a row.
-// A column of doubles comes with `scratch` for its longest piece, and one of integers with none.
-int64_t pack(struct piece *pieces, int64_t piece_count, const word *rows, word *scratch, uint8_t *out) {
-    for (struct piece *piece = pieces; piece < pieces + piece_count; rows += piece++->count) {
-        piece->patched_rows = out;
-        piece->patches = out += piece->count / 8 * 4;
-        out += piece->count / 8 * 8;
+static void put_bytes(struct writer *w, const uint8_t *content, int64_t size) {
+    put(w, 0xc6, size, 4);
+    if (w->size + size <= w->room) memcpy(w->out + w->size, content, size);
+    w->size += size;
+}
+
+// Writes a list with a `Packed` for each column, and returns its size. `doubles` has a bit for each column of
+// doubles. `scratch` has room for 18 bytes a row, and 8 more.
+int64_t pack(
+    const word *const *columns, int64_t column_count, int64_t doubles, int64_t count, word *scratch, uint8_t *out,
+    int64_t room
+) {
+    struct writer w = {out, room, 0};
+    put_array(&w, column_count);
+    for (int64_t column = 0; column < column_count; column++, doubles >>= 1) {
+        struct piece piece = {.count = count, .patches = (uint8_t *)(scratch + count + 1)};
+        piece.patched_rows = piece.patches + count / 8 * 8;
         bool scaled = false;
-        for (size_t tried = 0; scratch && !scaled && tried < sizeof SCALES / sizeof *SCALES; tried++) {
-            piece->scale = SCALES[tried];
-            scaled = scale_up(piece, (const double *)rows, scratch);
+        for (size_t tried = 0; doubles & 1 && !scaled && tried < sizeof SCALES / sizeof *SCALES; tried++) {
+            piece.scale = SCALES[tried];
+            scaled = scale_up(&piece, (const double *)columns[column], scratch);
         }
-        if (!scaled) piece->scale = RAW_BITS;
-        out = split(piece, scaled ? scratch : rows, out);
+        split(&piece, scaled ? scratch : columns[column], piece.patched_rows + count / 8 * 4);
+        put_array(&w, 5);
+        put_int(&w, piece.base);
+        put_bytes(&w, piece.planes, piece.width * count);
+        put_float(&w, scaled ? piece.scale : RAW_BITS);
+        put_bytes(&w, piece.patched_rows, 4 * piece.patch_count);
+        put_bytes(&w, piece.patches, 8 * piece.patch_count);
     }
-    return 0;
+    return w.size;
 }

@@ -1,9 +1,9 @@
 """Packs and unpacks columns of numbers, any number of pieces to a call."""
 
-import ctypes
 from array import array
 from collections.abc import Sequence
-from ctypes import c_char_p, c_double, c_int64, c_void_p, string_at
+from ctypes import c_char_p, c_int64, c_void_p, string_at
+from itertools import accumulate, pairwise
 from typing import Any
 
 import msgspec
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from galewatch.errors import Malformed
 from galewatch.native.library import Integers, address, kernel
 
-_pack = kernel("pack", c_void_p, c_int64, c_void_p, c_void_p, c_void_p)
+_pack = kernel("pack", c_char_p, c_int64, c_int64, c_int64, c_void_p, c_void_p, c_int64)
 _unpack = kernel("unpack", c_char_p, c_int64, c_char_p, c_int64, c_char_p, c_int64)
 _count_off = kernel("count_off", c_char_p, c_char_p, c_int64, c_void_p, brief=True)
 
@@ -28,33 +28,26 @@ class Packed(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 ZEROS = Packed(0, b"")
-
-
-class _Piece(ctypes.Structure):
-    _fields_ = (
-        *((name, c_int64) for name in ("count", "base", "width")),
-        ("scale", c_double),
-        ("patch_count", c_int64),
-        *((name, c_void_p) for name in ("planes", "patched_rows", "patches")),
-    )
+_decode_one = msgspec.msgpack.Decoder(tuple[Packed]).decode
 
 
 def pack(column: NDArray[np.int64] | NDArray[np.float64], counts: Sequence[int]) -> list[Packed]:
     """Cuts a column into pieces of so many rows, and packs each."""
-    rows, out = _rows(column, counts), np.empty(10 * len(column), np.uint8)
-    scratch = np.empty(max(counts, default=0) + 1, np.int64) if column.dtype == np.float64 else None
-    pieces = (_Piece * len(counts))(*map(_Piece, counts))
-    _pack(pieces, len(counts), rows, None if scratch is None else scratch.ctypes.data, out.ctypes.data)
-    return [
-        Packed(
-            piece.base,
-            string_at(piece.planes, piece.width * piece.count),
-            piece.scale,
-            string_at(piece.patched_rows, 4 * piece.patch_count) if piece.patch_count else b"",
-            string_at(piece.patches, 8 * piece.patch_count) if piece.patch_count else b"",
-        )
-        for piece in pieces
-    ]
+    _rows(column, counts)
+    bounds = pairwise(accumulate(counts, initial=0))
+    return [_decode_one(pack_encoded([column[start:stop]]))[0] for start, stop in bounds]
+
+
+def pack_encoded(columns: Sequence[NDArray[Any]]) -> bytes:
+    """An encoded list with one piece for each of these columns, which are equally long."""
+    count, doubles = len(columns[0]), sum([(one.dtype == np.float64) << at for at, one in enumerate(columns)])
+    scratch_words, out_words = 3 * count + 1, len(columns) * (count + count // 4 + 8)
+    buffer, places = np.empty(scratch_words + out_words, np.int64), [_rows(one, [count]) for one in columns]
+    scratch = address(buffer, np.int64, 0)
+    size = _pack(
+        _words(places), len(columns), doubles, count, scratch, scratch + 8 * scratch_words, 8 * out_words
+    )
+    return string_at(scratch + 8 * scratch_words, size)
 
 
 def unpack(packed: Sequence[Packed], counts: Sequence[int], column: NDArray[Any]) -> None:

@@ -21,9 +21,9 @@ from galewatch.evidence.frames.frame import Detail, Frame
 from galewatch.evidence.frames.provenance import LABELLED
 from galewatch.evidence.frames.variants import BARE, PLAIN, as_labelled
 from galewatch.log.entries import Entry, Kind
-from galewatch.native.deal import ROW_BYTES, columns_from, scattered
+from galewatch.native.deal import ROW_BYTES, Optionals, columns_from, scattered
 from galewatch.native.library import Columns, Floats, Integers, new_columns
-from galewatch.native.planes import ZEROS, Packed, pack, unpack
+from galewatch.native.planes import pack_encoded, unpack_encoded
 from galewatch.policy.catalog import STRAY, Key
 from galewatch.policy.world import World
 
@@ -37,10 +37,10 @@ PACKED_ROWS_MIN = 5000
 class PackedSamples(msgspec.Struct, frozen=True, array_like=True):
     """A resolved run, or one reader's rows of it."""
 
-    rows: bytes | list[Packed | None]
-    """As `native/deal.c` lays them out, or else each column, the optional ones too."""
-    extras: bytes
-    """In the first case: what the optional columns have other than 0."""
+    rows: bytes
+    extras: bytes | list[bool]
+    """With bytes, both are as `native/deal.c` lays them out. Otherwise `rows` has packed columns, and this
+    says which of the optional ones are among them."""
     count: int
     spans: list[Span]
     versions: dict[int, str]
@@ -207,12 +207,14 @@ class Samples:
     def pack(self) -> PackedSamples:
         """All rows, for one reader. The run must be resolved, and must not be empty."""
         count = len(self.series)
-        if count < PACKED_ROWS_MIN:
-            rows, extras = self._scattered(np.ones(count, np.uint64), 0, count)[0]
-        else:
-            rows, extras = b"", b""
+        is_short = count < PACKED_ROWS_MIN
+        rows = (
+            self._scattered(np.ones(count, np.uint64), 0, count)[0]
+            if is_short
+            else _planes(*self._sendable())
+        )
         words = self.versions, self.strays, self.stray_instances, self._labels_among(0, count)
-        return PackedSamples(rows or self._planes(), extras, count, self.spans, *words)
+        return PackedSamples(*rows, count, self.spans, *words)
 
     def deal(self, readers: NDArray[np.uint64], start: int, stop: int) -> dict[int, PackedSamples]:
         """A piece of these rows for each reader that has any. `readers` has a bit for each, by row."""
@@ -238,28 +240,21 @@ class Samples:
     def _scattered(
         self, readers: NDArray[np.uint64], start: int, stop: int
     ) -> dict[int, tuple[bytes, bytes]]:
-        self._check_resolved()
-        return scattered(self.columns, self.optional_columns, self.spans[0][0], readers, start, stop)
+        return scattered(*self._sendable(), self.spans[0][0], readers, start, stop)
 
-    def _planes(self) -> list[Packed | None]:
-        self._check_resolved()
-        columns: list[Any] = [*self.columns, *self.optional_columns]
-        return [None if one is None else pack(one, [len(one)])[0] for one in columns]
-
-    def _check_resolved(self) -> None:
+    def _sendable(self) -> tuple[Columns, Optionals]:
         if not self.is_resolved:
             raise AssertionError("a run must be resolved before it is packed, since that takes its frames")
+        return self.columns, self.optional_columns
 
     @classmethod
     def unpack(cls, piece: PackedSamples) -> "Samples":
-        if isinstance(piece.rows, bytes):
+        if isinstance(piece.extras, bytes):
             columns, optional = columns_from(piece.rows, piece.extras, piece.spans[0][0])
         else:
             columns = new_columns(count := piece.count)
-            optional = [None if one in (None, ZEROS) else np.empty(count, np.int64) for one in piece.rows[4:]]
-            for packed, column in zip(piece.rows, (*columns, *optional), strict=True):
-                if packed and column is not None:
-                    unpack([packed], [count], column)
+            optional = [np.empty(count, np.int64) if is_sent else None for is_sent in piece.extras]
+            unpack_encoded(piece.rows, [count], [*columns, *(one for one in optional if one is not None)])
         variants, pods, kinships = optional
         return cls(
             *columns,
@@ -276,9 +271,17 @@ class Samples:
 
 def compacted(piece: PackedSamples) -> PackedSamples:
     """In less than half the bytes, for several times the CPU."""
-    if piece.count < PACKED_ROWS_MIN // 10:
+    if piece.count < PACKED_ROWS_MIN // 4 or not isinstance(piece.extras, bytes):
         return piece
-    return msgspec.structs.replace(piece, rows=Samples.unpack(piece)._planes(), extras=b"")
+    rows, extras = _planes(*columns_from(piece.rows, piece.extras, piece.spans[0][0]))
+    return msgspec.structs.replace(piece, rows=rows, extras=extras)
+
+
+def _planes(columns: Columns, optional: Optionals) -> tuple[bytes, list[bool]]:
+    sent = [one if one is not None and np.count_nonzero(one) else None for one in optional]
+    return pack_encoded([*columns, *(one for one in sent if one is not None)]), [
+        one is not None for one in sent
+    ]
 
 
 _NONE = Samples(*new_columns(0), [], {})

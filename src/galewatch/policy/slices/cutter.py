@@ -33,7 +33,10 @@ class Cutter:
     def _seat(self, audience: Audience) -> None:
         catalog = self.world.catalog
         self.audience, self._reads_across = audience, reads_across(self.world.policy)
-        self._readers: dict[Subject, Bits] = {of: audience.table(self.world.topology, of) for of in TARGETS}
+        narrowest = np.min_scalar_type(audience.everyone)  # Every row looks into one of these tables.
+        self._readers: dict[Subject, Bits] = {
+            of: audience.table(self.world.topology, of).astype(narrowest) for of in TARGETS
+        }
         """By slot. A blank slot has none."""
         if self._reads_across:
             self._readers["service"].fill(audience.everyone)

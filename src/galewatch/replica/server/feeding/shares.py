@@ -11,6 +11,7 @@ Invariants:
 
 from collections import deque
 from collections.abc import Iterable, Iterator
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -103,8 +104,9 @@ class _Table:
         self.steps = {number: list[Step]() for number in self.shares}
 
     def give_all(self, step: Step) -> None:
+        encoded = cast(Step, msgspec.Raw(msgspec.msgpack.encode(step)))  # Once, and not in every portion.
         for steps in self.steps.values():
-            steps.append(step)
+            steps.append(encoded)
 
     def give(self, cuts: dict[int, Cut], at: Edit | Update) -> None:
         for number, cut in cuts.items():
