@@ -207,14 +207,12 @@ class Samples:
     def pack(self) -> PackedSamples:
         """All rows, for one reader. The run must be resolved, and must not be empty."""
         count = len(self.series)
-        is_short = count < PACKED_ROWS_MIN
-        rows = (
-            self._scattered(np.ones(count, np.uint64), 0, count)[0]
-            if is_short
-            else _planes(*self._sendable())
-        )
         words = self.versions, self.strays, self.stray_instances, self._labels_among(0, count)
-        return PackedSamples(*rows, count, self.spans, *words)
+        if count >= PACKED_ROWS_MIN:
+            rows, sent = _planes(*self._sendable())
+            return PackedSamples(rows, sent, count, self.spans, *words)
+        rows, extras = self._scattered(np.ones(count, np.uint64), 0, count)[0]
+        return PackedSamples(rows, extras, count, self.spans, *words)
 
     def deal(self, readers: NDArray[np.uint64], start: int, stop: int) -> dict[int, PackedSamples]:
         """A piece of these rows for each reader that has any. `readers` has a bit for each, by row."""
