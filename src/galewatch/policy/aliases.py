@@ -64,9 +64,10 @@ class Aliases:
 
     def vet(self, patch: Patch) -> None:
         """Refuses an alias that the patch gives twice, or takes from an owner that it leaves alone."""
-        if patch.hosts:
+        if patch.hosts and any(map(_aliases_of, patch.hosts)):
             _refuse_doubles("host", patch.hosts, self.of_hosts.owner_of.get, patch.remove.hosts)
-        _refuse_doubles("service", patch.services, self.of_services.owner_of.get, patch.remove.services)
+        if any(map(_aliases_of, patch.services)):
+            _refuse_doubles("service", patch.services, self.of_services.owner_of.get, patch.remove.services)
 
 
 def _refuse_doubles(
@@ -75,8 +76,6 @@ def _refuse_doubles(
     owner_of: Callable[[str], str | int | None],
     removed: Iterable[str],
 ) -> None:
-    if not any(map(_aliases_of, items)):
-        return
     claims = {item.id: item.aliases for item in items}
     claimed, replaced = dict[str, str](), {*claims, *removed}
     for name, aliases in claims.items():

@@ -12,7 +12,7 @@ import copy
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import Any, NamedTuple, TypeVar, get_args
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, get_args
 
 import msgspec
 import numpy as np
@@ -33,12 +33,18 @@ Name = str | tuple[int, int, str]
 Numbers = NDArray[np.int64]
 Item = TypeVar("Item", bound=np.generic)
 
+# A column is stored as bytes, or as a list by earlier releases. `Catalog` makes either a view.
+if TYPE_CHECKING:
+    Column = memoryview
+else:
+    Column = bytes | list[int]
+
 STRAY = 0
 BLANK = -1
 """In place of an instance's service and host. Any other subject's blank slot has an empty name."""
 SUBJECTS: tuple[Subject, ...] = get_args(Subject)
-CATALOG_BULK = "hosts", "tenants", "services", "instance_services", "instance_hosts", "instance_ids"
-"""The fields of a catalog that have an item for each slot, and are the only ones to change in place."""
+CATALOG_BULK = "hosts", "tenants", "services", "instance_ids"
+"""The lists of a catalog that have an item for each slot."""
 _NAMED_AT_ONCE = 4096
 
 
@@ -62,6 +68,13 @@ def lengthened(array: NDArray[Item], size: int, filling: int = 0) -> NDArray[Ite
     if filling:
         longer[len(array) :] = filling
     return longer
+
+
+def _as_array(stored: Sequence[int], count: int) -> Numbers:
+    """Bytes hold `count` numbers, of any one width."""
+    if isinstance(stored, bytes):
+        return np.frombuffer(stored, f"<i{len(stored) // count if count else 8}").astype(np.int64)
+    return np.array(stored, np.int64)
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -97,8 +110,9 @@ class Catalog(msgspec.Struct, dict=True):
     hosts: list[str] = []
     tenants: list[str] = []
     services: list[str] = []
-    instance_services: list[int] = []
-    instance_hosts: list[int] = []
+    instance_services: Column = memoryview(b"")
+    instance_hosts: Column = memoryview(b"")
+    """These two are views of `instances`, and quicker than those for one item."""
     blocks: list[Block] = []
     epoch_start: int = 0
     """The first version of the present epoch."""
@@ -108,20 +122,33 @@ class Catalog(msgspec.Struct, dict=True):
     """Empty for an entry of a service's `hosts`."""
 
     def __post_init__(self) -> None:
-        """Equal numbers share one object, which saves 50 MB at a million instances."""
-        shared = [*range(max(len(self.services), len(self.hosts))), BLANK].__getitem__
-        self.instance_services = list(map(shared, self.instance_services))
-        self.instance_hosts = list(map(shared, self.instance_hosts))
-        self.instance_ids = self.instance_ids + [""] * (len(self.instance_hosts) - len(self.instance_ids))
+        ids = self.instance_ids
+        self._set_instances(
+            _as_array(self.instance_services, len(ids)), _as_array(self.instance_hosts, len(ids))
+        )
+        if missing := len(self.instance_hosts) - len(ids):
+            self.instance_ids = ids + [""] * missing
+
+    def _set_instances(self, services: Numbers, hosts: Numbers) -> None:
+        self.instances: dict[Target, Numbers] = {"service": services, "host": hosts}
+        """Each instance's service and host."""
+        self.instance_services, self.instance_hosts = services.data, hosts.data
 
     def copy(self) -> "Catalog":
-        """With its columns, which take longer to work out than to copy."""
         new = copy.copy(self)
         for name in CATALOG_BULK:
             setattr(new, name, getattr(self, name).copy())
         vars(new).clear()
-        new.instances = {of: column.copy() for of, column in self.instances.items()}
+        new._set_instances(*(column.copy() for column in self.instances.values()))
         return new
+
+    def __deepcopy__(self, _: object) -> "Catalog":
+        return self.copy()
+
+    def as_closed(self) -> bytes:
+        """As JSON, with only what it takes to name the series of this epoch's frames."""
+        narrow = {f"instance_{of}s": column.astype("<i4").data for of, column in self.instances.items()}
+        return msgspec.json.encode(msgspec.structs.asdict(self) | narrow | {"freed": {}})
 
     def names(self, of: Subject) -> list[str]:
         if of == "instance":
@@ -147,15 +174,9 @@ class Catalog(msgspec.Struct, dict=True):
         return services, hosts, list(map(self.instance_ids.__getitem__, slots.tolist()))
 
     def is_named(self, of: Subject) -> NDArray[np.bool_]:
-        return self.instances["host"] != BLANK if of == "instance" else self._names[of].astype(np.bool_)
-
-    @cached_property
-    def instances(self) -> dict[Target, Numbers]:
-        """Each instance's service and host, as columns."""
-        return {
-            "service": np.array(self.instance_services, np.int64),
-            "host": np.array(self.instance_hosts, np.int64),
-        }
+        if of == "instance":
+            return np.not_equal(self.instances["host"], BLANK)
+        return np.fromiter(map(bool, self.names(of)), np.bool_, self.subjects(of))
 
     @cached_property
     def _names(self) -> dict[Subject, NDArray[np.object_]]:
@@ -175,6 +196,11 @@ class Catalog(msgspec.Struct, dict=True):
     @property
     def size(self) -> int:
         return self.starts.item(-1)
+
+    @property
+    def is_empty(self) -> bool:
+        """It has no slots at all, since every service has a tenant."""
+        return not (self.hosts or self.tenants)
 
     # Series
 
@@ -280,27 +306,32 @@ class Catalog(msgspec.Struct, dict=True):
     def assign(self, naming: Naming) -> None:
         of, slot, name = naming
         if isinstance(name, str):
-            self.names(of)[slot] = self._names[of][slot] = name
+            self.names(of)[slot] = name
+            if "_names" in self.__dict__:
+                self._names[of][slot] = name
         else:
             self.instance_services[slot], self.instance_hosts[slot], self.instance_ids[slot] = name
-            self.instances["service"][slot], self.instances["host"][slot] = name[:2]
             if "_ids" in self.__dict__:
                 self._ids[slot] = name[2] or None
+
+    def assign_first(self, of: Subject, names: list[str]) -> None:
+        """Names the lowest slots. For instances these are the ids, and the caller fills `instances`."""
+        (self.instance_ids if of == "instance" else self.names(of))[: len(names)] = names
+        self.__dict__.pop("_ids" if of == "instance" else "_names", None)
 
     def blank(self, of: Subject, slots: Numbers) -> None:
         if of != "instance":
             for slot in slots.tolist():
                 self.assign(Naming(of, slot, ""))
             return
-        services, hosts, ids = self.instance_services, self.instance_hosts, self.instance_ids
-        for slot in slots.tolist():
-            services[slot] = hosts[slot] = BLANK
+        ids = self.instance_ids
+        for slot in slots.data:
             ids[slot] = ""
         self.instances["service"][slots] = self.instances["host"][slots] = BLANK
         if "_ids" in self.__dict__:
             self._ids[slots] = None
 
-    def begin_epoch(self, blanked: Mapping[Subject, list[int]]) -> None:
+    def begin_epoch(self, blanked: Mapping[Subject, Numbers | list[int]]) -> None:
         self.epoch_start = self.version
         freed = {of: lengthened(self._freed(of).copy(), self.subjects(of)) for of in SUBJECTS}
         for of, slots in blanked.items():
@@ -324,16 +355,12 @@ class Catalog(msgspec.Struct, dict=True):
         for of, count in more.items():
             size = self.subjects(of) + count
             if of == "instance":
-                self.instances = {
-                    its: lengthened(column, size, BLANK) for its, column in self.instances.items()
-                }
-                self.instance_services += [BLANK] * count
-                self.instance_hosts += [BLANK] * count
+                self._set_instances(*(lengthened(column, size, BLANK) for column in self.instances.values()))
                 self.instance_ids += [""] * count
                 self.__dict__.pop("_ids", None)
             else:
-                self._names[of] = np.concatenate([self._names[of], np.full(count, "", object)])
                 self.names(of).extend([""] * count)
+                self.__dict__.pop("_names", None)
         self.__dict__.pop("starts", None)
 
     def _blocks_with(self, policy: Policy, more: dict[Subject, int]) -> list[Block]:

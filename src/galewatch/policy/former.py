@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from galewatch.policy.catalog import Catalog, Names
+from galewatch.policy.catalog import Catalog, Names, Numbers
 from galewatch.policy.schema import Subject
 
 FORMER_NAMES_S = 10.0
@@ -27,42 +27,43 @@ class Freed(msgspec.Struct, frozen=True, dict=True):
     packed: bytes
     """Names by subject and slot."""
     instances: bytes = b""
-    instance_names: bytes = b""
-    """Instances are many, so they go in columns: their slots in order, and `Catalog.names_of_instances`."""
+    instance_ids: bytes = b""
+    """Instances are many, so they go in columns: slots in order, services' slots, hosts' slots, and ids."""
 
     @cached_property
     def _by_slot(self) -> _BySlot:
         return msgspec.msgpack.decode(zstandard.decompress(self.packed), type=_BySlot)
 
     @cached_property
-    def _columns(self) -> list[list[str]]:
-        return msgspec.msgpack.decode(self.instance_names, type=list[list[str]])
+    def _ids(self) -> list[str]:
+        return msgspec.msgpack.decode(self.instance_ids, type=list[str])
 
     def names_of(self, of: Subject, slot: int) -> Names | None:
-        slots = np.frombuffer(self.instances, "<i8")
-        if of == "instance" and (at := int(slots.searchsorted(slot))) < len(slots) and slots[at] == slot:
-            service, host, id_ = (column[at] for column in self._columns)
-            return service, host, None, id_ or None
         return self._by_slot.get(of, {}).get(slot)
+
+    def instance(self, slot: int) -> tuple[int, int, str] | None:
+        slots, services, hosts = np.frombuffer(self.instances, "<i4").reshape(3, -1)
+        if (at := int(slots.searchsorted(np.int32(slot)))) < len(slots) and slots[at] == slot:
+            return services.item(at), hosts.item(at), self._ids[at]
+        return None
 
 
 class FormerNames(NamedTuple):
     epochs: list[Freed]
     """Consecutive, up to the last that closed."""
+    catalog: Catalog
 
-    def keep(self, catalog: Catalog, freed: Mapping[Subject, list[int]], time: float) -> None:
+    def keep(self, freed: Mapping[Subject, Numbers], time: float) -> None:
         """Call it before the epoch closes."""
+        catalog = self.catalog
         targets = {
-            of: {slot: catalog.subject_names(of, slot) for slot in slots}
+            of: {slot: catalog.subject_names(of, slot) for slot in slots.tolist()}
             for of, slots in freed.items()
             if of != "instance"
         }
-        packed, instances = (
-            zstandard.compress(_encode(targets), 1),
-            np.array(freed.get("instance", ()), "<i8"),
-        )
-        instances.sort()
-        columns = instances.tobytes(), _encode(catalog.names_of_instances(instances))
+        packed, slots = zstandard.compress(_encode(targets), 1), np.sort(freed.get("instance", np.arange(0)))
+        numbers = np.array([slots, *(its.take(slots) for its in catalog.instances.values())], "<i4")
+        columns = numbers.tobytes(), _encode(list(map(catalog.instance_ids.__getitem__, slots.data)))
         self.epochs.append(Freed(catalog.epoch_start, catalog.version, float(time), packed, *columns))
 
     def expire(self, time: float) -> None:
@@ -72,7 +73,18 @@ class FormerNames(NamedTuple):
     def of(self, of: Subject, slot: int, version: int) -> Names | None:
         """What a slot that has since been freed was called at that version, if that is still known."""
         if self.epochs and self.epochs[0].first_version <= version:
-            for epoch in self.epochs:
-                if version <= epoch.last_version and (names := epoch.names_of(of, slot)):
+            for epoch in (epoch for epoch in self.epochs if version <= epoch.last_version):
+                if names := epoch.names_of(of, slot):
                     return names
+                if of == "instance" and (found := epoch.instance(slot)):
+                    service, host, id_ = found
+                    return (
+                        self._in(epoch, "service", service)[0],
+                        self._in(epoch, "host", host)[1],
+                        None,
+                        id_ or None,
+                    )
         return None
+
+    def _in(self, epoch: Freed, of: Subject, slot: int) -> Names:
+        return self.of(of, slot, epoch.last_version) or self.catalog.subject_names(of, slot)

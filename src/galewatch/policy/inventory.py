@@ -172,8 +172,12 @@ class Patch(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
         }
 
     def instance_count(self) -> int:
-        whole = sum(len(service.instances or service.hosts) for service in self.services)
-        return whole + sum(len(update.instances) + len(update.remove) for update in self.updates)
+        count = 0
+        for service in self.services:
+            count += len(service.instances or service.hosts)
+        for update in self.updates:
+            count += len(update.instances) + len(update.remove)
+        return count
 
     def check_size(self, times: float = 1) -> None:
         """Refuses one that names more than so many times the limits."""

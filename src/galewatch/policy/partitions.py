@@ -1,6 +1,11 @@
 """Targets fall into partitions by name alone, so one that leaves and returns is in the same one."""
 
+from collections.abc import Iterable
+from itertools import repeat
+
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from galewatch.policy.schema import Target
 
@@ -10,3 +15,7 @@ PARTITIONS = 64
 
 def partition_of(of: Target, name: str) -> int:
     return xxhash.xxh3_64_intdigest(f"{of}:{name}".encode()) % PARTITIONS
+
+
+def partitions_of(of: Target, names: Iterable[str]) -> NDArray[np.uint8]:
+    return np.fromiter(map(partition_of, repeat(of), names), np.uint8)

@@ -7,14 +7,15 @@ A retired slot keeps its name, so that late events are still named and a subject
 
 from array import array
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping
-from itertools import islice
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
 
+from galewatch.native.adjacency import Adjacency
 from galewatch.policy.catalog import BLANK, SUBJECTS, Catalog, Name, Naming, Numbers
 from galewatch.policy.inventory import Inventory, Patch, Service
+from galewatch.policy.retired import NONE, RetiredQueue
 from galewatch.policy.schema import Subject
 
 SPARE_MIN: dict[Subject, int] = {"host": 256, "tenant": 256, "service": 256, "instance": 1024}
@@ -30,6 +31,7 @@ class Numbering(msgspec.Struct, frozen=True, omit_defaults=True):
     freed: dict[Subject, list[int]] = {}
     added: dict[Subject, int] = {}
     named: tuple[Naming, ...] = ()
+    """A catalog's first patch has none. In every release its subjects get slots from 0 up, in its order."""
 
 
 NO_CHOICES = Numbering()
@@ -44,19 +46,16 @@ def by_subject(slots: Iterable[tuple[Subject, int]]) -> dict[Subject, list[int]]
 
 _CODES = {of: code for code, of in enumerate(SUBJECTS)}
 _INSTANCE = _CODES["instance"]
+_CODE_BITS, _CODE_MASK = 2, 3
 
 
-def _key(of: Subject, name: Name) -> Hashable:
-    return name if of == "instance" else (of, name)
-
-
-def _numbers(places: Iterable[int]) -> tuple[Numbers, Numbers]:
+def _split(numbers: Numbers) -> tuple[Numbers, Numbers]:
     """The slots, and the codes of their sorts."""
-    return np.divmod(np.fromiter(places, np.int64), len(SUBJECTS))
+    return numbers >> _CODE_BITS, numbers & _CODE_MASK
 
 
 def _pairs(slots: Numbers, codes: Numbers) -> Iterator[tuple[Subject, int]]:
-    return zip(np.array(SUBJECTS, object).take(codes).tolist(), slots.tolist(), strict=True)
+    return zip(map(SUBJECTS.__getitem__, codes.data), slots.data, strict=True)
 
 
 def _stack(slots: Numbers) -> "array[int]":
@@ -65,17 +64,23 @@ def _stack(slots: Numbers) -> "array[int]":
 
 
 class Slots:
-    def __init__(self, catalog: Catalog, retired: Iterable[tuple[Subject, int]]) -> None:
+    def __init__(self, catalog: Catalog, retired: Sequence[tuple[Subject, int]]) -> None:
         self.catalog = catalog
-        self._retired: dict[Hashable, int] = {}
-        """By name, a slot and its sort in one number. The oldest come first, and an instance comes before its
-        service and its host."""
-        self._retired_by_service: dict[int, list[int]] | None = None
-        """Instances. Only those who hand services over ask for it, so a gate never builds it."""
         self._dictated: dict[tuple[Subject, Name], int] = {}
         self._blank = {of: _stack(np.flatnonzero(~catalog.is_named(of))) for of in SUBJECTS}
-        for of, slot in retired:
-            self.retire(of, slot)
+        self._queue_up(
+            np.array([slot << _CODE_BITS | _CODES[of] for of, slot in retired], np.int64),
+            np.array([hash(self.name_of(of, slot)) for of, slot in retired], np.int64),
+        )
+
+    def _queue_up(self, numbers: Numbers, hashes: Numbers) -> None:
+        self._retired = RetiredQueue(numbers, hashes)
+        """Each is a slot and its sort in one number, under the hash of its name. An instance comes before its
+        service and its host."""
+        self._places_by_service: Adjacency | None = None
+        """Where instances are in the queue, but for those after `_indexed`. Only those who hand services over
+        ask for it, so a gate never builds it."""
+        self._indexed = 0
 
     def retired(self) -> list[tuple[Subject, int]]:
         """The oldest first."""
@@ -83,11 +88,12 @@ class Slots:
 
     def retired_later(self) -> tuple[int, Iterator[tuple[Subject, int]]]:
         """How many there are now. The pairs are made only as they are read."""
-        return len(self._retired), _pairs(*_numbers(self._retired.values()))
+        numbers, _ = self._retired.kept()
+        return len(numbers), _pairs(*_split(numbers))
 
     def all_retired_instances(self) -> Numbers:
         """The oldest first."""
-        slots, codes = _numbers(self._retired.values())
+        slots, codes = _split(self._retired.kept()[0])
         return slots.compress(codes == _INSTANCE)
 
     def name_of(self, of: Subject, slot: int) -> Name:
@@ -101,54 +107,71 @@ class Slots:
         self._dictated = {(of, name): slot for of, slot, name in named}
 
     def take(self, of: Subject, name: Name, named: list[Naming]) -> int:
-        if (place := self._retired.pop(_key(of, name), None)) is not None:
-            slot = place // len(SUBJECTS)
-            if of == "instance":
-                self._unindex([slot])
+        if (place := self._place_of(of, name)) != NONE:
+            slot = self._retired.numbers[place] >> _CODE_BITS
+            self._retired.remove(place)
             return slot
         blank = self._blank[of]
-        slot = self._dictated.pop((of, name), blank[-1]) if self._dictated else blank[-1]
-        del blank[-1 if slot == blank[-1] else blank.index(slot)]
+        if self._dictated and (slot := self._dictated.pop((of, name), blank[-1])) != blank[-1]:
+            blank.remove(slot)
+        else:
+            slot = blank.pop()
         named.append(naming := Naming(of, slot, name))
         self.catalog.assign(naming)
         return slot
 
+    def take_first(self, of: Subject, names: list[str]) -> None:
+        """While all slots are blank: takes them from 0 up."""
+        blank = self._blank[of]
+        del blank[len(blank) - len(names) :]
+        self.catalog.assign_first(of, names)
+
     def retire(self, of: Subject, slot: int) -> None:
-        self._retired[_key(of, self.name_of(of, slot))] = slot * len(SUBJECTS) + _CODES[of]
-        if of == "instance" and self._retired_by_service is not None:
-            self._retired_by_service.setdefault(self.catalog.instance_services[slot], []).append(slot)
+        if self._retired.append(slot << _CODE_BITS | _CODES[of], hash(self.name_of(of, slot))):
+            self._queue_up(*self._retired.kept())
+
+    def _place_of(self, of: Subject, name: Name) -> int:
+        """In the queue of the retired, or `NONE`."""
+        place = self._retired.find(hashed := hash(name))
+        while place != NONE:
+            number = self._retired.numbers[place]
+            if number & _CODE_MASK == _CODES[of] and self.name_of(of, number >> _CODE_BITS) == name:
+                break
+            place = self._retired.find(hashed, place)
+        return place
 
     def retired_instances(self, service: int) -> list[int]:
         """The oldest first."""
-        if self._retired_by_service is None:
-            self._retired_by_service, services = {}, self.catalog.instance_services
-            for slot in self.all_retired_instances().tolist():
-                self._retired_by_service.setdefault(services[slot], []).append(slot)
-        return list(self._retired_by_service.get(service, ()))
+        numbers, index, size = self._retired.numbers, self._places_by_service, len(self.catalog.services)
+        if index:
+            index.lengthen(size)
+        if index is None or self._indexed < len(numbers):
+            slots, codes = _split(np.array(numbers[self._indexed :], np.int64))
+            places = np.flatnonzero((codes == _INSTANCE) & (slots != NONE))
+            services = self.catalog.instances["service"].take(slots.take(places))
+            if index:
+                index.toggle(list(zip(services.tolist(), (places + self._indexed).tolist(), strict=True)))
+            else:
+                index = self._places_by_service = Adjacency(places, services, size)
+            self._indexed = len(numbers)
+        return [numbers[place] >> _CODE_BITS for place in index.list_of(service) if numbers[place] != NONE]
 
-    def _unindex(self, instances: list[int]) -> None:
-        """They cease to be retired."""
-        if index := self._retired_by_service:
-            for slot in instances:
-                (its := index[service := self.catalog.instance_services[slot]]).remove(slot)
-                if not its:
-                    del index[service]
-
-    def release(self, freed: Mapping[Subject, list[int]]) -> None:
+    def release(self, freed: Mapping[Subject, Numbers]) -> None:
         """Makes retired slots blank."""
-        self._unindex(freed.get("instance", []))
-        count = sum(map(len, freed.values()))
-        oldest, codes = _numbers(islice(self._retired.values(), count))
-        if 2 * count > len(self._retired) and all(
-            np.array_equal(oldest[codes == _CODES[of]], slots) for of, slots in freed.items()
-        ):  # This is how an epoch frees them, and it takes no look-up of any name.
-            self._retired = dict(islice(self._retired.items(), count, None))
+        count, are_oldest = sum(map(len, freed.values())), False
+        if 8 * count > len(self._retired.numbers):
+            oldest, codes = _split(self._retired.kept()[0][:count])
+            are_oldest = all(np.array_equal(oldest[codes == _CODES[of]], its) for of, its in freed.items())
+        if are_oldest:  # This is how an epoch frees them, and it takes no look-up of any name.
+            self._queue_up(*self._retired.kept(count))
         else:
             for of, slots in freed.items():
-                for slot in slots:
-                    del self._retired[_key(of, self.name_of(of, slot))]
+                for slot in slots.tolist():
+                    if (place := self._place_of(of, self.name_of(of, slot))) == NONE:
+                        raise KeyError(f"the {of} in slot {slot} is not retired")
+                    self._retired.remove(place)
         for of, slots in freed.items():
-            self.catalog.blank(of, ordered := np.sort(np.array(slots, np.int64)))
+            self.catalog.blank(of, ordered := np.sort(slots))
             self._blank[of] = _stack(np.concatenate([np.array(self._blank[of], np.int64), ordered]))
 
     def has_room_for(self, patch: Patch) -> bool:
@@ -160,6 +183,9 @@ class Slots:
             and len(patch.hosts) <= len(blank["host"])
             and len(patch.tenants) <= len(blank["tenant"])
         )
+
+    def has_blank(self, services: int, instances: int) -> bool:
+        return instances <= len(self._blank["instance"]) and services <= len(self._blank["service"])
 
     def growth_for(self, wanted: dict[Subject, int]) -> dict[Subject, int]:
         """How many slots to add in order to have so many blank ones, if none may be freed."""
@@ -174,7 +200,8 @@ class Slots:
         short = {of: lack for of, count in wanted.items() if (lack := count - len(self._blank[of])) > 0}
         if not short:
             return NO_CHOICES
-        slots, codes = _numbers(islice(self._retired.values(), int(FREED_SHARE * len(self._retired))))
+        retired, _ = self._retired.kept()
+        slots, codes = _split(retired[: int(FREED_SHARE * len(retired))])
         gains = {of: int((codes == _CODES[of]).sum()) for of in short}
         # An epoch costs a stored catalog, so it must free a good part of some table.
         if not (is_worth_it := any(gains[of] >= self._step(of) / 3 for of in short)):
@@ -194,7 +221,8 @@ class Slots:
         services = inventory.services
 
         def slot(of: Subject, name: str) -> int:
-            return self._retired.get(_key(of, name), BLANK) // len(SUBJECTS)
+            place = self._place_of(of, name)
+            return BLANK if place == NONE else self._retired.numbers[place] >> _CODE_BITS
 
         names: dict[Subject, Iterable[Name]] = {
             "host": (host.id for host in inventory.hosts),
@@ -206,7 +234,7 @@ class Slots:
                 for host, id_ in _places(one)
             ),
         }
-        wanted = {of: sum(_key(of, name) not in self._retired for name in names[of]) for of in SUBJECTS}
+        wanted = {of: sum(self._place_of(of, name) == NONE for name in names[of]) for of in SUBJECTS}
         return {of: lack for of, count in wanted.items() if (lack := count - len(self._blank[of])) > 0}
 
     def growth_max(self, patch: Patch) -> dict[Subject, int]:
@@ -218,9 +246,9 @@ class Slots:
     def _step(self, of: Subject) -> int:
         return max(SPARE_MIN[of], int(GROWTH * self.catalog.subjects(of)))
 
-    def close_epoch(self, freed: Mapping[Subject, list[int]]) -> bytes:
+    def close_epoch(self, freed: Mapping[Subject, Numbers]) -> bytes:
         """Frees some retired slots. Returns the epoch's last catalog, as JSON."""
-        closed = msgspec.json.encode(msgspec.structs.asdict(self.catalog) | {"freed": {}})
+        closed = self.catalog.as_closed()
         self.catalog.version += 1
         self.release(freed)
         self.catalog.begin_epoch(freed)

@@ -1,4 +1,4 @@
-"""The inventory by slot, in a few arrays that change in place. `patching.py` makes the changes.
+"""The inventory by slot, in a few arrays that change in place. `patching/` makes the changes.
 
 Invariant: the same patches give the same slots, whether or not it was stored and loaded on the way.
 """
@@ -6,14 +6,15 @@ Invariant: the same patches give the same slots, whether or not it was stored an
 import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from functools import cached_property
-from typing import NamedTuple, get_args
+from functools import cached_property, lru_cache
+from itertools import repeat
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from galewatch.policy.adjacency import Adjacency
+from galewatch.native.adjacency import Adjacency, Placement
 from galewatch.policy.aliases import Aliases
 from galewatch.policy.catalog import BLANK, Catalog, Naming, Numbers, lengthened
 from galewatch.policy.former import FormerNames, Freed
@@ -24,7 +25,7 @@ from galewatch.policy.slots import Numbering, Slots
 TARGETS: tuple[Target, ...] = get_args(Target)
 _ALL = slice(None)
 FEW = 24
-"""For so many instances a loop is quicker than calls into NumPy."""
+"""A service with no more instances than this keeps no index of their ids."""
 
 COLUMNS: dict[str, Subject] = {
     "group": "service",
@@ -34,6 +35,7 @@ COLUMNS: dict[str, Subject] = {
     **{f"{of} {role}": of for of in TARGETS if of != "service" for role in ("owner", "second")},
 }
 """Numbers by slot. A slot that is not live has `BLANK`, but keeps its `ready`."""
+_NARROW: dict[str, type[np.integer[Any]]] = {"rank": np.int32, "ready": np.int8}
 
 
 class Count(NamedTuple):
@@ -43,6 +45,7 @@ class Count(NamedTuple):
 
 Census = Mapping[str | None, Count]
 """A service's instances by version. None is for those that have no version of their own."""
+NO_INSTANCES: Census = {}
 
 
 class Move(NamedTuple):
@@ -105,6 +108,8 @@ class Touched(msgspec.Struct):
     dropped_groups: list[str] = []
     """If there are any, the others have new numbers."""
     named: list[Naming] = []
+    is_first: bool = False
+    """It was the catalog's first patch. Its subjects got slots from 0 up, and none is among `named`."""
     grew: bool = False
     """The catalog has more slots and series."""
     closed: ClosedEpoch | None = None
@@ -159,7 +164,7 @@ class Topology(Mapping[str, Service]):
 
     def __init__(self, stored: StoredTopology) -> None:
         self.catalog, self.slots = stored.catalog, Slots(stored.catalog, stored.retired)
-        self.former = FormerNames(stored.former)
+        self.former = FormerNames(stored.former, stored.catalog)
         self.racks = list(map(sys.intern, stored.racks))
         self.versions = list(map(sys.intern, stored.versions))
         self.instance_versions = [version and sys.intern(version) for version in stored.instance_versions]
@@ -175,31 +180,54 @@ class Topology(Mapping[str, Service]):
             of: {name: shared(its) for name, its in stored.labels.get(of, {}).items()} for of in TARGETS
         }
         """By a target's name: the labels that it was given. `labels_of` adds those that every target has."""
-        self.columns = {
-            name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(np.int64) for name in COLUMNS
+        self.columns: dict[str, NDArray[Any]] = {
+            name: np.frombuffer(stored.columns.get(name, b""), "<i4").astype(_NARROW.get(name, np.int64))
+            for name in COLUMNS
         }
         # All that follows is derived.
         self.group_numbers = {group: number for number, group in enumerate(self.groups)}
         self._lengthen_columns()
         self.reindex()
         self.targets: dict[Target, dict[str, int]] = {
-            of: {self.catalog.names(of)[slot]: slot for slot in self.live(of).tolist()} for of in TARGETS
+            of: dict(zip(self._names(of), self.live(of).data, strict=True)) for of in TARGETS
         }
         """Each target in the inventory, with its slot. The order means nothing."""
         self.ready_in_rack = Counter(
             self.racks[slot] for host, slot in self.targets["host"].items() if host not in self.unready_hosts
         )
-        ids = self.catalog.instance_ids
-        self.listed = {one: {ids[slot]: slot for slot in self.ranked(one)} for one in stored.listing}
-        """For each service that lists `instances`: their slots by id, in their order."""
-        self.censuses = {service: self._count(listed) for service, listed in self.listed.items()}
-        """Of the same services. Each is replaced when it changes."""
+        self.listed = set(stored.listing)
+        """The services that list `instances`."""
+        self.id_indexes: dict[int, dict[str, int]] = {}
+        """What `slots_by_id` has found for services with more than a `FEW` instances."""
+        counts = self.instances["service"].counts.data, self.serving_hosts.data
+        self.censuses = list(map(census_of_one, repeat(None), *counts))
+        """By service. Services share equal ones, so each is replaced when it changes."""
+        for service in stored.listing:
+            self.censuses[service] = self.count(service)
+        self._by_slot = (
+            *(self.depends_on, self.gone, self.rollouts, self.templates, self.version_by_label),
+            *(self.namespaces, self.unconfirmed, self.redundant),
+        )
+        self._by_name = (
+            *(self.labels["service"], self.protected["service"], self.unlisted["service"]),
+            self.aliases.of_services.held,
+        )
 
-    def _count(self, listed: dict[str, int]) -> Census:
-        versions = [self.instance_versions[slot] for slot in listed.values()]
-        are_ready = self.columns["ready"].take(list(listed.values())).tolist()
-        ready = Counter(version for version, is_ready in zip(versions, are_ready, strict=True) if is_ready)
-        return in_order({version: Count(n, ready[version]) for version, n in Counter(versions).items()})
+    def count(self, service: int) -> Census:
+        versions, ready, slots = (
+            self.instance_versions,
+            self.readiness,
+            self.instances["service"].list_of(service),
+        )
+        return recounted(NO_INSTANCES, [(versions[slot], 1, ready[slot]) for slot in slots])
+
+    def has_extras(self, service: int, name: str) -> bool:
+        """Whether a service was given any optional field other than its instances."""
+        for by_slot in self._by_slot:
+            if service in by_slot:
+                return True
+        labels, protected, unlisted, aliases = self._by_name
+        return name in labels or name in protected or name in unlisted or name in aliases
 
     def store(self, with_retired: bool = True) -> StoredTopology:
         return StoredTopology(
@@ -215,7 +243,7 @@ class Topology(Mapping[str, Service]):
             gone=self.gone,
             tenants_by_label=self.tenants_by_label,
             instance_versions=self.instance_versions,
-            listing=list(self.listed),
+            listing=sorted(self.listed),
             unready_hosts=self.unready_hosts,
             protected=self.protected,
             rollouts=self.rollouts,
@@ -235,8 +263,8 @@ class Topology(Mapping[str, Service]):
         for of, instances in self.instances.items():
             instances.lengthen(size(of))
         self.tenants_services.lengthen(size("tenant"))
-        self.shares_host: NDArray[np.bool_] = lengthened(self.shares_host, size("instance"))
-        self.serving_hosts: Numbers = lengthened(self.serving_hosts, size("service"))
+        self.censuses += [NO_INSTANCES] * (size("service") - len(self.censuses))
+        self._place()
 
     def _lengthen_columns(self) -> None:
         size = self.catalog.subjects
@@ -245,6 +273,9 @@ class Topology(Mapping[str, Service]):
         self.instance_versions += [None] * (size("instance") - len(self.instance_versions))
         for name, column in self.columns.items():
             self.columns[name] = lengthened(column, size(COLUMNS[name]), BLANK)
+        # Views of four columns, which are quicker than NumPy for one item.
+        self.ranks, self.readiness = self.columns["rank"].data, self.columns["ready"].data
+        self.service_groups, self.service_tenants = self.columns["group"].data, self.columns["tenant"].data
 
     def reindex(self) -> None:
         instances, services, size = self.live("instance"), self.live("service"), self.catalog.subjects
@@ -253,35 +284,24 @@ class Topology(Mapping[str, Service]):
         }
         """By service and by host."""
         self.tenants_services = Adjacency(services, self.columns["tenant"][services], size("tenant"))
-        self.shares_host = np.zeros(size("instance"), np.bool_)
+        self.shares_host: NDArray[np.bool_] = np.zeros(0, np.bool_)
         """By instance: whether its service has another on the same host."""
-        self.serving_hosts = np.bincount(self.survey(instances), minlength=size("service"))
+        self.serving_hosts: Numbers = np.zeros(0, np.int64)
         """By service: how many hosts have a ready instance of it. The hosts themselves may not be ready."""
+        self._place()
+        self.placement.survey()
 
-    def survey(self, instances: Numbers) -> Numbers:
-        """Sets `shares_host` for all instances of some services.
-
-        Returns each service once for each host where it has a ready instance.
-        """
-        owners = self.catalog.instances
-        places = owners["service"].take(instances) << 32 | owners["host"].take(instances)
-        order = places.argsort()
-        repeats = np.flatnonzero(np.diff(places[order]) == 0)
-        self.shares_host[instances] = False
-        self.shares_host[instances[order[repeats]]] = self.shares_host[instances[order[repeats + 1]]] = True
-        return distinct(places[self.columns["ready"].take(instances) == 1]) >> 32
-
-    def survey_service(self, instances: Numbers) -> int:
-        """As `survey`, for one service's. Returns on how many hosts it has a ready instance."""
-        if len(instances) > FEW:
-            return len(self.survey(instances))
-        hosts, serving = self.catalog.instance_hosts, set()
-        places = [hosts[one] for one in instances.tolist()]
-        for one, host in zip(instances.tolist(), places, strict=True):
-            self.shares_host[one] = places.count(host) > 1
-            if self.is_ready(one):
-                serving.add(host)
-        return len(serving)
+    def _place(self) -> None:
+        size, owners = self.catalog.subjects, self.catalog.instances
+        self.shares_host = lengthened(self.shares_host, size("instance"))
+        self.serving_hosts = lengthened(self.serving_hosts, size("service"))
+        self.placement = Placement(
+            (self.instances["service"], self.instances["host"]),
+            (owners["service"], owners["host"]),
+            self.columns["ready"],
+            self.shares_host,
+            self.serving_hosts,
+        )
 
     # Targets
 
@@ -290,7 +310,8 @@ class Topology(Mapping[str, Service]):
 
     def are_live(self, of: Subject, slots: Numbers | slice = _ALL) -> NDArray[np.bool_]:
         column = {"instance": "rank", "service": "group"}.get(of) or f"{of} owner"
-        return np.not_equal(self.columns[column][slots], BLANK)
+        are_live: NDArray[np.bool_] = self.columns[column][slots] != BLANK
+        return are_live
 
     def rack_of(self, host: str) -> str:
         return self.racks[self.targets["host"][host]]
@@ -370,23 +391,29 @@ class Topology(Mapping[str, Service]):
 
     def is_ready(self, instance: int) -> bool:
         """By its own account. Its host may not be."""
-        return self.columns["ready"].item(instance) == 1
+        return self.readiness[instance] == 1
 
     def ready_among(self, instances: Numbers) -> Numbers:
         ready: Numbers = instances[self.columns["ready"].take(instances) == 1]
         return ready
 
     def census(self, service: int) -> Census:
-        if (census := self.censuses.get(service)) is not None:
-            return census
-        total = self.instances["service"].counts.item(service)
-        return {None: Count(total, self.serving_hosts.item(service))} if total else {}
+        return self.censuses[service]
+
+    def slots_by_id(self, service: int) -> dict[str, int]:
+        """Of its listed instances, in their order. Only a patch may change the result."""
+        if service not in self.listed:
+            return {}
+        if (index := self.id_indexes.get(service)) is None:
+            ids = self.catalog.instance_ids
+            if len(index := {ids[slot]: slot for slot in self.ranked(service)}) > FEW:
+                self.id_indexes[service] = index
+        return index
 
     def instance(self, service: str, host: str | None, id_: str | None = None) -> int | None:
         """The one that an event with these names is about. None if there is none, or if several could be."""
-        listed = self.listed.get(self.targets["service"].get(service, BLANK))
-        if id_ and listed is not None:
-            found = listed.get(id_)
+        if id_ and (slot := self.targets["service"].get(service, BLANK)) in self.listed:
+            found = self.slots_by_id(slot).get(id_)
             return found if found is None or not host or self._host_of(found) == host else None
         there = self._instances_at(service, host or "")
         return there[0] if len(there) == 1 else None
@@ -401,10 +428,10 @@ class Topology(Mapping[str, Service]):
         slot, on = self.targets["service"].get(service), self.targets["host"].get(host)
         if slot is None or on is None:
             return []
-        its, there, catalog = self.instances["service"].of(slot), self.instances["host"].of(on), self.catalog
-        if len(its) < len(there):
-            return [one for one in its.tolist() if catalog.instance_hosts[one] == on]
-        return [one for one in there.tolist() if catalog.instance_services[one] == slot]
+        by_service, by_host, catalog = self.instances["service"], self.instances["host"], self.catalog
+        if by_service.counts.item(slot) < by_host.counts.item(on):
+            return [one for one in by_service.list_of(slot) if catalog.instance_hosts[one] == on]
+        return [one for one in by_host.list_of(on) if catalog.instance_services[one] == slot]
 
     def instances_of(self, of: Target, slot: int) -> Numbers:
         if of != "tenant":
@@ -415,7 +442,7 @@ class Topology(Mapping[str, Service]):
 
     def ranked(self, service: int) -> list[int]:
         """Its instances, in the order in which they were given."""
-        return sorted(self.instances["service"].of(service).tolist(), key=self.columns["rank"].item)
+        return sorted(self.instances["service"].list_of(service), key=self.ranks.__getitem__)
 
     # Aliases. Each answer is None for a subject that is not in the inventory.
 
@@ -427,7 +454,7 @@ class Topology(Mapping[str, Service]):
         if service not in self:
             return None
         held, names = self.aliases.of_services.held, {}
-        for id_, slot in self.listed.get(self.targets["service"][service], {}).items():
+        for id_, slot in self.slots_by_id(self.targets["service"][service]).items():
             names[id_] = self._host_of(slot)
             names.update(held.get(slot, {}))
         return names | held.get(service, {})
@@ -436,7 +463,7 @@ class Topology(Mapping[str, Service]):
         """Every name of its listed instances, with the id."""
         if service not in self:
             return None
-        held, listed = self.aliases.of_services.held, self.listed.get(self.targets["service"][service], {})
+        held, listed = self.aliases.of_services.held, self.slots_by_id(self.targets["service"][service])
         return {alias: id_ for id_, slot in listed.items() for alias in (id_, *held.get(slot, ()))}
 
     def service_owning(self, owner: str | int) -> str:
@@ -446,7 +473,7 @@ class Topology(Mapping[str, Service]):
 
     def instance_called(self, service: str, name: str) -> tuple[str | None, str | None]:
         """What the two above say of one name: its host and its id."""
-        owners, listed = self.aliases.of_services, self.listed.get(self.targets["service"][service], {})
+        owners, listed = self.aliases.of_services, self.slots_by_id(self.targets["service"][service])
         slot, owner = listed.get(name), owners.owner_of.get(name)
         if slot is None and isinstance(owner, int) and listed.get(self.catalog.instance_ids[owner]) == owner:
             slot = owner
@@ -457,8 +484,7 @@ class Topology(Mapping[str, Service]):
 
     def __getitem__(self, name: str) -> Service:
         slot, columns = self.targets["service"][name], self.columns
-        listed = self.listed.get(slot)
-        instances = None if listed is None else tuple(map(self._instance, listed.values()))
+        instances = tuple(map(self._instance, self.ranked(slot))) if slot in self.listed else None
         return Service(
             id=name,
             group=self.groups[columns["group"].item(slot)],
@@ -497,7 +523,7 @@ class Topology(Mapping[str, Service]):
         return len(self.targets["service"])
 
     def _names(self, of: Target) -> Iterator[str]:
-        return map(self.catalog.names(of).__getitem__, self.live(of).tolist())
+        return map(self.catalog.names(of).__getitem__, self.live(of).data)
 
     def inventory(self) -> Inventory:
         hosts = [
@@ -530,11 +556,27 @@ def shared(labels: Mapping[str, str]) -> dict[str, str]:
     return {sys.intern(name): sys.intern(labels[name]) for name in sorted(labels)}
 
 
-def in_order(census: Census) -> Census:
-    """So that it reads the same whether it was kept up or counted after a restore."""
-    if len(census) < 2:
-        return census
-    return dict(sorted(census.items(), key=lambda item: (item[0] is not None, item[0])))
+@lru_cache(4096)
+def census_of_one(version: str | None, total: int, ready: int) -> Census:
+    """Of instances that all have one version."""
+    return {version: Count(total, ready)} if total else NO_INSTANCES
+
+
+def recounted(census: Census, changes: list[tuple[str | None, int, int]]) -> Census:
+    """Each change is an instance's version, whether it came (1) or went (-1), and whether it is ready."""
+    counts: dict[str | None, tuple[int, int]] = {**census}
+    for version, change, is_ready in changes:
+        total, ready = counts.pop(version, (0, 0))
+        if total + change:
+            counts[version] = total + change, ready + change * is_ready
+    if len(counts) == 1:
+        version, (total, ready) = counts.popitem()
+        return census_of_one(version, total, ready)
+    # In order, so that it reads the same whether it was kept up or counted after a restore.
+    result: dict[str | None, Count] = {None: Count(*counts.pop(None))} if None in counts else {}
+    for version, (total, ready) in sorted(counts.items()):
+        result[version] = Count(total, ready)
+    return result
 
 
 def distinct(numbers: Numbers) -> Numbers:

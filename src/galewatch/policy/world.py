@@ -15,20 +15,20 @@ from numpy.typing import NDArray
 from galewatch.capture import Captured, array_later, as_array, capture
 from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
-from galewatch.policy.catalog import STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
+from galewatch.policy.catalog import CATALOG_BULK, STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.items import always_labelled_signals, itemised_signals, sources_of
-from galewatch.policy.patching import Patcher, begin_epoch, check_references, free_slots, slots_wanted
+from galewatch.policy.patching.checks import check_references, slots_wanted
+from galewatch.policy.patching.epochs import begin_epoch, free_slots
+from galewatch.policy.patching.first import FirstPatcher
+from galewatch.policy.patching.patcher import Patcher
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
 
 SERIES_MAX = 30_000_000
 _BULK = (
-    *(
-        f"catalog.{name}"
-        for name in ("hosts", "services", "instance_services", "instance_hosts", "instance_ids")
-    ),
+    *(f"catalog.{name}" for name in CATALOG_BULK),
     *("racks", "versions", "instance_versions", "depends_on", "host_aliases", "service_aliases"),
     *("gone", "listing", "rollouts", "templates", "namespaces"),
 )
@@ -41,6 +41,8 @@ _SERIES_TABLES = (
     "present",
     "is_deploy",
     "_deploy_bounds",
+    "_presence",
+    "_series_about",
 )
 
 
@@ -144,9 +146,6 @@ class World(Needs):
             signal: [kind for kind in policy.actions if signal in self.signals_of(kind)]
             for signal in policy.signals
         }
-        self._signals_about = {
-            of: [name for name, s in policy.signals.items() if s.of == of] for of in SUBJECTS
-        }
         if old and list(old.policy.signals.items()) == list(policy.signals.items()):
             self.__dict__.update({name: old.__dict__[name] for name in _SERIES_TABLES})
         else:
@@ -248,15 +247,20 @@ class World(Needs):
         return self._apply(patch, time, numbering)
 
     def _apply(self, patch: Patch, time: float, numbering: Numbering) -> Touched:
-        topology, touched = self.topology, Touched(grew=bool(numbering.added))
-        topology.former.expire(time)
-        if numbering.freed:
-            free_slots(topology, numbering.freed, time, touched)
-        if numbering.added:
-            self.grow(numbering.added)
-        topology.slots.dictate(numbering.named)
+        topology, touched = self.topology, Touched()
+        if topology.former.epochs:
+            topology.former.expire(time)
+        if numbering is not NO_CHOICES:
+            touched.grew = bool(numbering.added)
+            touched.is_first = touched.grew and self.catalog.is_empty and not numbering.named
+            if numbering.freed:
+                free_slots(topology, numbering.freed, time, touched)
+            if numbering.added:
+                self.grow(numbering.added)
+            topology.slots.dictate(numbering.named)
         self.apply_in_room(patch, touched)
-        touched.numbering = Numbering(numbering.freed, numbering.added, tuple(touched.named))
+        if touched.named or numbering is not NO_CHOICES:
+            touched.numbering = Numbering(numbering.freed, numbering.added, tuple(touched.named))
         return touched
 
     def grow(self, more: dict[Subject, int]) -> None:
@@ -270,20 +274,26 @@ class World(Needs):
     def apply_in_room(self, patch: Patch, touched: Touched, new_groups: Iterable[str] = ()) -> None:
         """Applies a patch that is known to be right, and for which there are enough blank slots."""
         topology = self.topology
-        Patcher(topology, touched).apply(patch, new_groups)
+        (FirstPatcher if touched.is_first else Patcher)(topology, touched).apply(patch, new_groups)
         if self.memo:
             self.memo.follow(touched)
         # Which instance an event is about depends on which are present, so frames must say what they knew.
-        is_relisted = touched.joined["instance"] or any(map(topology.is_listed, touched.left["instance"]))
-        if touched.named or touched.grew or is_relisted:
+        if (
+            touched.joined["instance"]
+            or touched.named
+            or touched.grew
+            or any(map(topology.is_listed, touched.left["instance"]))
+        ):
             self.catalog.version += 1
-        for changed, is_present in (touched.left, False), (touched.joined, True):
-            for of, slots in changed.items():
-                for signal in self._signals_about[of] if slots else ():
-                    series = self.series[signal]
-                    self.present[series.item(slots[0]) if len(slots) == 1 else series.take(slots)] = (
-                        is_present
-                    )
+        if touched.is_first:
+            self._mark_the_live()
+        elif touched.targets:
+            presence = self._presence
+            for changed, is_present in (touched.left, False), (touched.joined, True):
+                for of, slots in changed.items():
+                    for slot in slots:
+                        for series in self._series_about[of]:
+                            presence[series[slot]] = is_present
 
     def changed_kinds(self, old: "World") -> set[str]:
         """Those that are new, gone, or mean something else under this policy. Rules do not count."""
@@ -487,7 +497,10 @@ class World(Needs):
         """For each series: whether the policy declares its signal, and the inventory has its subject."""
         self.is_deploy: NDArray[np.bool_] = np.zeros(0, np.bool_)
         self._index_blocks(())
-        for name, signal in signals.items():
+        self._mark_the_live()
+
+    def _mark_the_live(self) -> None:
+        for name, signal in self.policy.signals.items():
             self.present[self.series[name]] = self.topology.are_live(signal.of)
 
     def _index_blocks(self, indexed: Collection[Block]) -> None:
@@ -511,3 +524,8 @@ class World(Needs):
                     self.is_deploy[first:stop] = True
         deploys = self.series[self.deploy_signal] if self.deploy_signal else np.zeros(0, np.int64)
         self._deploy_bounds = deploys.min(initial=size), deploys.max(initial=0)
+        # Views of `present` and `series`, which are quicker than NumPy for one item.
+        self._presence = self.present.data
+        self._series_about = {
+            of: [its.data for name, its in self.series.items() if signals[name].of == of] for of in SUBJECTS
+        }

@@ -5,6 +5,7 @@ import zstandard
 
 from galewatch.gate.checkpoint import Noted
 from galewatch.gate.upgrade import steps
+from galewatch.policy.catalog import Catalog
 from galewatch.policy.former import FormerNames, Freed
 from galewatch.policy.slots import Numbering
 from tests.gate.rig import Rig
@@ -26,4 +27,4 @@ def test_its_instances_keep_their_former_names():
     names = "cart", "h1", None, "pod"
     packed = zstandard.compress(msgspec.msgpack.encode({"instance": {7: names}}))
     stored = {"first_version": 0, "last_version": 5, "time": 1.0, "packed": packed}
-    assert FormerNames([msgspec.convert(stored, Freed)]).of("instance", 7, 4) == names
+    assert FormerNames([msgspec.convert(stored, Freed)], Catalog()).of("instance", 7, 4) == names

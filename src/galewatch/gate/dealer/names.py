@@ -100,6 +100,8 @@ class RecentNames:
             # Any policy may begin an epoch, by freeing the numbers of signals that an earlier one dropped.
             is_same &= self._source.world.catalog.epoch_start < max(1, version - 1)
             return api.Renumbering(version, [], {}, {}) if is_same else None
+        if touched.is_first:
+            return None
         reshape, choices = None, touched.numbering
         if touched.grew or touched.closed:
             epoch_start = touched.closed.last_version + 1 if touched.closed else 0

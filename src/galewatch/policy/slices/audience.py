@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.native.deal import CONSUMERS_MAX
-from galewatch.policy.partitions import partition_of
+from galewatch.policy.partitions import PARTITIONS, partition_of, partitions_of
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.topology import Topology
 
@@ -82,7 +82,8 @@ class ByPartition(Audience):
         return self._by_partition[partition_of(of, name)]
 
     def table(self, topology: Topology, of: Target) -> Bits:
-        return np.array([self.readers(topology, of, name) for name in topology.catalog.names(of)], np.uint64)
+        readers = np.array([self._by_partition[one] for one in range(PARTITIONS)], np.uint64)
+        return readers.take(partitions_of(of, topology.catalog.names(of)))
 
 
 class ByGroup(Audience):

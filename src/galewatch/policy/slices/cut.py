@@ -18,7 +18,7 @@ class Retired(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Placed(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    """Where the fleet's catalog has a service, and those of its instances that a slice may not know."""
+    """Where the fleet's catalog has a service that is handed to a slice, and its instances."""
 
     slot: int
     joined: list[int]
@@ -46,8 +46,11 @@ class Cut(msgspec.Struct, omit_defaults=True):
 
     patch: Patch = msgspec.field(default_factory=Patch)
     """It gives the services that have `arrived`, and removes those that have `departed`."""
+    instances: list[int] = []
+    services: list[int] = []
+    """The slots of those that join, in the patch's order, unless they are `placed`."""
     placed: dict[str, Placed] = {}
-    """By service. One that the patch does not name is retired."""
+    """The services that are handed to this slice. One that the patch does not name is retired."""
     arrived: list[str] = []
     """Services that were in the inventory before, and are new only to this slice."""
     departed: list[str] = []

@@ -59,6 +59,7 @@ class Cutter:
                 routes.append(Route(block.size, self._readers[block.of][block.start : block.stop], is_stated))
         self.routes = Routes(routes)
         """The readers of each of the fleet's series."""
+        self._of_services, self._of_instances = self._readers["service"].data, self._readers["instance"].data
 
     def readers(self, of: Target, name: str) -> list[int]:
         """Who gets a target's samples. For one that is not in the inventory: all who may come to."""
@@ -145,14 +146,40 @@ class Cutter:
 
     def cut(self, patch: Patch, touched: Touched) -> dict[int, Cut]:
         """Call it after every patch, before the next. Consumers that it does not concern are left out."""
-        cuts = Cuts(Cut)
         is_shared = patch.hosts or patch.tenants or patch.remove.hosts or patch.remove.tenants
-        if is_shared or touched.grew or touched.closed or touched.groups_changed:
+        concerns_all = is_shared or touched.grew or touched.closed or touched.groups_changed
+        stays_put = not (touched.joined["service"] or patch.remove.services or touched.regrouped)
+        if (
+            stays_put
+            and len(patch.services) + len(patch.updates) == 1
+            and not (concerns_all or touched.lost_aliases)
+        ):
+            return self._pass_on(patch, touched.joined["instance"])
+        cuts = Cuts(Cut)
+        if concerns_all:
             self._cut_shared(patch, touched, cuts)
-        self._cut_services(patch, touched, cuts)
+        if touched.is_first:
+            self._cut_first(patch, cuts)
+        else:
+            self._cut_services(patch, touched, cuts)
         if touched.lost_aliases:
             self._cut_aliases(touched, cuts)
         return dict(cuts)
+
+    def _pass_on(self, patch: Patch, joined: list[int]) -> dict[int, Cut]:
+        """Most patches are about one service that keeps its readers. They all get the same cut."""
+        name = patch.services[0].id if patch.services else patch.updates[0].service
+        readers = self._of_services[self.world.targets["service"][name]]
+        for instance in joined:
+            self._of_instances[instance] = readers
+        return dict.fromkeys(consumers_in(readers), Cut(patch, joined))
+
+    def _cut_first(self, patch: Patch, cuts: Cuts) -> None:
+        for consumer, cut in cuts.items():
+            bit = np.uint64(1 << consumer)
+            cut.services = np.flatnonzero(self._readers["service"] & bit).tolist()
+            cut.instances = np.flatnonzero(self._readers["instance"] & bit).tolist()
+            cut.patch.services.extend(map(patch.services.__getitem__, cut.services))
 
     def _cut_shared(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, readers = self.world.catalog, self._readers
@@ -175,12 +202,15 @@ class Cutter:
                 touched.dropped_groups,
                 touched.new_groups,
             )
+        self.audience.add_groups(touched.new_groups)
+        if touched.is_first:
+            self._seat(self.audience)
+            return
         for of, slots in freed.items():
             readers[of][slots] = 0
         if touched.grew:
             readers.update({of: lengthened(its, catalog.subjects(of)) for of, its in readers.items()})
             self._route()
-        self.audience.add_groups(touched.new_groups)
         for target in SHARED:
             names, live = catalog.names(target), self.world.targets[target]
             given = (live[name] for its, name in touched.given if its == target and name in live)
@@ -189,9 +219,8 @@ class Cutter:
 
     def _cut_services(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, slots = self.world.catalog, self.world.targets["service"]
-        of_services, of_instances = self._readers["service"], self._readers["instance"]
-        joined: dict[int, list[int]] = {slot: [] for slot in touched.joined["service"]}
-        if joined:
+        of_services, of_instances = self._of_services, self._of_instances
+        if touched.joined["service"]:
             for of, slot, _ in touched.named:
                 if of == "service":
                     of_services[slot] = self.reader_bits(of, catalog.services[slot])
@@ -199,7 +228,7 @@ class Cutter:
 
         def keepers(slot: int, name: str) -> tuple[int, ...]:
             """Those that read a service both before and after the patch."""
-            before, after = of_services.item(slot), self.reader_bits("service", name)
+            before, after = of_services[slot], self.reader_bits("service", name)
             if before != after:
                 of_services[slot], changes[slot] = after, before ^ after
             return consumers_in(before & after)
@@ -208,17 +237,19 @@ class Cutter:
             for consumer in keepers(slots[service.id], service.id):
                 cuts[consumer].patch.services.append(service)
         for update in patch.updates:
-            for consumer in consumers_in(of_services.item(slots[update.service])):
+            for consumer in consumers_in(of_services[slots[update.service]]):
                 cuts[consumer].patch.updates.append(update)
         for slot in touched.left["service"]:
             for consumer in keepers(slot, catalog.services[slot]):
                 cuts[consumer].patch.remove.services.append(catalog.services[slot])
+        for slot in touched.joined["service"]:
+            for consumer in consumers_in(of_services[slot] & ~changes.get(slot, 0)):
+                cuts[consumer].services.append(slot)
         for instance in touched.joined["instance"]:
-            joined.setdefault(slot := catalog.instance_services[instance], []).append(instance)
+            slot = catalog.instance_services[instance]
             of_instances[instance] = of_services[slot]
-        for slot, instances in joined.items():
-            for consumer in consumers_in(of_services.item(slot)):
-                cuts[consumer].placed[catalog.services[slot]] = Placed(slot, instances)
+            for consumer in consumers_in(of_services[slot] & ~changes.get(slot, 0)):
+                cuts[consumer].instances.append(instance)
         if changes:
             self._hand_over(changes, cuts, frozenset(touched.joined["service"]))
 

@@ -62,8 +62,8 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         hosts=fleet.hosts,
         tenants=fleet.tenants,
         services=names,
-        instance_services=own_services[fleet.instances["service"][instances]].tolist(),
-        instance_hosts=fleet.instances["host"][instances].tolist(),
+        instance_services=own_services[fleet.instances["service"][instances]].data,
+        instance_hosts=fleet.instances["host"][instances].data,
         instance_ids=_picked(fleet.instance_ids, instance_slots),
     )
 
@@ -98,7 +98,7 @@ def _restricted(whole: Topology, services: Numbers, instances: Numbers) -> Store
         gone=by_service(whole.gone),
         tenants_by_label=whole.tenants_by_label,
         instance_versions=_picked(whole.instance_versions, instance_slots),
-        listing=list(by_service(whole.listed)),
+        listing=[own for own, _ in _among(service_slots, whole.listed)],
         unready_hosts=whole.unready_hosts,
         protected=by_name(whole.protected),
         rollouts=by_service(whole.rollouts),

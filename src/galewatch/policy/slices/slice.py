@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from galewatch.native.deal import Renumbering, Stretch
 from galewatch.policy.catalog import BLANK, Block, Numbers, lengthened
-from galewatch.policy.patching import drop_groups
+from galewatch.policy.patching.epochs import drop_groups
 from galewatch.policy.schema import Subject
 from galewatch.policy.slices import opening
 from galewatch.policy.slices.cut import Cut, Placed, PolicyCut, Upheaval
@@ -113,15 +113,24 @@ class Slice:
     def follow(self, cut: Cut, time: float) -> Touched:
         """Returns what the cut did, in own slots. `time` is log time."""
         world, topology, touched = self.world, self.world.topology, Touched()
-        topology.former.expire(time)
-        freed, added = self._free(cut.upheaval), self._grow(cut)
-        touched.grew, touched.numbering = bool(added), Numbering(freed, added)
-        if upheaval := cut.upheaval:
+        if topology.former.epochs:
+            topology.former.expire(time)
+        upheaval, has_room = cut.upheaval, topology.slots.has_blank(len(cut.services), len(cut.instances))
+        if upheaval or self._dropped or cut.placed or not has_room:
+            touched.is_first = bool(
+                upheaval and upheaval.sizes and world.catalog.is_empty and not upheaval.named
+            )
+            freed, added = self._free(upheaval), self._grow(cut)
+            touched.grew, touched.numbering = bool(added), Numbering(freed, added)
+        if upheaval:
             drop_groups(topology, upheaval.dropped_groups, touched)
             topology.slots.dictate(upheaval.named)
         world.apply_in_room(cut.patch, touched, upheaval.new_groups if upheaval else ())
-        if cut.placed:
-            self._place(cut.placed, touched)
+        joined = self._place(cut.placed, touched) if cut.placed else touched.joined
+        if cut.services:
+            self._pair("service", joined["service"], cut.services)
+        if cut.instances:
+            self._pair("instance", joined["instance"], cut.instances)
         for slot in cut.dropped:
             self._drop(self.own_slot("service", slot))
         for alias in cut.lost_aliases:
@@ -140,7 +149,7 @@ class Slice:
             if of in self._to_own:
                 self._to_own[of][slots] = BLANK
         if freed:
-            self.world.topology.slots.release(freed)
+            self.world.topology.slots.release({of: np.array(own, np.int64) for of, own in freed.items()})
         for of, own in freed.items():
             if of in self._to_fleet:
                 self._to_fleet[of][own] = BLANK
@@ -148,12 +157,10 @@ class Slice:
 
     def _grow(self, cut: Cut) -> dict[Subject, int]:
         """Makes room for all that the cut names. Returns how many slots that took."""
-        catalog, services, instances = self.world.catalog, 0, 0
-        for one in cut.placed.values():
-            services += (
-                self._to_own["service"].size <= one.slot or self.own_slot("service", one.slot) == BLANK
-            )
-            instances += len(one.joined) + len(one.retired)
+        catalog, known, placed = self.world.catalog, self._to_own["service"].data, cut.placed.values()
+        named = *cut.services, *(one.slot for one in placed)
+        services = sum(slot >= len(known) or known[slot] == BLANK for slot in named)
+        instances = len(cut.instances) + sum(len(one.joined) + len(one.retired) for one in placed)
         added = self.world.topology.slots.growth_for({"service": services, "instance": instances})
         if cut.upheaval and cut.upheaval.sizes:
             self._fleet_blocks = cut.upheaval.blocks
@@ -170,7 +177,8 @@ class Slice:
                 self._to_fleet[of] = lengthened(slots, catalog.subjects(of), BLANK)
         return added
 
-    def _place(self, placed: dict[str, Placed], touched: Touched) -> None:
+    def _place(self, placed: dict[str, Placed], touched: Touched) -> dict[Subject, list[int]]:
+        """Returns the other services and instances that joined."""
         topology, catalog = self.world.topology, self.world.catalog
         joining = {}
         for name, one in placed.items():
@@ -178,18 +186,28 @@ class Slice:
                 topology.slots.retire(
                     "service", service := topology.slots.take("service", name, touched.named)
                 )
-            self._pair("service", service, one.slot)
+            self._pair("service", [service], [one.slot])
             joining[service] = iter(one.joined)
             for gone in one.retired:
                 own = topology.slots.take("instance", (service, gone.host, gone.id), touched.named)
                 topology.instance_versions[own], topology.columns["ready"][own] = gone.version, gone.ready
                 topology.slots.retire("instance", own)
-                self._pair("instance", own, gone.slot)
+                self._pair("instance", [own], [gone.slot])
+        others = []
         for own in touched.joined["instance"]:
-            self._pair("instance", own, next(joining[catalog.instance_services[own]]))
+            if slots := joining.get(catalog.instance_services[own]):
+                self._pair("instance", [own], [next(slots)])
+            else:
+                others.append(own)
+        return {
+            "service": [own for own in touched.joined["service"] if own not in joining],
+            "instance": others,
+        }
 
-    def _pair(self, of: Subject, own: int, fleet: int) -> None:
-        self._to_fleet[of][own], self._to_own[of][fleet] = fleet, own
+    def _pair(self, of: Subject, own_slots: list[int], fleet_slots: list[int]) -> None:
+        to_fleet, to_own = self._to_fleet[of], self._to_own[of]
+        for at, fleet in enumerate(fleet_slots):
+            to_fleet[own_slots[at]], to_own[fleet] = fleet, own_slots[at]
 
     def _drop(self, service: int) -> None:
         """Gives up a service that is retired by now, with its instances."""

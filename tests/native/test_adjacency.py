@@ -4,7 +4,7 @@ import random
 
 import numpy as np
 
-from galewatch.policy.adjacency import Adjacency
+from galewatch.native.adjacency import Adjacency
 
 
 def test_items_stay_right_and_an_array_that_was_returned_never_changes():
@@ -15,7 +15,7 @@ def test_items_stay_right_and_an_array_that_was_returned_never_changes():
             model.append(set())
             table.lengthen(len(model))
         key, items = rng.randrange(len(model)), rng.sample(range(300), 3)
-        table.toggle(key, items)
+        table.toggle([(key, item) for item in items])
         model[key] ^= set(items)
         key = rng.randrange(len(model))
         returned.append((table.of(key), sorted(model[key])))

@@ -1,0 +1,123 @@
+// Keeps the lists of each service's and each host's instances, and what follows from where instances run.
+
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { DONE, NO_ROOM, OUT_OF_RANGE };
+enum { HAS_ONE = 1, HAS_TWO = 2, HAS_READY = 4 };
+
+// Each key's items lie together in `items`, in rising order. A changed list is written after all the others.
+typedef struct {
+    int64_t *starts, *counts, *items;
+    int64_t keys, used, capacity;
+    int64_t wanted;  // The room that the last change needed.
+} Adjacency;
+
+typedef struct {
+    Adjacency *by_service, *by_host;
+    const int64_t *services, *hosts;  // These and the next two are by instance.
+    const int8_t *ready;
+    bool *shares_host;
+    int64_t *serving_hosts;  // By service.
+    uint8_t *marks;          // By host. All are zero between calls.
+    int64_t instances;
+} Placement;
+
+// A pair is a key in the upper half, and an item in the lower.
+static int64_t key_of(uint64_t pair) { return (int64_t)(pair >> 32); }
+static int64_t item_of(uint64_t pair) { return (uint32_t)pair; }
+
+static int compare_pairs(const void *a, const void *b) {
+    uint64_t left = *(const uint64_t *)a, right = *(const uint64_t *)b;
+    return (left > right) - (left < right);
+}
+
+// Sorts the pairs, and finds whether `toggle_sorted` may be called. With `keys`, each item takes its key from there.
+static int64_t prepare(Adjacency *table, uint64_t *pairs, int64_t count, const int64_t *keys) {
+    for (int64_t at = 0; at < count; at++) {
+        if (keys) pairs[at] = (uint64_t)keys[item_of(pairs[at])] << 32 | (uint64_t)item_of(pairs[at]);
+        if (key_of(pairs[at]) >= table->keys) return OUT_OF_RANGE;
+    }
+    if (count > 2 || (count == 2 && pairs[0] > pairs[1])) qsort(pairs, (size_t)count, sizeof *pairs, compare_pairs);
+    table->wanted = count;
+    for (int64_t at = 0; at < count; at++)
+        if (!at || key_of(pairs[at]) != key_of(pairs[at - 1])) table->wanted += table->counts[key_of(pairs[at])];
+    return table->used + table->wanted > table->capacity ? NO_ROOM : DONE;
+}
+
+static void toggle_sorted(Adjacency *table, const uint64_t *pairs, int64_t count) {
+    for (int64_t at = 0; at < count;) {
+        int64_t key = key_of(pairs[at]), *first = table->items + table->used, *out = first;
+        const int64_t *old = table->items + table->starts[key], *end = old + table->counts[key];
+        for (; at < count && key_of(pairs[at]) == key; at++) {
+            while (old < end && *old < item_of(pairs[at])) *out++ = *old++;
+            if (old < end && *old == item_of(pairs[at]))
+                old++;
+            else
+                *out++ = item_of(pairs[at]);
+        }
+        while (old < end) *out++ = *old++;
+        table->starts[key] = table->used;
+        table->used += table->counts[key] = out - first;
+    }
+}
+
+// Removes the pairs that the table has, and adds the others. It changes nothing unless it returns DONE.
+int64_t adjacency_toggle(Adjacency *table, uint64_t *pairs, int64_t count) {
+    int64_t outcome = prepare(table, pairs, count, NULL);
+    if (outcome == DONE) toggle_sorted(table, pairs, count);
+    return outcome;
+}
+
+// Moves the lists to `items`, which has room for them, and leaves no gaps.
+int64_t adjacency_repack(Adjacency *table, int64_t *items, int64_t capacity) {
+    table->used = 0;
+    for (int64_t key = 0; key < table->keys; key++) {
+        memcpy(items + table->used, table->items + table->starts[key], (size_t)table->counts[key] * sizeof *items);
+        table->starts[key] = table->used;
+        table->used += table->counts[key];
+    }
+    table->items = items;
+    table->capacity = capacity;
+    return DONE;
+}
+
+static void survey(const Placement *fleet, int64_t service) {
+    const int64_t *its = fleet->by_service->items + fleet->by_service->starts[service];
+    int64_t count = fleet->by_service->counts[service], serving = 0;
+    for (int64_t at = 0; at < count; at++) {
+        uint8_t *mark = fleet->marks + fleet->hosts[its[at]];
+        *mark |= *mark ? HAS_TWO : HAS_ONE;
+        if (fleet->ready[its[at]] == 1 && !(*mark & HAS_READY)) {
+            *mark |= HAS_READY;
+            serving++;
+        }
+    }
+    for (int64_t at = 0; at < count; at++) fleet->shares_host[its[at]] = fleet->marks[fleet->hosts[its[at]]] & HAS_TWO;
+    for (int64_t at = 0; at < count; at++) fleet->marks[fleet->hosts[its[at]]] = 0;
+    fleet->serving_hosts[service] = serving;
+}
+
+int64_t placement_survey(const Placement *fleet) {
+    for (int64_t service = 0; service < fleet->by_service->keys; service++) survey(fleet, service);
+    return DONE;
+}
+
+// The first `moved` of the instances have joined or left. The others have another readiness.
+// It changes only `slots` unless it returns DONE, and may then be called with them again.
+int64_t placement_follow(const Placement *fleet, uint64_t *slots, int64_t moved, int64_t count) {
+    for (int64_t at = 0; at < count; at++)
+        if (item_of(slots[at]) >= fleet->instances || fleet->services[item_of(slots[at])] < 0) return OUT_OF_RANGE;
+    int64_t outcome = prepare(fleet->by_service, slots, moved, fleet->services);
+    if (outcome == DONE) outcome = prepare(fleet->by_host, slots, moved, fleet->hosts);
+    if (outcome != DONE) return outcome;
+    toggle_sorted(fleet->by_host, slots, moved);
+    prepare(fleet->by_service, slots, moved, fleet->services);
+    toggle_sorted(fleet->by_service, slots, moved);
+    if (prepare(fleet->by_service, slots, count, fleet->services) == OUT_OF_RANGE) return OUT_OF_RANGE;
+    for (int64_t at = 0; at < count; at++)
+        if (!at || key_of(slots[at]) != key_of(slots[at - 1])) survey(fleet, key_of(slots[at]));
+    return DONE;
+}

@@ -1,0 +1,120 @@
+"""Which items belong to each key, without an object for each key, through `adjacency.c`."""
+
+import ctypes
+from array import array
+from ctypes import c_int64, c_void_p
+
+import numpy as np
+from numpy.typing import NDArray
+
+from galewatch.native.library import Integers, address, kernel
+
+_SPARE_MIN = 4096
+_NO_ROOM = 1
+
+_toggle = kernel("adjacency_toggle", c_void_p, c_void_p, c_int64, brief=True)
+_repack = kernel("adjacency_repack", c_void_p, c_void_p, c_int64, brief=True)
+_survey = kernel("placement_survey", c_void_p)
+_follow = kernel("placement_follow", c_void_p, c_void_p, c_int64, c_int64, brief=True)
+
+
+class _Native(ctypes.Structure):
+    _fields_ = (
+        *((name, c_void_p) for name in ("starts", "counts", "items")),
+        *((name, c_int64) for name in ("keys", "used", "capacity", "wanted")),
+    )
+
+
+class Adjacency:
+    """Each key's items lie together in one array, in rising order.
+
+    Changed items are written after all the others, and move to a new array when that one is full. So an array
+    that `of` has returned never changes.
+    """
+
+    def __init__(self, items: Integers, keys: Integers, key_count: int) -> None:
+        self.counts: Integers = np.bincount(keys, minlength=key_count)
+        self._starts: Integers = self.counts.cumsum() - self.counts
+        self._items: Integers = np.sort(keys << 32 | items) & 0xFFFFFFFF
+        self._native = _Native(items=address(self._items, np.int64, len(items)))
+        self.address = ctypes.addressof(self._native)
+        self._point_at_keys()
+        self._repack()
+
+    def of(self, key: int) -> Integers:
+        start = self._start_of[key]
+        return self._items[start : start + self._count_of[key]]
+
+    def list_of(self, key: int) -> list[int]:
+        start = self._start_of[key]
+        return self._item_at[start : start + self._count_of[key]].tolist()
+
+    def lengthen(self, key_count: int) -> None:
+        if more := key_count - len(self.counts):
+            self.counts, self._starts = np.pad(self.counts, (0, more)), np.pad(self._starts, (0, more))
+            self._point_at_keys()
+
+    def _point_at_keys(self) -> None:
+        native, size = self._native, len(self.counts)
+        native.starts, native.counts = (
+            address(self._starts, np.int64, size),
+            address(self.counts, np.int64, size),
+        )
+        native.keys, self._start_of, self._count_of = size, self._starts.data, self.counts.data
+
+    def toggle(self, pairs: list[tuple[int, int]]) -> None:
+        """Each is a key and an item. Removes those that it has, and adds the others."""
+        packed = array("q", [key << 32 | item for key, item in pairs])
+        while outcome := _toggle(self.address, *packed.buffer_info()):
+            self.make_room(outcome)
+
+    def make_room(self, outcome: int) -> None:
+        """After a kernel has declined a change."""
+        if outcome != _NO_ROOM:
+            raise IndexError("a key or an item is beyond the table")
+        if self._native.used + self._native.wanted > self._native.capacity:
+            self._repack()
+
+    def _repack(self) -> None:
+        size = int(self.counts.sum()) * 5 // 4 + self._native.wanted + _SPARE_MIN
+        items = np.empty(size, np.int64)
+        _repack(self.address, address(items, np.int64, size), size)
+        self._items, self._item_at = items, items.data
+
+
+class Placement:
+    """Keeps what follows from where instances run. It serves until one of its arrays is lengthened."""
+
+    def __init__(
+        self,
+        tables: tuple[Adjacency, Adjacency],
+        owners: tuple[Integers, Integers],
+        ready: NDArray[np.int8],
+        shares_host: NDArray[np.bool_],
+        serving_hosts: Integers,
+    ) -> None:
+        """Each pair is of services and of hosts. It reads `owners` and `ready`, and writes the others."""
+        size, marks = len(ready), np.zeros(len(tables[1].counts), np.uint8)
+        self._tables, self._kept_alive = tables, (owners, ready, shares_host, serving_hosts, marks)
+        self._native = (c_int64 * 9)(
+            *(table.address for table in tables),
+            *(address(column, np.int64, size) for column in owners),
+            address(ready, np.int8, size),
+            address(shares_host, np.bool_, size),
+            address(serving_hosts, np.int64, len(tables[0].counts)),
+            marks.ctypes.data,
+            size,
+        )
+        self._address = ctypes.addressof(self._native)
+
+    def survey(self) -> None:
+        """Works out `shares_host` and `serving_hosts` for every service."""
+        _survey(self._address)
+
+    def follow(self, moved: list[int], readied: list[int]) -> None:
+        """Takes the instances that have joined or left, and those whose readiness has changed."""
+        slots = array("q", moved + readied)
+        at, count = slots.buffer_info()
+        while outcome := _follow(self._address, at, len(moved), count):
+            for table in self._tables:
+                table.make_room(outcome)

@@ -1,0 +1,104 @@
+"""What must be known of a patch before any of it is applied."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from galewatch.errors import Refusal
+from galewatch.policy.catalog import BLANK, SUBJECTS
+from galewatch.policy.inventory import Instance, Patch
+from galewatch.policy.schema import Subject, Target
+from galewatch.policy.topology import TARGETS, Topology
+
+
+def check_references(topology: Topology, patch: Patch) -> None:
+    """Refuses a patch that would leave a reference dangling."""
+    targets, remove = topology.targets, patch.remove
+    if not (remove.services or remove.hosts or remove.tenants) and _adds_soundly(topology, patch):
+        return
+    gone, given = patch.removed(), {of: {item.id for item in items} for of, items in patch.items().items()}
+
+    def require(service: str, of: Target, names: Iterable[str]) -> None:
+        for name in names:
+            if name in gone[of] or (name not in targets[of] and name not in given[of]):
+                raise Refusal("conflict", f"service {service!r}: its {of} {name!r} is not in the inventory")
+
+    for service in patch.services:
+        require(service.id, "tenant", [service.tenant])
+        require(service.id, "host", service.hosts)
+    replaced: set[int] = set()
+    for update in patch.updates:
+        slot = targets["service"].get(update.service, BLANK)
+        if (
+            slot not in topology.listed
+            or update.service in given["service"]
+            or update.service in gone["service"]
+        ):
+            cause = "it is not in the inventory with a list of `instances`"
+            raise Refusal("conflict", f"service {update.service!r} cannot be updated: {cause}")
+        require(update.service, "host", (instance.host for instance in update.instances))
+        ids = *update.remove, *(instance.id for instance in update.instances)
+        listed = topology.slots_by_id(slot) if remove.hosts else {}
+        replaced.update(listed[id_] for id_ in ids if id_ in listed)
+    for of in TARGETS:
+        for name in gone[of] if of != "service" else ():
+            for user in _users(topology, of, name, replaced):
+                if user not in gone["service"] and user not in given["service"]:
+                    raise Refusal("conflict", f"the {of} {name!r} cannot be removed: {user!r} still has it")
+
+
+def _adds_soundly(topology: Topology, patch: Patch) -> bool:
+    """A quick test for a patch that removes nothing. It may fail a sound one."""
+    hosts: Collection[str] = topology.targets["host"]
+    tenants: Collection[str] = topology.targets["tenant"]
+    if not (hosts or tenants):
+        hosts, tenants = {host.id for host in patch.hosts}, {tenant.id for tenant in patch.tenants}
+    for service in patch.services:
+        if service.tenant not in tenants:
+            return False
+        for host in service.hosts:
+            if host not in hosts:
+                return False
+    for update in patch.updates:
+        if patch.services or topology.targets["service"].get(update.service) not in topology.listed:
+            return False
+        for instance in update.instances:
+            if instance.host not in hosts:
+                return False
+    return True
+
+
+def slots_wanted(topology: Topology, patch: Patch) -> dict[Subject, int]:
+    """How many blank slots a patch may need. It must have passed `check_references`."""
+    wanted = dict.fromkeys(SUBJECTS, 0)
+    for of, items in patch.items().items():
+        if items:
+            wanted[of] = len({item.id for item in items}.difference(topology.targets[of]))
+    for service in patch.services:
+        wanted["instance"] += _joining(topology, service.id, service.hosts, service.instances)
+    for update in patch.updates:
+        wanted["instance"] += _joining(topology, update.service, (), update.instances)
+    return wanted
+
+
+def _joining(
+    topology: Topology, service: str, hosts: Collection[str], instances: Sequence[Instance] | None
+) -> int:
+    slot, catalog = topology.targets["service"].get(service), topology.catalog
+    if slot is None or (instances is not None) != topology.lists_instances(slot):
+        return len(hosts if instances is None else instances)
+    if instances is None:
+        running = topology.instances["service"].of(slot).tolist()
+        return len(set(hosts).difference([catalog.hosts[catalog.instance_hosts[one]] for one in running]))
+    listed = topology.slots_by_id(slot)
+    return sum(
+        one.id not in listed or catalog.hosts[catalog.instance_hosts[listed[one.id]]] != one.host
+        for one in instances
+    )
+
+
+def _users(topology: Topology, of: Target, name: str, replaced: set[int]) -> Iterable[str]:
+    """The services of a tenant, or those with an instance on a host that is not among the `replaced`."""
+    catalog, slot = topology.catalog, topology.targets[of].get(name)
+    if slot is None or of == "tenant":
+        return map(catalog.services.__getitem__, topology.services_of(of, name).tolist())
+    running = topology.instances["host"].of(slot).tolist()
+    return (catalog.services[catalog.instance_services[one]] for one in running if one not in replaced)

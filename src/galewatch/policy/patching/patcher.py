@@ -1,0 +1,432 @@
+"""Applies one patch, item by item."""
+
+import sys
+from collections.abc import Iterable
+from operator import attrgetter
+from typing import Any, TypeVar
+
+import numpy as np
+import xxhash
+from msgspec import UNSET
+
+from galewatch.policy.catalog import BLANK
+from galewatch.policy.inventory import Host, Instance, Patch, Rollout, Service, Tenant, Update
+from galewatch.policy.schema import Target
+from galewatch.policy.topology import (
+    TARGETS,
+    Census,
+    Move,
+    Topology,
+    Touched,
+    census_of_one,
+    recounted,
+    shared,
+)
+
+NO_GROUP = "default"
+"""It reasons about hosts and tenants while there is no service."""
+
+extras_of = attrgetter(
+    *(
+        one
+        for one in Service.__struct_fields__
+        if one not in ("id", "group", "tenant", "hosts", "version", "instances")
+    )
+)
+"""A service's optional fields, but for its instances. Each is false if it was not given."""
+
+Key = TypeVar("Key")
+
+
+class Patcher:
+    """Applies one patch that has passed `check_references`, once the catalog has room for it."""
+
+    __slots__ = "_catalog", "_counted", "_of_tenants", "_targets", "_topology", "_touched"
+
+    def __init__(self, topology: Topology, touched: Touched) -> None:
+        self._topology, self._touched = topology, touched
+        self._catalog, self._targets = topology.catalog, topology.targets
+        self._of_tenants: list[tuple[int, int]] = []
+        """Each tenant with a service that it has gained or lost. The adjacencies are changed last."""
+        self._counted: list[tuple[str | None, int, int]] = []
+        """For the service at hand, as `recounted` takes them. An instance that changes goes and comes."""
+
+    def apply(self, patch: Patch, new_groups: Iterable[str] = ()) -> None:
+        """A slice is told the `new_groups`, since it has all the fleet's and only some of its services."""
+        topology, touched, groups_before = self._topology, self._touched, len(self._topology.groups)
+        for group in new_groups:
+            self._add_group(group)
+        for service in patch.services:
+            if service.group not in topology.group_numbers:
+                self._add_group(service.group)
+        if not topology.groups:
+            self._add_group(NO_GROUP)
+        for tenant in patch.tenants:
+            self._put_tenant(tenant)
+        for host in patch.hosts:
+            self._put_host(host)
+        for service in patch.services:
+            self._put_service(service)
+        for update in patch.updates:
+            self._update(update)
+        if (remove := patch.remove).services or remove.hosts or remove.tenants:
+            self._remove_all(patch)
+        if (moved := touched.left["instance"] + touched.joined["instance"]) or touched.readiness:
+            topology.placement.follow(moved, touched.readiness)
+        if self._of_tenants:
+            topology.tenants_services.toggle(self._of_tenants)
+        if groups_before == 1 and touched.new_groups:
+            self._choose_missing_seconds()
+
+    def _relabel(self, of: Target, slot: int) -> None:
+        """Call it before one of the labels of a target that stays is changed."""
+        name = self._catalog.names(of)[slot]
+        self._touched.relabelled.setdefault((of, name), self._topology.labels_of(of, name))
+        self._touch(of, slot)
+
+    def _touch(self, of: Target, slot: int) -> None:
+        self._touched.targets[target := (of, self._catalog.names(of)[slot])] = None
+        if of != "service":
+            self._touched.given[target] = None
+
+    # Targets
+
+    def _put(self, of: Target, item: Host | Tenant | Service) -> int:
+        topology, name = self._topology, item.id
+        if (slot := self._targets[of].get(name)) is None:
+            slot = topology.slots.take(of, name, self._touched.named)
+            self._targets[of][self._catalog.names(of)[slot]] = slot
+            self._touched.joined[of].append(slot)
+            self._touch(of, slot)
+            if of != "service":
+                self._choose_deciders(of, slot, xxhash.xxh3_64_intdigest(name.encode()))
+        elif item.labels != topology.labels[of].get(name, {}):
+            self._relabel(of, slot)
+        self._set_traits(of, slot, item)
+        return slot
+
+    def _set_traits(self, of: Target, slot: int, item: Host | Tenant | Service) -> None:
+        topology, name = self._topology, self._catalog.names(of)[slot]
+        if item.labels != topology.labels[of].get(name, {}):
+            _set(topology.labels[of], name, shared(item.labels))
+        if item.protected != (name in topology.protected[of]):
+            _set(topology.protected[of], name, item.protected)
+            self._touch(of, slot)
+        if item.unlisted != (name in topology.unlisted[of]):
+            _set(topology.unlisted[of], name, item.unlisted)
+            self._touch(of, slot)
+            self._touched.relisted.add(of)
+
+    def _remove_all(self, patch: Patch) -> None:
+        for of, names in patch.removed().items():
+            for name in names:
+                if name in self._targets[of]:
+                    self._remove(of, name)
+
+    def _remove(self, of: Target, name: str) -> None:
+        topology, slot = self._topology, self._targets[of][name]
+        if of == "service":
+            topology.versions[slot], nothing = "", Service(name, "", "", (), "")
+            self._set_extras(slot, nothing)
+            self._set_tenant(slot, BLANK)
+            self._set_hosts(slot, nothing, Move(name, [], []))
+        elif of == "host":
+            self._place_host(slot, "", True)
+            self._set_host_aliases(name, ())
+        else:
+            topology.tenants_by_label.pop(name, None)
+        del self._targets[of][name]
+        topology.protected[of].pop(name, None)
+        topology.unlisted[of].pop(name, None)
+        topology.labels[of].pop(name, None)
+        for column in topology.deciders(of):
+            column[slot] = BLANK
+        topology.slots.retire(of, slot)
+        self._touched.left[of].append(slot)
+        self._touch(of, slot)
+
+    def _put_tenant(self, tenant: Tenant) -> None:
+        self._put("tenant", tenant)
+        _set(self._topology.tenants_by_label, tenant.id, tenant.by_label)
+
+    def _put_host(self, host: Host) -> None:
+        if host.unlisted != (host.id in self._topology.unlisted["host"]):
+            self._touched.racks[host.rack] = None
+        self._place_host(self._put("host", host), host.rack, host.ready)
+        self._set_host_aliases(host.id, host.aliases)
+
+    def _place_host(self, slot: int, rack: str, ready: bool) -> None:
+        """A host that is not in the inventory has no rack."""
+        topology, name = self._topology, self._catalog.hosts[slot]
+        old_rack, was_ready = topology.racks[slot], name not in topology.unready_hosts
+        if (old_rack, was_ready) == (rack, ready):
+            return
+        if old_rack and rack and old_rack != rack:
+            self._relabel("host", slot)
+        topology.racks[slot] = sys.intern(rack)
+        if _set(topology.unready_hosts, name, not ready) and old_rack and rack:
+            self._touched.host_readiness.append(name)
+        self._touch("host", slot)
+        for its, change in (old_rack, -was_ready), (rack, int(ready)):
+            if its:
+                _set(topology.ready_in_rack, its, topology.ready_in_rack[its] + change)
+                self._touched.racks[its] = None
+
+    def _set_host_aliases(self, host: str, aliases: Iterable[str]) -> None:
+        for owner in self._topology.aliases.of_hosts.give(host, dict.fromkeys(aliases, "")):
+            self._touched.realiased["host", owner] = None
+
+    # Services
+
+    def _put_service(self, service: Service) -> None:
+        topology, touched, name = self._topology, self._touched, service.id
+        slot, tenant = self._targets["service"].get(name, BLANK), self._targets["tenant"][service.tenant]
+        is_new, has_extras = slot == BLANK, any(extras_of(service)) or topology.has_extras(slot, name)
+        if is_new or has_extras:
+            slot = self._put("service", service)
+        if is_new:
+            topology.versions[slot] = sys.intern(service.version)
+        elif topology.versions[slot] != service.version:
+            self._set_version(slot, service.version)
+        old, group = topology.service_groups[slot], topology.group_numbers[service.group]
+        if old != group or tenant != topology.service_tenants[slot]:
+            if not is_new:
+                self._relabel("service", slot)
+                if old != group:
+                    touched.regrouped.append((topology.groups[old], service.group))
+            topology.service_groups[slot] = group
+            self._set_tenant(slot, tenant)
+        if has_extras:
+            self._set_extras(slot, service)
+        move = Move(self._catalog.services[slot], [], [])
+        if service.instances is None:
+            self._set_hosts(slot, service, move)
+        else:
+            self._set_instances(slot, service.instances, move)
+        if not is_new and (move.left or move.joined):
+            touched.moves.append(move)
+
+    def _set_extras(self, slot: int, service: Service) -> None:
+        """The optional fields that hosts and tenants do not have."""
+        topology = self._topology
+        topology.set_depends_on(slot, service.depends_on)
+        for table, value, bears_on_actions in (
+            (topology.gone, service.gone, False),
+            (topology.templates, service.templates, False),
+            (topology.version_by_label, service.version_by_label, False),
+            (topology.namespaces, service.namespace, False),
+            (topology.unconfirmed, service.unconfirmed, True),
+            (topology.redundant, service.redundant, True),
+        ):
+            if (value or slot in table) and _set(table, slot, value) and bears_on_actions:
+                self._touch("service", slot)
+        if service.rollout or slot in topology.rollouts:
+            self._set_rollout(slot, service.rollout)
+        if service.aliases or service.id in topology.aliases.of_services.held:
+            self._set_aliases(service.id, service.aliases)
+
+    def _update(self, update: Update) -> None:
+        topology, slot = self._topology, self._targets["service"][update.service]
+        if update.version is not UNSET:
+            self._set_version(slot, update.version)
+        if update.rollout is not UNSET:
+            self._set_rollout(slot, update.rollout)
+        if update.templates is not UNSET:
+            _set(topology.templates, slot, update.templates)
+        listed, move = topology.slots_by_id(slot), Move(self._catalog.services[slot], [], [])
+        rank = topology.ranks[next(reversed(listed.values()))] if listed else 0
+        move.left.extend(listed.pop(id_) for id_ in update.remove if id_ in listed)
+        for instance in update.instances:
+            old = listed.get(instance.id)
+            if (now := self._put_instance(slot, instance, old, move)) != old:
+                if old is not None:
+                    move.left.append(listed.pop(instance.id))
+                listed[self._catalog.instance_ids[now]] = now
+                topology.ranks[now] = rank = rank + 1
+        if move.left or move.joined:
+            self._finish_move(move)
+            self._touched.moves.append(move)
+        if self._counted:
+            self._set_census(slot, recounted(topology.censuses[slot], self._counted))
+        if move.left and (aliases := topology.aliases.of_services.held.get(update.service)):
+            hosts = {self._catalog.hosts[self._catalog.instance_hosts[one]] for one in listed.values()}
+            self._set_aliases(update.service, {a: host for a, host in aliases.items() if host in hosts})
+
+    def _set_version(self, service: int, version: str) -> None:
+        versions = self._topology.versions
+        if versions[service] != version:
+            self._touched.old_versions[self._catalog.services[service]] = versions[service]
+            versions[service] = sys.intern(version)
+
+    def _set_rollout(self, service: int, rollout: Rollout | None) -> None:
+        if _set(self._topology.rollouts, service, rollout):
+            self._touched.rollouts.append(service)
+            self._touch("service", service)
+
+    def _set_tenant(self, service: int, tenant: int) -> None:
+        if (old := self._topology.service_tenants[service]) != tenant:
+            self._topology.service_tenants[service] = tenant
+            for one in old, tenant:
+                if one != BLANK:
+                    self._of_tenants.append((one, service))
+                    self._touched.targets["tenant", self._catalog.tenants[one]] = None
+
+    def _set_aliases(self, owner: str | int, aliases: dict[str, str]) -> None:
+        owners, service_of = self._topology.aliases.of_services, self._topology.service_owning
+        before = [(alias, owners.owner_of.get(alias)) for alias in (*owners.held.get(owner, ()), *aliases)]
+        for alias, old in before if owners.give(owner, aliases) else ():
+            self._touched.renamed[service_of(owner), alias] = None
+            if old is not None and (loser := service_of(old)) != service_of(owner):
+                self._touched.renamed[loser, alias] = None
+                self._touched.lost_aliases.append((loser, alias))
+
+    # Instances
+
+    def _set_hosts(self, slot: int, service: Service, move: Move) -> None:
+        """For a service that lists no `instances`."""
+        topology, hosts, host_of = self._topology, self._targets["host"], self._catalog.instance_hosts
+        ranks, readiness, entries = topology.ranks, topology.readiness, {}
+        before, gone = topology.instances["service"].list_of(slot), set(service.gone) if service.gone else ()
+        if slot in topology.listed:
+            topology.listed.remove(slot)
+            topology.id_indexes.pop(slot, None)
+            move.left.extend(before)
+        else:
+            for entry in before:
+                entries[host_of[entry]] = entry
+        for rank, host in enumerate(service.hosts):
+            on, ready = hosts[host], host not in gone
+            if (entry := entries.pop(on, BLANK)) == BLANK:
+                entry = self._join((slot, on, ""), None, ready, move)
+            elif readiness[entry] != ready:
+                self._change(entry, None, ready)
+            ranks[entry] = rank
+        if entries or move.left or move.joined:
+            self._leave(entries.values(), move)
+        if self._counted:
+            self._set_census(slot, census_of_one(None, len(service.hosts), len(service.hosts) - len(gone)))
+
+    def _set_instances(self, slot: int, instances: Iterable[Instance], move: Move) -> None:
+        topology, ids, ranks, listed = self._topology, self._catalog.instance_ids, self._topology.ranks, {}
+        before = topology.instances["service"].list_of(slot)
+        if slot in topology.listed:
+            topology.id_indexes.pop(slot, None)
+            for one in before:
+                listed[ids[one]] = one
+        else:
+            topology.listed.add(slot)
+            move.left.extend(before)
+        for rank, instance in enumerate(instances):
+            old = listed.get(instance.id)
+            if (one := self._put_instance(slot, instance, old, move)) == old:
+                del listed[instance.id]
+            ranks[one] = rank
+        if listed or move.left or move.joined:
+            self._leave(listed.values(), move)
+        if self._counted:
+            self._set_census(slot, recounted(topology.censuses[slot], self._counted))
+
+    def _put_instance(self, service: int, instance: Instance, slot: int | None, move: Move) -> int:
+        """`slot` is that of the instance which has had this id."""
+        topology, on = self._topology, self._targets["host"][instance.host]
+        if slot is None or self._catalog.instance_hosts[slot] != on:
+            slot = self._join((service, on, instance.id), instance.version, instance.ready, move)
+        elif (
+            topology.instance_versions[slot] != instance.version or topology.readiness[slot] != instance.ready
+        ):
+            self._change(slot, instance.version, instance.ready)
+        if instance.aliases or slot in topology.aliases.of_services.held:
+            self._set_aliases(slot, dict.fromkeys(instance.aliases, instance.host))
+        return slot
+
+    def _join(self, name: tuple[int, int, str], version: str | None, ready: bool, move: Move) -> int:
+        topology = self._topology
+        slot = topology.slots.take("instance", name, self._touched.named)
+        topology.instance_versions[slot] = version = version and sys.intern(version)
+        topology.readiness[slot] = ready
+        self._counted.append((version, 1, ready))
+        move.joined.append(slot)
+        return slot
+
+    def _change(self, slot: int, version: str | None, ready: bool) -> None:
+        """Of an instance that stays."""
+        topology, catalog, touched = self._topology, self._catalog, self._touched
+        old, was_ready = topology.instance_versions[slot], topology.readiness[slot]
+        if was_ready != ready:
+            topology.readiness[slot] = ready
+            touched.readiness.append(slot)
+        if old != version:
+            topology.instance_versions[slot] = version and sys.intern(version)
+            touched.reversioned[slot] = old
+        self._counted += (old, -1, was_ready), (topology.instance_versions[slot], 1, ready)
+        touched.targets["service", catalog.services[catalog.instance_services[slot]]] = None
+        touched.targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
+
+    def _leave(self, omitted: Iterable[int], move: Move) -> None:
+        """Finishes the move of a service that was given whole."""
+        move.left.extend(omitted)
+        if len(move.left) > 1:
+            move.left.sort(key=self._topology.ranks.__getitem__)
+        self._finish_move(move)
+
+    def _finish_move(self, move: Move) -> None:
+        topology, catalog, touched = self._topology, self._catalog, self._touched
+        name, left, joined = move
+        for slot in left:
+            topology.ranks[slot] = BLANK
+            self._counted.append((topology.instance_versions[slot], -1, topology.readiness[slot]))
+            if slot in topology.aliases.of_services.held:
+                self._set_aliases(slot, {})
+            topology.slots.retire("instance", slot)
+        touched.targets["service", name] = None
+        for slot in left + joined:
+            touched.targets["host", catalog.hosts[catalog.instance_hosts[slot]]] = None
+            if id_ := catalog.instance_ids[slot]:
+                touched.renamed[name, id_] = None
+        touched.left["instance"] += left
+        touched.joined["instance"] += joined
+
+    def _set_census(self, service: int, census: Census) -> None:
+        if (old := self._topology.censuses[service]) != census:
+            self._touched.old_census[service], self._topology.censuses[service] = old, census
+        self._counted.clear()
+
+    # Groups
+
+    def _add_group(self, group: str) -> None:
+        topology = self._topology
+        if group not in topology.group_numbers:
+            topology.group_numbers[group] = len(topology.groups)
+            topology.groups.append(group)
+            self._touched.new_groups.append(group)
+
+    def _choose_deciders(self, of: Target, slot: int | slice, drawn: Any) -> None:
+        """Any group may act on a host or a tenant. Each keeps its own, so no other change moves it.
+
+        `drawn` is the hash of its name, or an array of those.
+        """
+        (owners, seconds), count = self._topology.deciders(of), len(self._topology.groups)
+        owners[slot] = owner = drawn % count
+        seconds[slot] = (owner + 1 + (drawn >> 32) % max(count - 1, 1)) % count
+
+    def _choose_missing_seconds(self) -> None:
+        """While there was one group, nobody could second it."""
+        groups = self._topology.groups
+        for of in TARGETS:
+            owners, seconds = self._topology.deciders(of)
+            for slot in (
+                np.flatnonzero((owners == seconds) & (owners != BLANK)).tolist() if of != "service" else ()
+            ):
+                seconds[slot] = 1 + slot % (len(groups) - 1)
+                self._touch(of, slot)
+        self._touched.regrouped += [(groups[0], group) for group in groups[1:]]
+
+
+def _set(table: dict[Key, Any], key: Key, value: object) -> bool:
+    """For what few subjects have: an empty value takes no room. Returns whether it changed."""
+    old = table.get(key)
+    if value:
+        table[key] = value
+    elif old is not None:
+        del table[key]
+    return (old or None) != (value or None)
