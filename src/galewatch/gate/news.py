@@ -1,6 +1,6 @@
 """What each shard tells the arbiter in a round, and how that adds up to what one whole shard would tell."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
 from typing import Any, TypeVar
 
@@ -9,7 +9,7 @@ import numpy as np
 
 from galewatch.evidence.deploys.losses import Loss
 from galewatch.gate.levels import Level
-from galewatch.gate.support import Mood
+from galewatch.gate.support import Mood, Tally
 from galewatch.policy.world import Need
 
 T = TypeVar("T")
@@ -50,6 +50,16 @@ class News(msgspec.Struct, array_like=True):
     """These two come from all shards in the same rounds."""
     health: dict[str, tuple[int, int]] = {}
     """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
+    tallies: dict[Need, Tally | None] = {}
+    """In place of `levels`, for needs with symptoms of which only the votes have changed."""
+
+
+class _SentNews(News):
+    tallies: dict[Need, msgspec.Raw] = {}  # type: ignore[assignment]
+
+
+decode_news: Callable[[bytes], News] = msgspec.msgpack.Decoder(_SentNews).decode
+"""It leaves the `tallies` encoded. Most votes come after their need is decided, and are never read."""
 
 
 def merged(news: Sequence[News]) -> News:
@@ -66,6 +76,7 @@ def merged(news: Sequence[News]) -> News:
         news[0].hosts and _merged_hosts([one.hosts for one in news if one.hosts]),
         news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
         {name: _sums([one.health[name] for one in news]) for name in news[0].health},
+        _in_order(one.tallies for one in news),
     )
 
 

@@ -10,7 +10,7 @@ from galewatch.gate import checkpoint
 from galewatch.gate import messages as cues
 from galewatch.gate.arbiter.end import ArbiterEnd
 from galewatch.gate.arbiter.outline import Fleet, Outline
-from galewatch.gate.news import News
+from galewatch.gate.news import News, decode_news
 from galewatch.gate.shard.end import ShardEnd
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.state.clock import Clock
@@ -19,7 +19,6 @@ from galewatch.policy.slices.slice import Slice
 Send = Callable[[bytes], None]
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode_news = msgspec.msgpack.Decoder(News).decode
 _NO_ROWS = Samples.read([])
 
 
@@ -103,7 +102,7 @@ class ArbiterPart:
             self._to_dealer(_encode(self.end.ask(asked)))
 
     def _news(self) -> list[News]:
-        return [_decode_news(news) for receive in self._from_shards if (news := receive())]
+        return [decode_news(news) for receive in self._from_shards if (news := receive())]
 
     def sections(self) -> Iterable[Section]:
         return checkpoint.arbiters_sections(self.end.memory, self.end.arbiter.state)

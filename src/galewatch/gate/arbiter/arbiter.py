@@ -12,17 +12,17 @@ from galewatch.gate.arbiter.commons.brakes import Brakes, Braking
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.orders import Orders
 from galewatch.gate.arbiter.outages import Outage, Outages
 from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.paging.notices import Notices
+from galewatch.gate.arbiter.paging.routing import Routing
+from galewatch.gate.arbiter.paging.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import Requests
-from galewatch.gate.arbiter.routing import Routing
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import Targets, TargetState
-from galewatch.gate.arbiter.unremedied import BadDeploy, Unremedied
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.levels import Level
 from galewatch.gate.messages import OutlineChange
@@ -110,6 +110,8 @@ class Arbiter:
             raise AssertionError(f"news of position {news.position} came at {self._clock.position}")
         for need, level in news.levels.items():
             self._hear_level(need, level)
+        if news.tallies:
+            self.cases.hear_votes(news.tallies)
         if news.health:
             self._brakes.hear(news.health)
         if news.hosts:
@@ -129,12 +131,7 @@ class Arbiter:
             self.commons.recount(target_key("host", host))
 
     def _hear_level(self, need: Need, level: Level) -> None:
-        old = self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
-        if level.tally != old.tally and msgspec.structs.replace(old, tally=level.tally) == level:
-            if old.is_quiet or self.cases[need].heeds_votes:  # Votes bear on its slot alone.
-                self.cases.due.add(need)
-            return
-        self.cases.due.add(need)
+        self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
         if self._controls.holds:
             self.vetoes.hear(need, level)
         if (

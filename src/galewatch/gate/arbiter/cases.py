@@ -19,6 +19,7 @@ their slots *ahead* of their turns, side by side, and still commit in turn.
 """
 
 from collections import defaultdict
+from collections.abc import Mapping
 from itertools import islice
 
 import msgspec
@@ -28,6 +29,7 @@ from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.lasting import put_unwatched
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.state.sequence import Slot
+from galewatch.gate.support import Tally
 from galewatch.gate.timers import NEVER, Timers
 from galewatch.policy.world import Need
 
@@ -128,6 +130,12 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
             or (isinstance(state, Blocked) and state.was_backed and not state.is_ahead)
         )
 
+    def with_votes_read(self) -> "Case":
+        tally: object = self.level.tally
+        if type(tally) is not msgspec.Raw:
+            return self
+        return Case(replace(self.level, tally=_decode_tally(tally)), self.state, self.wake_at)
+
     def with_rest(self, rest: Rest) -> "Case":
         """In place of `rest`."""
         state = self.state
@@ -140,6 +148,8 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 NO_CASE = Case()
+_NO_TALLY = msgspec.Raw(msgspec.msgpack.encode(None))
+_decode_tally = msgspec.msgpack.Decoder(Tally | None).decode
 _OF_ONE_DEPLOY = LookAlike, Dismissed, Escalated
 
 
@@ -160,8 +170,7 @@ class Cases:
     def __getitem__(self, need: Need) -> Case:
         return self.by_need.get(need, NO_CASE)
 
-    def hear(self, need: Need, level: Level) -> Level:
-        """Returns the one that it had."""
+    def hear(self, need: Need, level: Level) -> None:
         case = self.by_need.get(need)
         if case is None or (
             isinstance(case.state, _OF_ONE_DEPLOY) and level.is_of_another_version(case.level)
@@ -169,7 +178,19 @@ class Cases:
             self.by_need[need] = Case(level)
         else:
             put_unwatched(self.by_need, need, Case(level, case.state, case.wake_at))
-        return QUIET if case is None else case.level
+        self.due.add(need)
+
+    def hear_votes(self, tallies: Mapping[Need, Tally | msgspec.Raw | None]) -> None:
+        """One that is still encoded stays so, until `Case.with_votes_read`. A checkpoint has the same bytes
+        either way."""
+        by_need = self.by_need
+        for need, tally in tallies.items():
+            if case := by_need.get(need):
+                if type(tally) is msgspec.Raw:  # The copy lets go of the rest of the message.
+                    tally = None if tally == _NO_TALLY else tally.copy()
+                put_unwatched(by_need, need, Case(replace(case.level, tally=tally), case.state, case.wake_at))
+                if case.heeds_votes:
+                    self.due.add(need)
 
     def stir(self, kinds: list[str], target: str) -> None:
         """Makes its cases due. Most targets have none, and a plain tuple is far cheaper than a `Need`."""

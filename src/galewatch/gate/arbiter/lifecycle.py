@@ -22,8 +22,8 @@ from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.fences import Fences
-from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Force, Past, Targets, Trial, Undone

@@ -10,8 +10,8 @@ from galewatch.gate.arbiter.cases import Blocked, Cases
 from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.lifecycle import Lifecycle
-from galewatch.gate.arbiter.notices import Notices
 from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.rules import OTHER_CAUSE, STOP_QUEUE
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.lasting import refill

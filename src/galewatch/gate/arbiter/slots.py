@@ -20,11 +20,11 @@ from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outages import Outages
 from galewatch.gate.arbiter.outline import Outline
+from galewatch.gate.arbiter.paging.unremedied import Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.arbiter.turns import Turns
-from galewatch.gate.arbiter.unremedied import Unremedied
 from galewatch.gate.decisions import Ordered, Outcome, Voter
 from galewatch.gate.levels import Level
 from galewatch.gate.state.clock import Clock
@@ -90,6 +90,8 @@ class Slots:
         case = self._cases[need]
         grounds = self._grounds(need, case.level)
         causes: list[Cause] = []
+        if grounds or case.slot:
+            case = case.with_votes_read()
         if grounds is None:
             if case.slot:
                 self._close(need, case, "no_action", "its premises no longer hold")

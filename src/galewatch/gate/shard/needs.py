@@ -145,23 +145,29 @@ class Needs:
 
     # The step
 
-    def step(self, position: int) -> dict[Need, Level]:
-        """The levels that the arbiter should hear of."""
+    def step(self, position: int) -> tuple[dict[Need, Level], dict[Need, Tally | None]]:
+        """The levels and tallies that the arbiter should hear of, as in `News`."""
         due, voted = self.due, self._voted
         if self.timers.next_at <= self._shard.time:
             due.update(self.timers.due(self._shard.time))
         if not (due or voted):
-            return {}
+            return {}, {}
         undos = self._shard.seen.world.undos
         due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
         if len(drains := self._shard.seen.world.drains) > 1:  # Each one's undo waits for the others' causes.
             returns = {undos[kind] for kind in drains}
             due.update([Need(undo, host) for kind, host in due if kind in returns for undo in returns])
         self.due, self._voted = set(), set()
-        needs = sorted(due | voted)
-        levels = {need: level for need in needs if (level := self._review(need, position, need in due))}
+        levels, tallies = {}, {}
+        for need in sorted(due | voted):
+            if level := self._review(need, position, reads := need in due):
+                # The arbiter may have dropped an undo's level, and may have voided one that has repeats.
+                if reads or not level.symptoms or level.repeats or self._is_undo(need):
+                    levels[need] = level
+                else:
+                    tallies[need] = level.tally
         self._retold.clear()
-        return levels
+        return levels, tallies
 
     def _review(self, need: Need, position: int, reads: bool) -> Level | None:
         shard = self._shard

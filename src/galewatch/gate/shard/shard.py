@@ -418,7 +418,9 @@ class Shard:
         if (sessions := self._roster.sessions(self._clock)) != common.sessions:
             common.sessions = sessions
             self._needs.count_again()
-        news = self.news(self._needs.step(position))
+        levels, tallies = self._needs.step(position)
+        news = self.news(levels)
+        news.tallies = tallies
         news.health = self._count_health()
         if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
             news.hosts = self._hosts_heard()

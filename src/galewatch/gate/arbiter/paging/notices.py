@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from galewatch.gate.arbiter.routing import Routing
+from galewatch.gate.arbiter.paging.routing import Routing
 from galewatch.gate.records import Paged, setting_digest
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.controls import Controls
