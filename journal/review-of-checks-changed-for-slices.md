@@ -1,7 +1,7 @@
 # A review of the checks that changed for slices and runbooks
 
 A model-run reviewer, who wrote none of them, read the changes to existing tests, simulator checks and checker rules from `8ab0d52a` to `d0848a37`.
-The checker's changes were read as far as `6cf3c788`, and not run before and after. Its new files were not read.
+The checker's changes were read as far as `6cf3c788`, and were [run before and after](fewer-required-actions.md) only later. Its new files were not read.
 
 ## Failures that nobody had traced
 

@@ -62,7 +62,7 @@ Most of a first start is the inventory. Each gate folds it in one process, finds
 
 The hard storm's three seeds took 4.2, 4.9 and 4.4 s at p99 before the cut, and 7.3, 6.8 and 5.6 s after it, on another host of the same type. Another seed took 4.8 s at `78963ea`.
 The gate's thread was already full, so a little more cost makes much more delay. Races put the cut at 5% more in a storm, the new conditions at 7 to 26% of the fold, and outcomes at 2 to 7% of a decision. Nothing was bisected.
-The checker also requires 6% fewer actions of those seeds. Whether that comes from the delay or from its changed rules is not known.
+The checker also requires 6% fewer actions of those seeds. [Its changed rules are not the cause](fewer-required-actions.md).
 
 ## The second question for separate machines
 
