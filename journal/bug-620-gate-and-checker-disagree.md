@@ -6,6 +6,7 @@ With 622. Found by a model-run engineer, on fresh seeds of `tests.check.rehearse
 | bug | seed | whose | what differs |
 |---|---|---|---|
 | 620 | 108 `rivals` | The checker's | v2 has a notice at 8, the inventory names v1 at 62, and a notice that comes at 88 dates v1 at 7. The manual lets the inventory lag by 15 minutes, so the gate rolls v3 back to v2. The checker allows that lag only if the notice came first. It counts a second deploy of v1, and wants v1 |
+| 620 | 107 `items` | The checker's | A series falls silent at 364, so the gate cancels its action as the round ends, and refuses a person's cancellation at that position. The checker sees a veto. Allowing both whenever the symptom has gone was tried, and let the planted `an_inventory_edit_forestalled_a_veto` through. It should go by the order's answer |
 | 622 | 305 `instances` | The checker's | The inventory names v0 again at 326, and v6 comes at 329. Only two of the four pods are on v0, so the gate makes up the number with two that left at 308, failing. Patches may be two minutes late, so it calls v0 "no better". The checker tries no pod that left before 326, and objects to the look-alike. This seed has since come to pass, for no reason that was traced, so only the next is an expected failure |
 | 622 | 108 `holes instances` | The checker's | The same: the inventory names v3 from 374 to 384, when no pod runs it. The gate judges it by its last three pods, which left from 266 to 292, and of which two were failing |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | 304 `blinks` | The gate's | It misses a recovery on an instance that was listed for four seconds, and keeps a place in a budget |

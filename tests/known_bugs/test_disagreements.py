@@ -18,3 +18,8 @@ def test_620_a_late_notice_dates_a_version_that_the_inventory_told_of():
 @bug("700: the gate misses a healthy run on an instance that leaves before its next look, and keeps a budget")
 def test_700_a_budget_comes_back_when_a_short_lived_instance_shows_the_symptom_gone():
     assert judge(rehearse(304, blinks=True).record()).violations == []
+
+
+@bug("620: the checker takes a refused cancellation for a veto, if the gate cancelled at the same position")
+def test_620_a_cancellation_that_comes_just_after_the_gates_own_is_no_veto():
+    assert judge(rehearse(107, items=True).record()).violations == []
