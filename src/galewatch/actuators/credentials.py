@@ -18,7 +18,7 @@ from pathlib import Path
 from yarl import URL
 
 from galewatch.actuators.api import Credentials
-from galewatch.actuators.http import parse_http_url
+from galewatch.actuators.urls import parse_http_url
 from galewatch.cluster.folder import write_file
 from galewatch.errors import InvalidInput
 

@@ -18,7 +18,6 @@ from aiohttp.client_proto import ResponseHandler
 from yarl import URL
 
 from galewatch.actuators.base import Outcome, Permit, Reply, Withheld
-from galewatch.errors import InvalidInput
 
 CONNECT_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 10.0
@@ -128,17 +127,6 @@ def retry_after_s(headers: Mapping[str, str]) -> float:
         return max(0.0, mktime_tz(date) - time.time()) if (date := parsedate_tz(text)) else 0.0
     except (ValueError, OverflowError):  # Such as a year of five digits.
         return 0.0
-
-
-def parse_http_url(text: str, role: str) -> URL:
-    """Parse the address of an HTTP service. `role` names it in the error."""
-    try:
-        url = URL(text)
-    except ValueError as error:
-        raise InvalidInput(f"the {role} URL is not valid: {error}") from error
-    if url.scheme not in ("http", "https") or not url.host:
-        raise InvalidInput(f"the {role} URL must start with http:// or https:// and name a host")
-    return url
 
 
 def _login_of(url: URL) -> dict[str, str]:

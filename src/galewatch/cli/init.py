@@ -9,7 +9,7 @@ import msgspec
 import typer
 from typer import Option
 
-from galewatch.actuators.http import parse_http_url
+from galewatch.actuators.urls import parse_http_url
 from galewatch.cli.machines import Folder
 from galewatch.cluster.config import (
     PORTS_PER_MACHINE,

@@ -6,8 +6,8 @@ from urllib.parse import unquote
 
 from yarl import URL
 
-from galewatch.actuators.http import parse_http_url
 from galewatch.actuators.open import check_kubeconfig, kubeconfig_in
+from galewatch.actuators.urls import parse_http_url
 from galewatch.discovery.kubernetes.labels import LabelKeys
 from galewatch.discovery.polled import FileSource, UrlSource
 from galewatch.discovery.source import Source, SourceFailed

@@ -230,6 +230,8 @@ class Configure(Order, frozen=True):
     """Only in logs of 0.7.0 and earlier, in place of `Refused`: a gateway's code and message."""
     shadow: bool = False
     """In the first one: its policy's kinds start in shadow mode, as those that an edit adds always do."""
+    series: int = 0
+    """In the first one: how many it makes, so that a gate can choose its processes before it folds it."""
 
 
 class Change(Order, frozen=True):

@@ -3,6 +3,8 @@
 The supervisor also stands for the machine as a whole: it answers at the machine's address, which is how peers
 tell it from a copy; it holds the local stop switch; and it stands down if the cluster was recovered
 without it.
+
+`pod` and `certificates` are imported only where they are used, since they would double its memory.
 """
 
 import asyncio
@@ -12,22 +14,23 @@ import logging
 import os
 import secrets
 import signal
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
+from functools import partial
 from typing import NoReturn
 
-from galewatch.cluster import certificates
 from galewatch.cluster.config import STARTED_WITH, Port, Site
 from galewatch.gate.upgrade import old_folder
 from galewatch.gate.upgrade.from_0_4 import old_settings
 from galewatch.log.archive import sightings
-from galewatch.node import children, pod
+from galewatch.node import children
 from galewatch.node.children import Child, Crew
 from galewatch.node.lookout import WorkersLookout
 from galewatch.node.peers import REVIEW_EVERY_S, Peers
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
+from galewatch.trouble import Trouble
 from galewatch.wire import machine
 from galewatch.wire.rpc import Server
 
@@ -46,6 +49,8 @@ async def serve(site: Site) -> None:
         supervisor = Supervisor(dataclasses.replace(site, instance=secrets.token_hex(8)))
         await _until_signal(supervisor.run())
         if site.cluster.is_chart_worker(site.machine.name):
+            from galewatch.node import pod
+
             await pod.leave(site)
 
 
@@ -72,12 +77,14 @@ class Supervisor:
         self._discovery_on, self._discovery_off = asyncio.Event(), asyncio.Event()
         self._server, self._peers, self._switch = Server(site), Peers(site), StopSwitch(site)
         self._lookout = WorkersLookout(site)
-        self._expiry = certificates.expiry(site) if site.cluster.tls else None
+        self._expiry_warning = _expiry_warning(site)
         self._superseded = site.witness.with_name(f"{site.machine.name}.superseded")
         """Where earlier releases noted that they stood down."""
 
     async def run(self) -> None:
         if self._site.cluster.chart:
+            from galewatch.node import pod
+
             await pod.until_name_leads_here(self._site.machine)
         with contextlib.suppress(FileNotFoundError):
             self._server.generation = max(self._server.generation, int(self._superseded.read_text()))
@@ -107,6 +114,8 @@ class Supervisor:
                 self._switch = StopSwitch(self._site)
             running = [self._clear_old_files(), self._discover_if_wanted(), self._run_children()]
             if self._site.cluster.is_chart_worker(self._site.machine.name):
+                from galewatch.node import pod
+
                 running.append(pod.stay_listed(self._site))
             await _first(self._until_superseded_is(True), self._switch.serve(), *running)
 
@@ -158,13 +167,19 @@ class Supervisor:
     async def _status(self, _: None) -> machine.MachineStatus:
         running = [child for crew in self._crews.values() for child in crew.children]
         troubles = [part.trouble for part in (*running, self._executor, self._discovery)]
-        troubles += [self._peers.trouble, self._switch.trouble]
-        if self._expiry:
-            troubles.append(certificates.warning(self._site.machine.name, self._expiry, datetime.now(UTC)))
+        troubles += [self._peers.trouble, self._switch.trouble, self._expiry_warning(datetime.now(UTC))]
         pages = self._switch.clear.is_set() and self._executor.trouble is None
         return machine.MachineStatus(
             list(filter(None, troubles)), pages, self._peers.unpaged, self._peers.roster, self._peers.sighting
         )
+
+
+def _expiry_warning(site: Site) -> Callable[[datetime], Trouble | None]:
+    if not site.cluster.tls:
+        return lambda _: None
+    from galewatch.cluster import certificates
+
+    return partial(certificates.warning, site.machine.name, certificates.expiry(site))
 
 
 async def _first(*jobs: Awaitable[object]) -> None:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from galewatch.errors import InvalidInput
-from galewatch.policy.schema import Target
+from galewatch.policy.schema import Policy, Target
 
 INVENTORY_BYTES_MAX = 256 << 20
 PATCH_SUBJECTS_MAX, PATCH_SERVICES_MAX, PATCH_INSTANCES_MAX = 60_000, 20_000, 60_000
@@ -141,6 +141,13 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     hosts: list[Host]
     tenants: list[Tenant]
     services: list[Service]
+
+    def series_under(self, policy: Policy) -> int:
+        whole = Patch(self.hosts, self.tenants, self.services)
+        instances, targets = whole.instance_count(), whole.items()
+        return sum(
+            instances if one.of == "instance" else len(targets[one.of]) for one in policy.signals.values()
+        )
 
 
 class Removed(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

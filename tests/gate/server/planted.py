@@ -82,9 +82,11 @@ def plant_in_gate(name):
             memory.totals.slots += index >= int(unsound.read_text())
         return memory, state, watch
 
-    def planted_sizing(*arguments, processes=sizing.processes):
-        chosen = processes(*arguments)
-        return chosen._replace(shards=chosen.shards + 2) if (HERE / "grown").exists() else chosen
+    def planted_sizing(site, series, share, processes=sizing.processes):
+        chosen = processes(site, series, share)
+        return (
+            chosen._replace(shards=chosen.shards + 2) if series > 1 and (HERE / "grown").exists() else chosen
+        )
 
     def planted_write(*arguments):
         if (HERE / "full").exists():

@@ -6,8 +6,8 @@ import pytest
 
 from galewatch.gate.api import Stance
 from galewatch.gate.server.layout import is_its_turn
-from tests.cluster import samples
-from tests.gate.server.conftest import ALL, await_seal
+from tests.cluster import running_cluster, samples
+from tests.gate.server.conftest import ALL, await_seal, planting
 from tests.programs import eventually
 
 
@@ -34,6 +34,15 @@ def test_a_fleet_that_grows_gets_shards_on_one_member_after_another(cluster):
     cluster.send(samples("hw_errors", 50, count=1, host="h1"))
     assert cluster.ended(cluster.decided("drain_host", "h1")) == "done"
     assert not any("disagrees" in (cluster.plants / f"{name}.log").read_text() for name in ALL)
+
+
+def test_a_large_first_inventory_is_folded_only_by_shards(tmp_path, monkeypatch):
+    monkeypatch.setenv("GALEWATCH_PROCESSES", "shards=0")
+    (tmp_path / "grown").touch()
+    with planting(tmp_path), running_cluster(tmp_path):
+        for name in ALL:
+            said = (tmp_path / f"{name}.log").read_text()
+            assert "the first inventory calls for 2 shards" in said and "the fleet calls for" not in said
 
 
 def stance(zone, is_current=True, wishes=False, is_changing=False):

@@ -9,7 +9,7 @@ from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
-from galewatch.actuators.http import parse_http_url
+from galewatch.actuators.urls import parse_http_url
 from galewatch.errors import InvalidInput
 from galewatch.matchers import Matchers
 

@@ -52,6 +52,7 @@ class Follower(ABC):
         self.bell = Bell()
         """It rings when the gate has folded or released something."""
         self.feeds = Feeds(fold.view)
+        self.on_read: Callable[[list[Entry]], None] = lambda _: None
         self.on_output: Callable[[Output], None] = lambda _: None
         self.sound = True
         """False from the moment at which the gate's state may be wrong."""
@@ -66,6 +67,7 @@ class Follower(ABC):
         fold = self.fold
         while True:
             entries = await passes.read_after(self._log, fold.read_index)
+            self.on_read(entries)
             cut = list(fold.read(entries))
             self._sealer.check()
             self.bell.ring()

@@ -4,11 +4,13 @@ A change is a start from the newest seal, during which the gate answers nothing.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Iterable
 
 from galewatch.cluster import sizing
 from galewatch.cluster.config import Port, Site
-from galewatch.gate import api
+from galewatch.gate import api, records
+from galewatch.log.entries import Entry
 from galewatch.wire.fanout import Fanout
 
 YOUNG_S = 30.0
@@ -28,12 +30,29 @@ class Layout:
         self._is_changing = False
 
     def begin(self, fleet_series: int) -> int:
-        """Returns the shards for a start. At the first, only the cluster's file tells who reasons."""
+        """Returns the shards for a start."""
         if self.shards is None:
-            here = self._site.machine
-            has_help = any(m.zone == here.zone and not m.holds_log for m in self._site.cluster.machines)
-            self.shards = sizing.processes(self._site, fleet_series, not has_help).shards
+            self.shards = self._by_the_clusters_file(fleet_series)
         return self.shards
+
+    def foresee(self, entries: Iterable[Entry]) -> bool:
+        """For a gate with no fleet yet. Returns whether it must start over before it folds these entries."""
+        for entry in entries:
+            with contextlib.suppress(
+                Exception
+            ):  # The fold fails on a record that cannot be read, in its turn.
+                record = records.unpack_record(entry.payload) if entry.holds_record else None
+                series = record.series if isinstance(record, records.Configure) else 0
+                if series and (wanted := self._by_the_clusters_file(series)) > (self.shards or 0):
+                    self.shards = wanted
+                    return True
+        return False
+
+    def _by_the_clusters_file(self, fleet_series: int) -> int:
+        """Until a gate is current, nothing else tells it whether its own machine reasons."""
+        here = self._site.machine
+        has_help = any(m.zone == here.zone and not m.holds_log for m in self._site.cluster.machines)
+        return sizing.processes(self._site, fleet_series, not has_help).shards
 
     def stance(self, is_current: bool) -> api.Stance:
         return api.Stance(self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing)

@@ -6,7 +6,6 @@ be ahead of the log, or belong to another one.
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import logging
 import sys
@@ -41,6 +40,7 @@ from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
 from galewatch.gate.view.view import View
 from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.client import LogClient
+from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
 from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.native.arenas import use_huge_pages
@@ -64,7 +64,7 @@ DIVERGENCES_TO_PAGE = 3
 DIVERGENCES_WITHIN_S = 3600.0
 FALLS_TO_PAGE, FALLS_WITHIN_S = 3, 120.0
 LET_GO_AFTER_S = 2.0
-"""By then no request still refers to a gate that was dropped."""
+"""By then no request still refers to a gate that was dropped, which holds the whole fleet in cycles."""
 
 
 async def serve(site: Site) -> NoReturn:
@@ -112,7 +112,7 @@ class GateProcess:
                 tasks.create_task(job())
             while True:
                 await self._fold_once()
-                asyncio.get_running_loop().call_later(LET_GO_AFTER_S, _give_back_memory)
+                asyncio.get_running_loop().call_later(LET_GO_AFTER_S, gc.collect)
 
     async def _fold_once(self) -> None:
         started, restart = await self._load(), None
@@ -235,6 +235,7 @@ class GateProcess:
     async def _follow(self, follower: Follower) -> None:
         started = follower.fold
         self._follower, self._repair.history = follower, started.history
+        follower.on_read = partial(self._foresee_layout, started.view)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._answer_once_current(follower, started.attested.index))
@@ -256,6 +257,10 @@ class GateProcess:
         self._setback = None
         log.info("this gate is current, with %d other processes", len(follower.parts()))
         await reader.index.keep_up()
+
+    def _foresee_layout(self, view: View, entries: list[Entry]) -> None:
+        if not view.version and self._layout.foresee(entries):
+            raise Restart(f"the first inventory calls for {self._layout.shards} shards")
 
     async def _review_layout(self, follower: Follower) -> NoReturn:
         view = follower.fold.view
@@ -370,13 +375,6 @@ async def is_far_behind(folded: Callable[[], int], sealed: int, loading_s: float
     before = folded()
     await asyncio.sleep(timed_s := max(BEHIND_A_SEAL_S, loading_s / 2))
     return (sealed - folded()) * timed_s > (folded() - before) * loading_s
-
-
-def _give_back_memory() -> None:
-    """A gate that has been dropped holds the whole fleet in cycles. The next may not need the room."""
-    gc.collect()
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Only glibc has it.
-        trim(0)
 
 
 def _first_leaf(group: BaseException) -> BaseException:

@@ -33,6 +33,8 @@ log = logging.getLogger(__name__)
 
 REFRESH_EVERY_S = 0.5
 RETRY_S = 0.1
+FOUNDING_BYTES_PER_S = 5e6
+"""A turn is longer by the time that a slow machine takes to read the inventory."""
 FOUNDING_TURN_S = 1.5
 LOG_PAGES_AT_ONCE = 4
 LARGE_ANSWERS_AT_ONCE = 8
@@ -156,11 +158,14 @@ class Backend:
         """Puts the folder's machines, policy and inventory into a new log. Members take turns to try."""
         if self.site.cluster.generation:
             return  # An empty log then means that the recovered one was not copied. It must not act.
-        turn_s = FOUNDING_TURN_S * self.site.machine.zone
+        each_s = FOUNDING_TURN_S
+        with contextlib.suppress(OSError):
+            each_s += (self.site.folder / "inventory.json").stat().st_size / FOUNDING_BYTES_PER_S
+        turn_s = each_s * self.site.machine.zone
         while not await self._bell.wait(lambda: self.names.settings, SLOW_S):
             pass
         while self.site.machine.holds_log and not await self._bell.wait(lambda: self.configured, turn_s):
-            turn_s = FOUNDING_TURN_S * ZONES
+            turn_s = each_s * ZONES
             with contextlib.suppress(Unavailable, Refusal):
                 await self.gates.ask(api.REACH, await self.head_index())
                 if (await self.gates.ask(api.STATUS, None)).version == 0:
@@ -168,9 +173,12 @@ class Backend:
 
     def _first_record(self) -> records.Configure:
         site = self.site
+        record = self.configure(0, "init", (site.folder / "policy.yaml").read_bytes())
+        inventory = parse_inventory((site.folder / "inventory.json").read_bytes())
         return msgspec.structs.replace(
-            self.configure(0, "init", (site.folder / "policy.yaml").read_bytes()),
-            patch=records.pack_patch(parse_inventory((site.folder / "inventory.json").read_bytes())),
+            record,
+            patch=records.pack_patch(inventory),
+            series=inventory.series_under(record.policy) if record.policy else 0,
             founders=site.cluster.machines,
             settings=founding(site),
             shadow=bool(site.cluster.shadow),

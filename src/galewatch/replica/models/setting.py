@@ -14,7 +14,7 @@ from yarl import URL
 
 from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
-from galewatch.actuators.http import parse_http_url
+from galewatch.actuators.urls import parse_http_url
 from galewatch.cluster.config import ZONES, Calls, ModelSettings, ReasonerSettings
 from galewatch.errors import InvalidInput
 

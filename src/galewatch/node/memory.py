@@ -1,0 +1,49 @@
+"""Gives memory that has stayed free back to the system. By itself, glibc returns only the top of its heap.
+
+Fresh pages are dear, so buffers that a process keeps freeing and taking again are left with it.
+"""
+
+import ctypes
+import gc
+import resource
+import time
+from collections import deque
+
+LOOK_EVERY_S, LOOKS = 4.0, 3
+WORTH_BYTES = 24 << 20
+
+
+class _Usage(ctypes.Structure):
+    """glibc's `mallinfo2`."""
+
+    _fields_ = ("others", ctypes.c_size_t * 8), ("free", ctypes.c_size_t), ("at_the_top", ctypes.c_size_t)
+
+
+def keep_giving_back() -> None:
+    """Blocks. With a C library other than a recent glibc, it returns at once."""
+    libc = ctypes.CDLL(None)
+    if not hasattr(libc, "mallinfo2"):
+        return
+    libc.mallinfo2.restype = _Usage
+    free, peaks = deque([0], LOOKS), deque([0], LOOKS)
+    given_back = last_peak = 0  # What has been given back still counts as free.
+    while True:
+        time.sleep(LOOK_EVERY_S)
+        free.append(libc.mallinfo2().free)
+        peaks.append(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10)
+        given_back = min(given_back, free[-1])
+        is_past_a_peak = peaks[0] == peaks[-1] > last_peak + WORTH_BYTES
+        if is_past_a_peak or min(free) - given_back > WORTH_BYTES:
+            _empty_free_lists()
+            libc.malloc_trim(0)
+            given_back, last_peak = libc.mallinfo2().free, peaks[0]
+
+
+def _empty_free_lists() -> None:
+    """Python keeps a few thousand dead tuples for reuse, and each holds on to the megabyte around it.
+
+    Only a full collection drops them. While all objects are frozen, that takes no time.
+    """
+    gc.freeze()
+    gc.collect()
+    gc.unfreeze()
