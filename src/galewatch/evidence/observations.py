@@ -260,6 +260,7 @@ class Observations(Readings):
         for series in list(self.histories.ledgers):
             backlog.hurry(series, self)
         self.deploys.review(self.time, None)
+        self.deploys.file_late_samples()
 
     def follow_policy(self, world: World, position: int) -> None:
         """Takes the policy that an edit at this position brings. The watcher is not told of what it changes:

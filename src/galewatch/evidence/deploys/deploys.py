@@ -9,7 +9,6 @@ import math
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
-import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
@@ -17,7 +16,7 @@ from galewatch.evidence.deploys import repeats, timeline
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, listing
 from galewatch.evidence.deploys.histories import longest_window_s, rollback_symptoms
 from galewatch.evidence.deploys.holes import Hole, with_hole
-from galewatch.evidence.deploys.ledger import BLANK, KEPT_S, RULE_WINDOW_S, Echo, Ledger
+from galewatch.evidence.deploys.ledger import BLANK, EMPTY, KEPT_S, RULE_WINDOW_S, Echo, Ledger
 from galewatch.evidence.deploys.releases import (
     History,
     Notice,
@@ -25,16 +24,18 @@ from galewatch.evidence.deploys.releases import (
     bounded,
     changes,
     failures,
+    has_proofs,
     is_mere_repeat,
     resets,
 )
-from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_in
+from galewatch.evidence.deploys.stays import Pasts, opened, with_late_sample
+from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_at
+from galewatch.evidence.deploys.unanimous import unanimous_verdict
 from galewatch.evidence.deploys.verdicts import Judge
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.readings import Readings
 from galewatch.evidence.retraction import Retraction
-from galewatch.native.table import VARIANTS_MAX
 
 POLL_S, IDLE_POLL_S = 1.0, 10.0
 """Healthy samples are not announced, so a verdict that awaits some is retaken: sooner if anything fires."""
@@ -53,6 +54,7 @@ class Deploys:
         self.is_unseen: Callable[[int], bool] = lambda series: False
         """Whether this fold gets no samples of a service, by its series of deploys. That is never judged."""
         self.shares = rollback_symptoms(policy)
+        self.pasts = Pasts(seen, self.shares)
         self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
         self.signals = [
             name
@@ -60,6 +62,10 @@ class Deploys:
             if one.role == "sample" and one.of in ("instance", "service")
         ]
         """Those whose samples speak of a version."""
+        self._service_signals = [name for name in self.signals if policy.signals[name].of == "service"]
+        self.instance_tables = [
+            table for signal, _, table in seen.tables if policy.signals[signal].of == "instance"
+        ]
         self.window_s = longest_window_s(policy)
 
     # The timeline
@@ -123,15 +129,11 @@ class Deploys:
 
     def fired_by_a_rule(self, slot: int) -> Iterator[tuple[str, Trace]]:
         """Those in which a recording rule or a meter shows an instance failing, each with its condition."""
-        world, seen = self._world, self._seen
-        for name in self.shares:
-            signal = world.policy.conditions[name].signal
-            if world.policy.signals[signal].of == "instance" and seen.fires(world.series[signal].item(slot)):
-                table = seen.tables.by_condition[name]
-                for trace in traces_in(table, table.copy_rows(np.array([slot], np.int64)).tobytes()):
-                    looks_back = origin_of(trace.variant) == Origin.RULE or table.rule.window_s
-                    if looks_back and trace.fired_ts < math.inf:
-                        yield name, trace
+        for name, table, _ in self.pasts.judged["instance"]:
+            for trace in traces_at(table, [slot])[0] if table.firing.item(slot) else ():
+                looks_back = origin_of(trace.variant) == Origin.RULE or table.rule.window_s
+                if looks_back and trace.fired_ts < math.inf:
+                    yield name, trace
 
     def derive(self, series: int, old: History, history: History, ledger: Ledger, position: int) -> None:
         """Stores the timeline that follows from the notices of `history`, and from a ledger."""
@@ -139,17 +141,17 @@ class Deploys:
         census = topology.census(slot := topology.targets["service"][service])
         history, ledger = timeline.arranged(history, ledger)
         listed = census if topology.lists_instances(slot) else None
-        history = _with_standing_verdicts(timeline.with_rollouts(history, ledger, listed, self.window_s))
-        is_unjudged = any(_is_stale(first, one) for first, one in _periods(history))
+        history = timeline.with_rollouts(history, ledger, listed, self.window_s)
+        history, is_unjudged = _with_standing_verdicts(history)
         self._histories.put(series, ledger.due_by(self._seen.time) if is_unjudged else ledger)
         if history == old and (series in self._histories.by_series or not ledger.shown):
             return
         self._histories.by_series[series] = history
         self._changes.note(series, position)
-        for moment in sorted(set(resets(history)).difference(resets(old))):
-            for signal in self.signals:
-                if None in census or self._world.policy.signals[signal].of == "service":
-                    self.reset(self._world.series_about(signal, "service", service), moment, position)
+        signals = self.signals if None in census else self._service_signals
+        for moment in sorted(set(resets(history)).difference(resets(old))) if signals else ():
+            for signal in signals:
+                self.reset(self._world.series_about(signal, "service", service), moment, position)
 
     def reset(self, series: list[int], moment: tuple[float, int], position: int) -> None:
         """Gives a deploy to one service's series of a signal. Their conditions know if it resets them.
@@ -178,23 +180,30 @@ class Deploys:
         self, series: int, variant: int, ts: float, value: float, position: int, time: float
     ) -> bool:
         """Takes a sample of an instance that has left. False if no more of that series are of any use."""
+        if self._world.signal_of(series) not in self._symptom_signals:
+            return False
         ledger = self._histories.ledgers.get(deploys := self._world.deploy_series_of(series), BLANK)
         (slot,), stays = self._seen.fleet_instances([self._world.instance_of(series)]), ledger.departed
-        at = next((at for at in reversed(range(len(stays))) if stays[at].slot == slot), None)
-        if at is None or time > (stay := stays[at]).left + LATE_S:
+        at = len(stays) - 1
+        while at >= 0 and stays[at].slot != slot:
+            at -= 1
+        if at < 0 or time > (stay := stays[at]).left + LATE_S:
             return False
-        names = [name for name in stay.rows if stay.series[name] == self._seen.numbers.fleet_number(series)]
-        if names and time - self._world.policy.unknown_after_s <= ts <= stay.left and not math.isnan(value):
-            rows, traces = dict(stay.rows), dict(stay.traces)
-            for name in names:
-                table = self._seen.tables.by_condition[name]
-                filed = table.with_late_sample(rows[name], variant, ts, value, position)
-                if len(filed) <= VARIANTS_MAX * table.row_type.itemsize:
-                    rows[name] = filed
-                    traces[name] = traces_in(table, filed)
-            departed = *stays[:at], replace(stay, rows=rows, traces=traces), *stays[at + 1 :]
-            self._histories.put(deploys, replace(ledger, departed=departed).due_by(self._seen.time))
-        return bool(names)
+        if time - self._world.policy.unknown_after_s <= ts <= stay.left and not math.isnan(value):
+            sample = self._seen.numbers.fleet_number(series), variant, ts, value, position
+            stay = with_late_sample(stay, sample, self._seen)
+            ledger = replace(ledger, departed=(*stays[:at], stay, *stays[at + 1 :]))
+            history = self._histories.by_series.get(deploys)
+            is_news = history and (ts <= history[-1].ts or not is_settled(history, time))
+            self._histories.put(deploys, ledger.due_by(self._seen.time) if is_news else ledger)
+        return True
+
+    def file_late_samples(self) -> None:
+        """Before a new policy, whose tables may read them otherwise."""
+        for series, ledger in self._histories.ledgers.items():
+            if any(one.late for one in ledger.departed):
+                filed = (opened(one, self._seen).packed() if one.late else one for one in ledger.departed)
+                self._histories.ledgers[series] = replace(ledger, departed=tuple(filed))
 
     def strays(self, samples: Samples, start: int, stop: int) -> None:
         """Keeps those among some rows that may be of instances which are about to be listed."""
@@ -249,7 +258,7 @@ class Deploys:
         for series in self._histories.take_due(time, is_rationed=position is not None):
             ledger = self._histories.ledgers[series]
             is_urgent = ledger.review_at <= max(URGENTLY, ledger.rests_until)
-            self._histories.put(series, ledger := replace(ledger, review_at=math.inf))
+            self._histories.ledgers[series] = ledger = replace(ledger, review_at=math.inf)
             if (history := self._histories.by_series.get(series)) and not self.is_unseen(series):
                 history, ledger = self._judged(series, history, ledger, time, is_urgent)
                 self._store(series, history, position)
@@ -260,8 +269,11 @@ class Deploys:
     ) -> tuple[History, Ledger]:
         """`is_urgent` if samples or a retraction may have changed the past."""
         service, judge = self._world.subject_name(series, "service"), None
-        symptoms = [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
-        has_ailed = ledger.departed or any(self._seen.changed_at(one) for its in symptoms for one in its)
+        slot, reported = self._world.targets["service"][service], None
+        has_repeats = len(changes(history)) < len(history) - 1
+        has_ailed = has_repeats and bool(
+            ledger.departed or any(any(map(self._seen.changed_at, its)) for its in self._symptoms(service))
+        )
         # A scraped service has a dozen stand-ins, and each instance that comes or goes brings a review.
         is_well = (
             has_ailed
@@ -288,21 +300,28 @@ class Deploys:
                 _is_open(notice.before, time)
                 and not (only_repeats and notice.version == previous.version and _is_plain(notice.before))
             ):
-                slot = self._world.targets["service"][service]
-                judge = judge or Judge(self._seen, slot, ledger, self.shares, time)
-                verdict = judge.verdict(first, notice, judged)
+                given = self._seen, self.pasts, slot, ledger
+                if usual := not (judge or has_proofs(history)) and unanimous_verdict(
+                    *given, first, notice, time
+                ):
+                    verdict, reported = usual
+                else:
+                    judge = judge or Judge(*given, self.shares, time)
+                    verdict, reported = judge.verdict(first, notice, judged), judge.reported
                 notice = replace(notice, before=_better(notice.before, verdict, time))
             judged.append(notice)
-        if judge:
-            rests_until = time + judge.width * REST_S_PER_INSTANCE
-            is_wide = judge.width > NARROW_SERIES_MAX
-            ledger = replace(
-                ledger, reported=judge.reported, rests_until=rests_until if is_wide else -math.inf
-            )
+        if reported is not None:
+            width = len(self._world.topology.instances_of("service", slot)) + len(ledger.departed)
+            rests_until = time + width * REST_S_PER_INSTANCE if width > NARROW_SERIES_MAX else -math.inf
+            ledger = replace(ledger, reported=reported, rests_until=rests_until)
         if awaited := [its for one in judged if one.before and (its := one.before.settles_at) > time]:
-            poll_s = POLL_S if any(map(self._seen.firing, symptoms)) else IDLE_POLL_S
+            poll_s = POLL_S if any(map(self._seen.firing, self._symptoms(service))) else IDLE_POLL_S
             ledger = replace(ledger, review_at=max(ledger.rests_until, min(time + poll_s, *awaited)))
         return tuple(judged), ledger
+
+    def _symptoms(self, service: str) -> list[list[int]]:
+        """Its series of each signal that a rollback rests on."""
+        return [self._world.series_about(signal, "service", service) for signal in self._symptom_signals]
 
     def _pruned(self, series: int, ledger: Ledger, time: float) -> Ledger:
         """The last instances of a version that no dated notice has replaced are kept until one does."""
@@ -319,9 +338,7 @@ class Deploys:
         gone = (unreplaced | {one.version for one in history[dated:]}) - {v and bounded(v) for v in census}
         last_left = {one.version: one.left for one in ledger.departed if one.version in gone}
         departed = tuple(
-            replace(one, rows={}) if one.rows and one.left + LATE_S < time else one
-            for one in ledger.departed
-            if one.left + KEPT_S > last_left.get(one.version, time)
+            one for one in ledger.departed if one.left + KEPT_S > last_left.get(one.version, time)
         )
         unjudged = [] if topology.lists_instances(slot) else _unjudged(history, time)
         joined = {
@@ -333,7 +350,16 @@ class Deploys:
         moved = *joined.values(), *(one.left for one in departed)
         is_changing = any(max(when, history[-1].ts) + KEPT_S > time for when in moved)
         review_at = min(ledger.review_at, time + KEPT_S if is_changing else math.inf)
-        return replace(ledger, departed=departed, joined=joined, early=early, review_at=review_at)
+        return replace(
+            ledger, departed=departed, joined=joined or EMPTY, early=early or EMPTY, review_at=review_at
+        )
+
+
+def is_settled(history: History, time: float) -> bool:
+    """Whether only a retraction, or samples from before its newest notice, could change a verdict."""
+    return all(
+        one.before and (one.before.is_unanimous or not _is_open(one.before, time)) for one in history[1:]
+    )
 
 
 def _periods(history: History) -> list[tuple[Notice, Notice]]:
@@ -368,14 +394,14 @@ def _is_open(verdict: Verdict | None, time: float) -> bool:
     return verdict.settles_at > -math.inf or (time <= verdict.end + KEPT_S and not verdict.is_final)
 
 
-def _with_standing_verdicts(history: History) -> History:
-    """A verdict is void once its period ends otherwise, or is another version's."""
-    return history[0], *(
-        replace(one, before=None)
-        if one.before and (one.before.version, one.before.end) != (first.version, one.ts)
-        else one
-        for first, one in _periods(history)
-    )
+def _with_standing_verdicts(history: History) -> tuple[History, bool]:
+    """A verdict is void once its period ends otherwise, or is another version's. Says if any is wanted."""
+    kept, is_unjudged = [history[0]], False
+    for first, one in _periods(history):
+        is_void = one.before and (one.before.version, one.before.end) != (first.version, one.ts)
+        kept.append(replace(one, before=None) if is_void else one)
+        is_unjudged = is_unjudged or _is_stale(first, kept[-1])
+    return tuple(kept), is_unjudged
 
 
 def _better(old: Verdict | None, new: Verdict, time: float) -> Verdict:

@@ -203,9 +203,10 @@ def _leftovers_renamed(ledger: Ledger, names: dict[str, list[str]]) -> Ledger:
 
 
 def _stay_renamed(stay: Stay, names: dict[str, list[str]], same_layout: set[str]) -> Stay:
+    stay = stay.unpacked()
     traces, early = _renamed(stay.traces, names), _renamed(stay.early, names)
     rows = {name: its for name, its in stay.rows.items() if name in same_layout}
-    return replace(stay, traces=traces, early=early, series=_renamed(stay.series, names), rows=rows)
+    return replace(stay, traces=traces, early=early, series=_renamed(stay.series, names), rows=rows).packed()
 
 
 def _layout(condition: Condition) -> object:

@@ -8,7 +8,7 @@ instances, and by the next seal a slice may have given its own number to another
 """
 
 import math
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -77,6 +77,31 @@ class Stay(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its late samples may find no series: they name an alias, or only a host that the service has left."""
     early: dict[str, list[Trace]] = {}
     """By condition: of its samples from before it was listed."""
+    past: bytes = b""
+    """Once it has left: `traces`, `signs`, `series` and `rows`, packed. Those are then empty."""
+    late: bytes = b""
+    """Samples that came after it had left, and are not in its rows yet. See `stays.opened`."""
+
+    def packed(self) -> "Stay":
+        """In a third of the memory."""
+        past = msgspec.msgpack.encode((self.traces, self.signs, self.series, self.rows))
+        return msgspec.structs.replace(
+            self, past=past, traces=EMPTY, signs=_NO_TRACES, series=EMPTY, rows=EMPTY
+        )
+
+    def unpacked(self) -> "Stay":
+        if not self.past:
+            return self
+        traces, signs, series, rows = _decode_past(self.past)
+        return msgspec.structs.replace(self, past=b"", traces=traces, signs=signs, series=series, rows=rows)
+
+
+EMPTY: dict[Any, Any] = {}
+"""Shared by frozen records, to save memory. Nothing may add to it."""
+_NO_TRACES: list[Trace] = []
+_decode_past = msgspec.msgpack.Decoder(
+    tuple[dict[str, list[Trace]], list[Trace], dict[str, int], dict[str, bytes]]
+).decode
 
 
 class Lingering(NamedTuple):

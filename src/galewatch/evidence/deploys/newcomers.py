@@ -13,6 +13,7 @@ import numpy as np
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.ledger import BLANK, Stay
 from galewatch.evidence.deploys.releases import changes, without_echoes
+from galewatch.evidence.deploys.stays import opened
 from galewatch.evidence.deploys.traces import Stretch, traces_of
 from galewatch.evidence.premises import Premises, Symptoms
 from galewatch.native.layouts import FIRING
@@ -33,7 +34,9 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
     came = zip(slots, ledger.joined.values(), strict=True)
     joined = {slot: since for slot, since in came if start <= since <= end}
     may_be_move = len(joined) == 1 and all(one.version != deploys[-1].version for one in ledger.shown)
-    replaced = [one for one in ledger.departed if may_be_move and one.left in joined.values()]
+    replaced = [
+        opened(one, found.seen) for one in ledger.departed if may_be_move and one.left in joined.values()
+    ]
     return bool(joined) and any(
         _are_spared(found, one, joined, symptoms.dated) and not _is_ordinary_move(found, one, replaced)
         for one in found.censuses

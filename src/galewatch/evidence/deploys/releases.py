@@ -95,6 +95,8 @@ class Verdict(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     since does not clear one."""
     is_final: bool = False
     """It was given under an earlier release or another condition, so the traces cannot give it again."""
+    is_unanimous: bool = False
+    """Every instance was there and well. So instances that come and go afterwards cannot change it."""
 
 
 Waits = tuple[tuple[str, float], ...]
@@ -416,8 +418,18 @@ def latest_coming(fired: Sequence[float], share: float, on_version: int, in_all:
     return None
 
 
+def has_proofs(notices: Sequence[Notice]) -> bool:
+    """Whether some verdict found a series unwell."""
+    for one in notices:  # noqa: SIM110 A generator takes twice as long.
+        if one.before and (one.before.proofs or one.before.unwell):
+            return True
+    return False
+
+
 def without_proofs(notices: Sequence[Notice]) -> tuple[Notice, ...]:
     """For the arbiter, which needs only what they prove. A wide service has thousands."""
+    if not has_proofs(notices):
+        return tuple(notices)
     return tuple(
         replace(one, before=replace(one.before, proofs=(), unwell=()))
         if one.before and (one.before.proofs or one.before.unwell)
@@ -434,6 +446,8 @@ def version_at(notices: Sequence[Notice], ts: float) -> str:
 def without_echoes(notices: Sequence[Notice]) -> Sequence[Notice]:
     """An inventory that lags may show a rollback, and then the redeploy, after the redeploy's notice. Those
     two changes say nothing of what ran at their dates."""
+    if len(notices) < 4:
+        return notices
     kept: list[Notice] = []
     for notice in notices:
         kept.append(notice)

@@ -15,6 +15,7 @@ from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys import timeline
 from galewatch.evidence.deploys.ledger import BLANK, NO_ROLLOUT, Ledger
 from galewatch.evidence.deploys.releases import History, Notice, Shares, Verdict, is_mere_repeat
+from galewatch.evidence.deploys.stays import opened
 from galewatch.evidence.deploys.traces import Trace, traces_of
 from galewatch.evidence.readings import Readings
 from galewatch.native.layouts import FIRING, FORGOTTEN
@@ -87,7 +88,8 @@ def has_fired_since(since: Moment, service: str, ledger: Ledger, seen: Readings,
     """Whether a rollback's symptom may have, on any instance that the service has or lately had."""
     (ts, position), world = since, seen.world
     if ledger.departed or ledger.early:
-        kept = [*ledger.early.values(), *(its for one in ledger.departed for its in (one.traces, one.early))]
+        departed = (opened(one, seen) for one in ledger.departed if one.left >= ts)
+        kept = [*ledger.early.values(), *(its for one in departed for its in (one.traces, one.early))]
         if _show_firing(ts, (traces for its in kept for traces in its.values())):
             return True
     for name in shares:

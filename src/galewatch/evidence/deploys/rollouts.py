@@ -6,16 +6,19 @@ writes to the service's ledger, so it does the same whether or not a deploy's no
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable
+from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.changes import Changes
-from galewatch.evidence.conditions.conditions import State
+from galewatch.evidence.conditions.conditions import FIRING
 from galewatch.evidence.deploys.census import listing
-from galewatch.evidence.deploys.deploys import Deploys
+from galewatch.evidence.deploys.deploys import Deploys, is_settled
 from galewatch.evidence.deploys.ledger import (
     BLANK,
+    EMPTY,
     KEPT_S,
     NO_ROLLOUT,
     Echo,
@@ -26,10 +29,11 @@ from galewatch.evidence.deploys.ledger import (
     last_few,
 )
 from galewatch.evidence.deploys.releases import History, Notice, Waits, bounded, longest, resets, version_at
+from galewatch.evidence.deploys.stays import first_sample
 from galewatch.evidence.deploys.timeline import STINTS_MAX, is_mostly_ready
 from galewatch.evidence.deploys.traces import LATE_S, Trace
-from galewatch.evidence.deploys.verdicts import first_heard, stays_of
 from galewatch.evidence.readings import Readings
+from galewatch.native.table import Table
 from galewatch.policy.topology import Census, Count, Move, Touched
 
 DEPARTED_MIN = 64
@@ -39,8 +43,11 @@ CUT_SHORT_MIN = 6
 
 
 def count_on(census: Census, current: str) -> Count:
-    its = [count for version, count in census.items() if not version or bounded(version) == current]
-    return Count(sum(count.total for count in its), sum(count.ready for count in its))
+    total = ready = 0
+    for version, count in census.items():
+        if not version or bounded(version) == current:
+            total, ready = total + count.total, ready + count.ready
+    return Count(total, ready)
 
 
 def _with_rollout(ledger: Ledger, version: str, **fields: float | Waits) -> Ledger:
@@ -61,29 +68,58 @@ class Rollouts:
         self._world, self._topology, self._deploys = seen.world, seen.world.topology, deploys
         self._changes = changes
         self._rollouts = set(touched.rollouts)
-        moved = (*touched.left["instance"], *touched.joined["instance"]) if touched.renamed else ()
-        ids = {self._world.catalog.instance_ids[slot] for slot in moved}
-        self._realiased = {service for service, name in touched.renamed if name not in ids}
+
+    @cached_property
+    def _realiased(self) -> set[str]:
         """The services that gained or lost an alias."""
+        touched = self._touched
+        moved = *touched.left["instance"], *touched.joined["instance"]
+        ids = set(map(self._world.catalog.instance_ids.__getitem__, moved))
+        return {service for service, name in touched.renamed if name not in ids}
 
     def follow(self) -> None:
-        touched, names, signal = self._touched, self._world.catalog.services, self._world.deploy_signal
-        moves = {move.service: move for move in touched.moves}
-        reversioned: defaultdict[str, list[int]] = defaultdict(list)
-        for slot in touched.reversioned:
-            reversioned[names[self._world.catalog.instance_services[slot]]].append(slot)
-        listing_anew = filter(self._topology.lists_instances, touched.joined["service"])
-        others = map(names.__getitem__, [*touched.old_census, *touched.rollouts, *listing_anew])
-        blank = {names[slot] for slot in touched.joined["service"] if self._joins_with_no_news(slot)}
-        for service in dict.fromkeys([*moves, *touched.old_versions, *reversioned, *others]):
-            if service in self._topology and service not in blank:
-                move = moves.get(service) or Move(service, [], [])
-                if signal:
-                    self._follow_history(move, reversioned[service])
-                self._reset(move, reversioned[service])
+        touched, signal, slots = self._touched, self._world.deploy_signal, self._world.targets["service"]
+        reversioned: dict[int, list[int]] = {}
+        for one in touched.reversioned:
+            reversioned.setdefault(self._world.catalog.instance_services[one], []).append(one)
+        for slot, move in self._moves(reversioned).items():
+            if move.service not in slots:
+                continue
+            passing, history = reversioned.get(slot, []), None
+            is_well = not self._any_fires(move.left + passing)
+            if signal:
+                history = self._follow_history(slot, move, passing, is_well)
+            if passing or (history and move.joined):
+                self._reset(move, passing)
+            if not is_well:
                 self._pass_on_failures(move)
         if signal and touched.host_readiness:
             self._follow_unready_hosts()
+
+    def _moves(self, reversioned: Iterable[int]) -> dict[int, Move]:
+        """By slot, for each service of which the patch says anything."""
+        touched, slots, names = self._touched, self._world.targets["service"], self._world.catalog.services
+        moves = {slots[move.service]: move for move in touched.moves if move.service in slots}
+        joined = touched.joined["service"]
+        listing_anew = filter(self._topology.lists_instances, joined)
+        for slot in (
+            *map(slots.get, touched.old_versions),
+            *reversioned,
+            *touched.old_census,
+            *touched.rollouts,
+            *listing_anew,
+        ):
+            if slot is not None and slot not in moves:
+                moves[slot] = Move(names[slot], [], [])
+        for slot in filter(self._joins_with_no_news, joined):
+            moves.pop(slot, None)
+        return moves
+
+    def _any_fires(self, instances: list[int]) -> bool:
+        for table in self._deploys.instance_tables:  # noqa: SIM110 A generator takes twice as long.
+            if any(map(table.firing.item, instances)):
+                return True
+        return False
 
     def _joins_with_no_news(self, service: int) -> bool:
         """So it needs no timeline or ledger, as with nearly every service of a first inventory."""
@@ -118,18 +154,17 @@ class Rollouts:
         """Of some instances. None if the signal is of something else."""
         if self._world.policy.signals[signal].of != "instance":
             return []
-        series = self._world.series[signal]
-        return [series.item(slot) for slot in slots]
+        return list(map(self._world.series[signal].item, slots))
 
     # The service's ledger
 
-    def _follow_history(self, move: Move, reversioned: list[int]) -> None:
+    def _follow_history(self, slot: int, move: Move, reversioned: list[int], is_well: bool) -> History | None:
+        """`is_well` if none fires that leaves or changes its version. Returns the timeline, if it has one."""
         service, histories, topology = move.service, self._seen.histories, self._topology
-        slot, series = self._world.targets["service"][service], histories.series_of(service) or 0
-        version = bounded(topology.versions[slot])
+        series, version = histories.series_of(service) or 0, bounded(topology.versions[slot])
         was = bounded(self._touched.old_versions.get(service, version))
-        history = histories.by_series.get(series) or (Notice(was, -math.inf, 0),)
-        ledger, current = histories.ledgers.get(series, BLANK), history[-1]
+        stored, ledger = histories.by_series.get(series), histories.ledgers.get(series, BLANK)
+        history = stored or (Notice(was, -math.inf, 0),)
         if version != was:
             change = Shown(version, self._time, self._position, slot in topology.version_by_label)
             ledger = replace(ledger, shown=(*ledger.shown, change))
@@ -137,84 +172,103 @@ class Rollouts:
             before = ledger.rollouts.get(version, NO_ROLLOUT).progress
             ledger = _with_rollout(ledger, version, progress=max(before, min(rollout.progress, self._time)))
         if move.left or move.joined or reversioned:
-            ledger = self._with_moves(ledger, slot, move, reversioned)
-            ledger = self._with_lingering_errors(ledger, slot, move, reversioned)
+            ledger = self._with_moves(ledger, slot, move, reversioned, stored)
+            if ledger.lingering or ledger.echoes or not is_well:
+                ledger = self._with_lingering_errors(ledger, slot, move, reversioned)
+        is_ready, current = True, history[-1]
         if topology.lists_instances(slot):
-            ledger = self._with_cut_short(ledger, slot, current, move.left)
-            if (census := self._touched.old_census.get(slot)) is not None:
-                ledger = self._with_unreadiness(
-                    self._with_readiness(ledger, slot, census), slot, current, census
-                )
-        self._deploys.derive(series, history, history, ledger, self._position)
+            ledger, census = self._with_cut_short(ledger, slot, current, move.left), topology.census(slot)
+            if (old := self._touched.old_census.get(slot)) is not None:
+                ledger = self._with_unreadiness(self._with_readiness(ledger, slot, old), slot, current, old)
+            is_ready = is_mostly_ready(census, current.version)
+        if stored or ledger.shown or ledger.rollouts or ledger.holes or ledger.echoes or not is_ready:
+            self._deploys.derive(series, history, history, ledger, self._position)
+            return histories.by_series.get(series)
+        histories.put(series, ledger)  # There is nothing to make a timeline of.
+        return None
 
-    def _with_moves(self, ledger: Ledger, service: int, move: Move, reversioned: list[int]) -> Ledger:
+    def _with_moves(
+        self, ledger: Ledger, service: int, move: Move, reversioned: list[int], history: History | None
+    ) -> Ledger:
         """Keeps the traces of instances that leave, or leave their version, for the notices to come."""
-        joined, passed, touched = dict(ledger.joined), dict(ledger.passed), self._touched
-        early, heard = dict(ledger.early), self._early_traces(move)
-        before = touched.old_census.get(service, self._topology.census(service))
-        totals = {its and bounded(its): count.total for its, count in before.items()}
-        stays: list[Stay] = []
-        ended, in_fleet = [*move.left, *reversioned], self._seen.fleet_instances
-        as_they_were = stays_of(self._seen, service, ended, self._deploys.shares) if ended else []
-        for slot, stay in zip(ended, as_they_were, strict=True):
-            stays.append(
-                replace(
-                    stay,
-                    version=(
-                        version := (its := touched.reversioned.get(slot, stay.version)) and bounded(its)
-                    ),
-                    since=joined.pop(stay.slot, -math.inf),
-                    left=self._time,
-                    among=max(totals.get(version, 0), len(move.left) * (version is None)),
-                    rows={} if slot in touched.reversioned else self._rows_of(slot, stay),
-                    passed_at=passed.pop(stay.slot, -math.inf),
-                    is_lost=slot not in touched.reversioned and self._is_lost(service, slot, stay),
-                    early=early.pop(stay.slot, {}),
-                )
+        time, in_fleet, heard = self._time, self._seen.fleet_instances, self._early_traces(service, move)
+        ended, came = move.left + reversioned, move.joined + reversioned
+        numbers = in_fleet(ended + came)
+        joined, passed, early = ledger.joined.copy(), ledger.passed.copy(), ledger.early.copy()
+        totals = {}
+        for its, count in self._touched.old_census.get(service, self._topology.census(service)).items():
+            totals[its and bounded(its)] = count.total
+        stays, reported = list(ledger.departed), ledger.reported
+        most = 2 * max(sum(totals.values()), len(ended), stays[-1].among if stays else 0)
+        pasts = self._deploys.pasts.of("instance", ended) if ended else []
+        for slot, number, (traces, signs, series) in zip(ended, numbers, pasts, strict=False):
+            has_left = slot not in self._touched.reversioned
+            listed = self._topology.instance_version(slot) if has_left else self._touched.reversioned[slot]
+            stay = Stay(
+                number,
+                version := listed and bounded(listed),
+                is_named=self._topology.is_listed(slot),
+                is_ready=self._topology.is_ready(slot),
+                since=joined.pop(number, -math.inf),
+                left=time,
+                among=max(totals.get(version, 0), len(move.left) * (version is None)),
+                traces=traces,
+                signs=signs,
+                series=series,
+                rows=self._rows_of(slot) if has_left else EMPTY,
+                passed_at=passed.pop(number, -math.inf),
+                is_lost=has_left and self._is_lost(service, slot, traces),
+                early=early.pop(number, EMPTY),
             )
-        is_news = bool(heard) or self._bears_on_verdict(service, move, reversioned)
+            stays.append(stay.packed())
+            reported = first_sample((*traces.values(), signs), reported)
+        joined.update(dict.fromkeys(numbers[len(ended) :], time))
+        if reversioned or heard:
+            passed.update(dict.fromkeys(in_fleet(reversioned), time))
+            early.update(zip(in_fleet(list(heard)), heard.values(), strict=True))
+        is_news = heard or (history and self._bears_on_verdict(history, came))
         return replace(
             ledger,
-            early=early | dict(zip(in_fleet(list(heard)), heard.values(), strict=True)),
-            joined=joined | dict.fromkeys(in_fleet([*move.joined, *reversioned]), self._time),
-            passed=passed | dict.fromkeys(in_fleet(reversioned), self._time),
-            departed=(*ledger.departed, *stays)[
-                -max(
-                    DEPARTED_MIN,
-                    2 * max(sum(totals.values()), len(stays), *(one.among for one in ledger.departed[-1:])),
-                ) :
-            ],
-            reported=min(ledger.reported, first_heard(stays)),
-        ).due_by(self._time if is_news else self._time + KEPT_S)
+            early=early or EMPTY,
+            joined=joined or EMPTY,
+            passed=passed or EMPTY,
+            departed=tuple(stays[-max(DEPARTED_MIN, most) :]),
+            reported=reported,
+        ).due_by(time if is_news else time + KEPT_S)
 
-    def _is_lost(self, service: int, slot: int, stay: Stay) -> bool:
-        by_host = any(trace.by_host for its in stay.traces.values() for trace in its)
-        is_realiased = self._world.catalog.services[service] in self._realiased
-        return is_realiased or (by_host and not self._on_its_host(service, slot))
+    def _is_lost(self, service: int, slot: int, traces: dict[str, list[Trace]]) -> bool:
+        for its in traces.values():
+            for trace in its:
+                if trace.by_host and not self._on_its_host(service, slot):
+                    return True
+        return bool(self._touched.renamed) and self._world.catalog.services[service] in self._realiased
 
-    def _early_traces(self, move: Move) -> dict[int, dict[str, list[Trace]]]:
+    def _early_traces(self, service: int, move: Move) -> dict[int, dict[str, list[Trace]]]:
         """Of those that join, by slot and condition."""
-        unlisted, ids = self._seen.histories.unlisted, self._world.catalog.instance_ids
-        found: defaultdict[int, dict[str, list[Trace]]] = defaultdict(dict)
-        for signal, tables in self._seen.tables.by_signal.items() if unlisted else ():
-            symptoms = {name: table for name, table in tables.items() if name in self._deploys.shares}
-            for slot in move.joined if symptoms and self._series(signal, move.joined) else ():
-                if (id_ := ids[slot]) and (
-                    its := unlisted.traces((signal, move.service, id_), slot, symptoms, self._time)
-                ):
-                    found[slot] |= its
-        return dict(found)
+        if not (
+            self._topology.lists_instances(service)
+            and (unlisted := self._seen.histories.unlisted).may_have(move.service)
+        ):
+            return {}
+        symptoms: dict[str, dict[str, Table]] = {}
+        for name, table, signal in self._deploys.pasts.judged["instance"]:
+            symptoms.setdefault(signal, {})[name] = table
+        found: dict[int, dict[str, list[Trace]]] = {}
+        for signal, tables in symptoms.items():
+            for slot in move.joined:
+                whose = signal, move.service, self._world.catalog.instance_ids[slot]
+                if its := unlisted.traces(whose, slot, tables, self._time):
+                    found.setdefault(slot, {}).update(its)
+        return found
 
-    def _bears_on_verdict(self, service: int, move: Move, reversioned: list[int]) -> bool:
+    def _bears_on_verdict(self, history: History, came: list[int]) -> bool:
         """Whether some that now come may have run a version that was lately replaced."""
-        newest = self._seen.notices(self._world.catalog.services[service])[-1]
-        versions = map(self._topology.instance_version, (*move.joined, *reversioned))
-        return newest.ts + LATE_S > self._time and any(
-            bounded(one or "") != newest.version for one in versions
-        )
+        if (newest := history[-1]).ts + LATE_S <= self._time or is_settled(history, self._time):
+            return False
+        return any(bounded(one or "") != newest.version for one in map(self._topology.instance_version, came))
 
-    def _rows_of(self, slot: int, stay: Stay) -> dict[str, bytes]:
-        return {name: self._seen.tables.by_condition[name].parted_rows(slot) for name in stay.traces}
+    def _rows_of(self, slot: int) -> dict[str, bytes]:
+        return {name: table.parted_rows(slot) for name, table, _ in self._deploys.pasts.judged["instance"]}
 
     def _with_readiness(self, ledger: Ledger, service: int, before: Census) -> Ledger:
         now = self._topology.census(service)
@@ -265,24 +319,22 @@ class Rollouts:
 
     def _with_cut_short(self, ledger: Ledger, service: int, current: Notice, left: list[int]) -> Ledger:
         """A version whose instances never live for a whole run cannot fire, however bad their samples are."""
-        rollout, conditions = ledger.rollouts.get(current.version, NO_ROLLOUT), self._world.policy.conditions
+        rollout = ledger.rollouts.get(current.version, NO_ROLLOUT)
         if rollout.cut_short_since < current.ts and current.cut_short_since == math.inf:
             rollout = NO_ROLLOUT  # That was under an earlier deploy of the version.
-        count = rollout.cut_short
-        for slot in left:
-            series = [
-                (one, name)
-                for name in self._deploys.shares
-                for one in self._series(conditions[name].signal, [slot])
-            ]
-            heard = [
-                pod for one, name in series for pod in self._seen.pods(one, name) if pod.heard > -math.inf
-            ]
-            if heard and bounded(self._topology.instance_version(slot) or current.version) == current.version:
-                count = count + 1 if any(pod.toward is State.FIRING for pod in heard) else 0
-        are_many = count >= max(
-            CUT_SHORT_MIN, count_on(self._topology.census(service), current.version).total
-        )
+        count, were_bad = rollout.cut_short, dict[int, bool]()
+        for name, _, signal in self._deploys.pasts.judged["instance"] if left else ():
+            for slot, pods in zip(
+                left, self._seen.pods_of_each(self._series(signal, left), name), strict=True
+            ):
+                for pod in pods:
+                    if pod.heard > -math.inf:
+                        were_bad[slot] = were_bad.get(slot, False) or pod.toward is FIRING
+        for slot in filter(were_bad.__contains__, left):
+            if bounded(self._topology.instance_version(slot) or current.version) == current.version:
+                count = count + 1 if were_bad[slot] else 0
+        census = self._topology.census(service)
+        are_many = count >= CUT_SHORT_MIN and count >= count_on(census, current.version).total
         since = min(rollout.cut_short_since, self._time) if are_many else math.inf
         return _with_rollout(ledger, current.version, cut_short=count, cut_short_since=since)
 
@@ -368,5 +420,5 @@ class Rollouts:
         """If its pods fail on several, the oldest of them."""
         listed, is_named = listing(series, self._world)
         pods = self._seen.pods(series, condition)
-        fired = [pod.fired_ts for pod in pods if pod.state is State.FIRING and (is_named or pod.pod)]
+        fired = [pod.fired_ts for pod in pods if pod.state is FIRING and (is_named or pod.pod)]
         return listed or version_at(history, min(fired, default=math.inf))

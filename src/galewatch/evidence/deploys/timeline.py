@@ -12,12 +12,13 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys import holes
-from galewatch.evidence.deploys.ledger import NO_ROLLOUT, Ledger, Shown
+from galewatch.evidence.deploys.ledger import NO_ROLLOUT, Ledger, Rollout, Shown
 from galewatch.evidence.deploys.releases import (
     INVENTORY_LAG_S_MAX,
     History,
     Notice,
     Verdict,
+    Waits,
     bounded,
     longest,
 )
@@ -29,6 +30,7 @@ REPEATS_MAX = 12
 """Beyond so many, the closest are merged. None is dropped, since any may be a deploy after a rollback."""
 UNREADY_S = 30.0
 """A version whose instances have been unready for this long has crashed, and is not merely being replaced."""
+_SENT_TS, _NEVER_READY = attrgetter("sent_ts"), attrgetter("never_ready")
 
 
 def with_notice(history: History, new: Notice) -> History:
@@ -49,7 +51,8 @@ def with_notice(history: History, new: Notice) -> History:
 def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
     """The history with its holes and the deploys that only the inventory tells of. And the ledger with only
     the changes and holes that still matter."""
-    if len(history) == 1 and not (ledger.shown or ledger.holes):
+    is_plain = not (ledger.shown or ledger.holes) and len(history) <= min(STINTS_MAX, REPEATS_MAX)
+    if is_plain and None not in map(_SENT_TS, history[1:]):
         return history, ledger
     shown: Sequence[Shown] = ledger.shown
     open_holes = holes.still_open(ledger.holes, history)
@@ -144,14 +147,19 @@ def _with_fewer_repeats(notices: list[Notice]) -> History:
 
 def is_mostly_ready(census: Census, version: str | None) -> bool:
     """Instances with no listed version count for any."""
-    ready = sum(count.ready for its, count in census.items() if not its or bounded(its) == version)
-    return 2 * ready > sum(count.total for count in census.values())
+    ready = total = 0
+    for its, count in census.items():
+        total += count.total
+        if not its or bounded(its) == version:
+            ready += count.ready
+    return 2 * ready > total
 
 
 def with_rollouts(history: History, ledger: Ledger, census: Census | None, window_s: float) -> History:
     """Gives each notice what became of its version's instances. `census` is None if they are not listed."""
     if census is None and not (ledger.rollouts or ledger.echoes):
-        return tuple(replace(one, never_ready=False) if one.never_ready else one for one in history)
+        was_listed = any(map(_NEVER_READY, history))
+        return tuple(replace(one, never_ready=False) for one in history) if was_listed else history
     stints = [list(its) for _, its in groupby(history, attrgetter("version"))]
     newest, found = {stint[0].version: stint for stint in stints}, []
     for stint, end in zip(stints, [*(its[0].ts for its in stints[1:]), math.inf], strict=True):
@@ -167,27 +175,34 @@ def with_rollouts(history: History, ledger: Ledger, census: Census | None, windo
         if is_past and census is not None:
             is_shown_late = any(one.version == version and one.time > end for one in ledger.shown[-1:])
             is_ready, ready_until = (version in census or is_shown_late) and is_ready, rollout.ready_until
-        dated = [one.last_ts for one in stint if one.sent_ts is not None]
-        fresh_until = max(*dated, rollout.progress) + window_s if dated else -math.inf
-        unready_since, cut_short_since = (
-            since if start <= since <= fresh_until else math.inf
-            for since in (rollout.unready_since, rollout.cut_short_since)
-        )
+        unready_since, cut_short_since = rollout.unready_since, rollout.cut_short_since
+        if unready_since < math.inf or cut_short_since < math.inf:
+            dated = [one.last_ts for one in stint if one.sent_ts is not None]
+            fresh_until = max(*dated, rollout.progress) + window_s if dated else -math.inf
+            unready_since, cut_short_since = (
+                since if start <= since <= fresh_until else math.inf
+                for since in (unready_since, cut_short_since)
+            )
         unready_until = min(end, rollout.unready_until)
         has_crashed = unready_since + UNREADY_S <= unready_until < math.inf and end <= unready_until + LATE_S
-        echoes = [
-            (one.condition, one.until) for one in ledger.echoes if one.has_returned and one.fired_ts < start
-        ]
-        found += [
-            replace(
-                one,
-                progress=rollout.progress,
-                never_ready=not is_ready and ready_until <= one.ts and (one.never_ready or not is_past),
-                unready_since=unready_since if rollout.unready_until == math.inf else math.inf,
-                crashed_at=unready_since if has_crashed else math.inf,
-                cut_short_since=cut_short_since,
-                counts_from=longest([*rollout.counts_from, *echoes]),
+        counts_from = _counts_from(rollout, ledger, start) if rollout.counts_from or ledger.echoes else ()
+        for one in stint:
+            found.append(
+                replace(
+                    one,
+                    progress=rollout.progress,
+                    never_ready=not is_ready and ready_until <= one.ts and (one.never_ready or not is_past),
+                    unready_since=unready_since if rollout.unready_until == math.inf else math.inf,
+                    crashed_at=unready_since if has_crashed else math.inf,
+                    cut_short_since=cut_short_since,
+                    counts_from=counts_from,
+                )
             )
-            for one in stint
-        ]
     return tuple(found)
+
+
+def _counts_from(rollout: Rollout, ledger: Ledger, start: float) -> Waits:
+    echoes = [
+        (one.condition, one.until) for one in ledger.echoes if one.has_returned and one.fired_ts < start
+    ]
+    return longest([*rollout.counts_from, *echoes])

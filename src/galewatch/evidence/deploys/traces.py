@@ -9,7 +9,6 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from itertools import chain, takewhile
-from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -64,6 +63,11 @@ class Trace(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """If it fired before this, that was an instance whose place it took."""
     by_host: bool = False
     """Its instance is listed, and its samples do not name it."""
+
+    @property
+    def calm_samples(self) -> int:
+        """How many are not known to have been bad."""
+        return sum(one.count for one in self.stretches if one.leads != FIRING)
 
 
 _decode_traces = msgspec.msgpack.Decoder(list[Trace]).decode
@@ -177,7 +181,7 @@ class Standing(enum.IntEnum):
     FAILING = 3
 
 
-class Word(NamedTuple):
+class Word(msgspec.Struct, frozen=True, gc=False):
     """How a trace stood at the end of some period."""
 
     standing: Standing
@@ -222,7 +226,7 @@ def word_of(
         word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
     elif before and _fires_on(trace, before[-1], rule, end[0]):
         word = _word_of_samples(trace, before, rule, start, end[0], True, retractions)
-        word = word._replace(last=-math.inf)  # It is no sign that the version ran.
+        word = replace(word, last=-math.inf)  # It is no sign that the version ran.
     else:
         is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
         return _retracted(trace.heard) if is_retracted else Word(Standing.UNHEARD)
@@ -268,11 +272,11 @@ def _word_of_samples(
     for at, one in enumerate(before):
         if one.state == FIRING:
             fired = at if fired is None else fired
-        elif one.state == FORGOTTEN or _shows_recovery(one, rule):
+        elif fired is None or one.state == FORGOTTEN or _shows_recovery(one, rule):
             fired = None
-        elif one.state == CLEAR and fired is not None and before[fired].first < start[0]:
+        elif one.state == CLEAR and before[fired].first < start[0]:
             fired = None  # It had fired under the version before.
-        elif one.state == UNKNOWN and fired is not None:
+        elif one.state == UNKNOWN:
             since = before[max(0, fired - 1)].position
             if any(its.overlaps((since, one.position)) for its in retractions):
                 fired = None  # That run was retracted, so a later one has a proof of its own.

@@ -103,8 +103,9 @@ class Unlisted:
         self._gaps: dict[tuple[int, str], Gap] = {}
         """By partition and service."""
 
-    def __bool__(self) -> bool:
-        return bool(self._gaps) or any(self._newcomers.values())
+    def may_have(self, service: str) -> bool:
+        """Whether `traces` could find anything for one of its instances."""
+        return bool(self._gaps or self._newcomers.get(partition_of("service", service)))
 
     @property
     def newcomers(self) -> list[Newcomer]:

@@ -25,9 +25,9 @@ from galewatch.evidence.deploys.releases import (
     Proof,
     Shares,
     Verdict,
-    bounded,
     failures,
 )
+from galewatch.evidence.deploys.stays import Pasts, all_traces, first_heard, opened
 from galewatch.evidence.deploys.traces import (
     DROPPED,
     LATE_S,
@@ -39,62 +39,17 @@ from galewatch.evidence.deploys.traces import (
     Word,
     awaited_until,
     continued,
-    traces_at,
     word_of,
 )
 from galewatch.evidence.frames.variants import labels_of
 from galewatch.evidence.readings import Readings
-from galewatch.native.layouts import FIRING, FORGOTTEN
-from galewatch.native.library import Integers
+from galewatch.native.layouts import FORGOTTEN
 from galewatch.native.table import Rule, Table
 
-WHOLE_SERVICE = -1
-"""In place of a slot, for the series that are about the service and not its instances."""
 _BAD = Standing.UNCLEAR, Standing.FAILING
 _LONG_AGO: Moment = -math.inf, 0
 _BadTo = dict[tuple[str, int], float]
 """By condition and series: the `ts` of the last sample at which a verdict found it not well."""
-
-
-def stays_of(seen: Readings, service: int, slots: list[int], symptoms: Shares) -> list[Stay]:
-    """Some of a service's instances as they are now, or the service itself for `[WHOLE_SERVICE]`."""
-    world, is_whole = seen.world, slots == [WHOLE_SERVICE]
-    of, topology = "service" if is_whole else "instance", world.topology
-    judged: list[tuple[str, Table, Integers]] = []
-    others: list[Table] = []
-    for signal, tables in seen.tables.by_signal.items():
-        if world.policy.signals[signal].of == of:
-            its = [(name, table, world.series[signal]) for name, table in tables.items() if name in symptoms]
-            judged += its
-            others += () if its else (seen.tables.any_of(signal),)
-    stays = []
-    for slot, fleet_slot in zip(slots, slots if is_whole else seen.fleet_instances(slots), strict=True):
-        subject, version = (service, None) if is_whole else (slot, topology.instance_version(slot))
-        stay = Stay(
-            fleet_slot,
-            version=version and bounded(version),
-            is_named=not is_whole and topology.is_listed(slot),
-            is_ready=is_whole or topology.is_ready(slot),
-            traces={name: traces_at(table, [subject])[0] for name, table, _ in judged},
-            signs=[trace for table in others for trace in traces_at(table, [subject])[0]],
-            series={name: seen.numbers.fleet_number(series.item(subject)) for name, _, series in judged},
-        )
-        stays.append(stay)
-    return stays
-
-
-def all_traces(stay: Stay) -> list[Trace]:
-    return [trace for its in (*stay.traces.values(), stay.signs) for trace in its]
-
-
-def first_heard(stays: Sequence[Stay]) -> float:
-    first = math.inf
-    for stay in stays:
-        for trace in all_traces(stay):
-            for one in () if trace.is_alert else trace.stretches[:2]:
-                if -math.inf < one.first < first:
-                    first = one.first
-    return first
 
 
 def _last_heard(stay: Stay) -> float:
@@ -117,7 +72,9 @@ class Testimony(NamedTuple):
 class Judge:
     """Of one service, as things stand at one log time."""
 
-    def __init__(self, seen: Readings, service: int, ledger: Ledger, shares: Shares, time: float) -> None:
+    def __init__(
+        self, seen: Readings, pasts: Pasts, service: int, ledger: Ledger, shares: Shares, time: float
+    ) -> None:
         self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
         slots = seen.world.topology.instances_of("service", service).tolist()
         self._lists_instances = seen.world.topology.lists_instances(service)
@@ -128,12 +85,12 @@ class Judge:
                 passed_at=ledger.passed.get(one.slot, -math.inf),
                 early=ledger.early.get(one.slot, {}),
             )
-            for one in sorted(stays_of(seen, service, slots, shares), key=attrgetter("slot"))
+            for one in sorted(pasts.of_instances(slots), key=attrgetter("slot"))
         ]
-        self._whole = stays_of(seen, service, [WHOLE_SERVICE], shares)
+        self._whole = [pasts.of_service(service)]
         self._stays, successors = present, {one.slot: one for one in present}
         for one in reversed(ledger.departed):
-            successors[one.slot] = _with_late_samples(one, successors.get(one.slot))
+            successors[one.slot] = _with_late_samples(opened(one, seen), successors.get(one.slot))
             self._stays.append(successors[one.slot])
         self._first_since = {slot: one.since for slot, one in successors.items()}
         # The earliest sample that was filed under an instance before it was listed. If it named only a host,
@@ -368,8 +325,7 @@ class Judge:
             return False
         tables = self._seen.tables.by_condition
         return Standing.WELL not in standings or all(
-            0 < sum(one.count for one in trace.stretches if one.leads != FIRING) < tables[name].rule.samples
-            for name, trace in traces
+            0 < trace.calm_samples < tables[name].rule.samples for name, trace in traces
         )
 
     @cached_property

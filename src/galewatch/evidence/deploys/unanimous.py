@@ -1,0 +1,85 @@
+"""The usual verdict: the instances that a service has now all ran the version, and all were well.
+
+Then there is no cohort to work out, and no doubt to weigh.
+
+Invariant: where this gives a verdict, `verdicts.Judge` would give the same, but for `is_unanimous`.
+"""
+
+import math
+
+from galewatch.evidence.conditions.conditions import Moment
+from galewatch.evidence.deploys.ledger import Ledger
+from galewatch.evidence.deploys.releases import UNKNOWN, Headcount, Notice, Verdict, bounded
+from galewatch.evidence.deploys.stays import Pasts, first_sample
+from galewatch.evidence.deploys.traces import Standing, Trace, awaited_until, traces_at, word_of
+from galewatch.evidence.readings import Readings
+from galewatch.native.table import Rule
+
+
+def unanimous_verdict(
+    seen: Readings, pasts: Pasts, service: int, ledger: Ledger, first: Notice, notice: Notice, time: float
+) -> tuple[Verdict, float] | None:
+    """With `Ledger.reported`. No earlier verdict of the service may have found a series unwell."""
+    topology = seen.world.topology
+    if len(census := topology.census(service)) != 1 or first.version == UNKNOWN:
+        return None
+    (version,) = census
+    version, slots = version and bounded(version), topology.instances_of("service", service).tolist()
+    if version not in (None, first.version) or version == notice.version:
+        return None
+    if not _has_only_moved(ledger, seen, slots, version, notice.ts):
+        return None
+    calm_to, headcounts, reported = {}, [], ledger.reported
+    for of, judged in pasts.judged.items():
+        subjects, listed = (slots, version) if of == "instance" else ([service], None)
+        start = (first.ts, first.position) if listed is None else (-math.inf, 0)
+        for name, table, _ in judged:
+            calm, end = -math.inf, (notice.ts, notice.position)
+            for traces in (each := traces_at(table, subjects)):
+                if (its := _calm_to(traces, table.rule, start, end, time, bool(ledger.joined))) is None:
+                    return None
+                calm = max(calm, its)
+            calm_to[name], reported = calm, first_sample(each, reported)
+            headcounts.append(Headcount(name, listed, len(subjects)))
+    verdict = Verdict(
+        first.version,
+        first.ts,
+        notice.ts,
+        calm_to=calm_to,
+        headcounts=tuple(headcounts),
+        only_silenced=True,
+        is_unanimous=True,
+    )
+    return (verdict, reported) if headcounts else None
+
+
+def _has_only_moved(
+    ledger: Ledger, seen: Readings, slots: list[int], version: str | None, end: float
+) -> bool:
+    """Whether instances have at most come and gone on this version, before its end and never to return."""
+    if ledger.passed or ledger.early or ledger.retractions:
+        return False
+    if not (ledger.departed or ledger.joined):
+        return True
+    present = set(seen.fleet_instances(slots))
+    return all(since < end for since in ledger.joined.values()) and all(
+        one.version == version and one.left < end and one.slot not in present for one in ledger.departed
+    )
+
+
+def _calm_to(
+    traces: list[Trace], rule: Rule, start: Moment, end: Moment, time: float, may_be_new: bool
+) -> float | None:
+    """Of one series. None unless it is one pod that was well, and no awaited sample could change that."""
+    newest = None
+    for trace in traces:
+        word = word_of(trace, rule, start, end, True, ())
+        if word.standing is not Standing.WELL or word.last == -math.inf or trace.pod != traces[0].pod:
+            return None
+        if awaited_until(word, trace, rule, end[0]) > time:
+            return None
+        if may_be_new and trace.calm_samples < rule.samples:
+            return None
+        if newest is None or word.rank > newest.rank:
+            newest = word
+    return newest.calm_to if newest else None

@@ -1,0 +1,81 @@
+"""The shortcuts in judging a version change no verdict."""
+
+import random
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+from msgspec.structs import replace
+
+from galewatch.evidence.deploys import deploys, rollouts, stays
+from galewatch.evidence.deploys.unanimous import unanimous_verdict
+from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.policy.inventory import Patch
+from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, Fold, outcome
+
+SEEDS = 600
+
+
+def churn(seed):
+    """A service whose instances move between its deploys. Yields the fold after each step."""
+    rng, stint = random.Random(seed), SimpleNamespace(version="v1", kind="good")
+    shape = rng.choice(["hosts", "listed", "unversioned"])
+    fold = Fold(SimpleNamespace(shape=shape, width=40, stints=[stint]))
+    world, now, version, hosts = fold.seen.world, 1000.0, "v1", fold.hosts[: rng.randint(1, 4)]
+
+    def place():
+        listed = {"version": version} if shape == "listed" else {}
+        instances = [{"id": f"{host}-{listed.get('version')}", "host": host} | listed for host in hosts]
+        service = fold.service | ({"instances": instances} if fold.is_listed else {"hosts": hosts})
+        patch = msgspec.convert({"services": [service | {"version": version}]}, Patch)
+        fold.seen.follow(world.apply(patch, now), fold.position, now)
+        return world.series_about("error_rate", "service", "s")
+
+    reporting = place()
+    fold.step(now := now + rng.choice([1, 400]))
+    for _ in range(40):
+        now, draw = now + rng.choice([2, 2, 2, 20]), rng.random()
+        late = reporting
+        if draw < 0.1:
+            fold.notice(now, now - rng.choice([0, 0, 5]), version := f"v{rng.randint(1, 9)}")
+        elif draw < 0.25:
+            hosts = [*hosts[1:], rng.choice([one for one in fold.hosts if one not in hosts])]
+            reporting = place()
+        for series in late:
+            for variant in range(1 + seed % 2) if rng.random() < 0.9 else ():
+                value = 0.5 * (rng.random() < seed % 5 / 6)
+                fold.waiting.append((series, now - 0.5 - variant / 4, value, variant, 0, None))
+        fold.step(now)
+        yield fold
+
+
+def test_a_unanimous_verdict_is_the_one_that_the_judge_would_give(monkeypatch):
+    found = Counter()
+
+    def checked(seen, pasts, service, ledger, first, notice, time):
+        if usual := unanimous_verdict(seen, pasts, service, ledger, first, notice, time):
+            judge = Judge(seen, pasts, service, ledger, seen.deploys.shares, time)
+            assert replace(usual[0], is_unanimous=False) == judge.verdict(first, notice, [])
+            found["moved" if ledger.departed else "still"] += 1
+        return usual
+
+    monkeypatch.setattr(deploys, "unanimous_verdict", checked)
+    for seed in range(20):
+        outcome(seed, SHORT_LAGS if seed % 2 else ALL_LAGS)
+    for seed in range(SEEDS):
+        list(churn(seed))
+    assert min(found["moved"], found["still"]) >= 20
+
+
+def conclusions(seed):
+    verdicts = ([one.before for one in fold.seen.notices("s") if one.before] for fold in churn(seed))
+    return [[(one.failing, one.doubted, one.heard) for one in its] for its in verdicts]
+
+
+def test_putting_off_late_samples_and_needless_reviews_changes_no_conclusion(monkeypatch):
+    lazy = list(map(conclusions, range(SEEDS)))
+    monkeypatch.setattr(stays, "UNFILED_MAX", 1)
+    for module in deploys, rollouts:
+        monkeypatch.setattr(module, "is_settled", lambda *_: False)
+    for seed in range(SEEDS):
+        assert conclusions(seed) == lazy[seed], seed
