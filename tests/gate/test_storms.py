@@ -3,7 +3,7 @@
 import pytest
 
 from galewatch.evidence.allowance import Allowance
-from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.deploys.unanimous import Review
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.samples import Samples
@@ -87,8 +87,8 @@ def test_a_need_that_the_arbiter_knows_of_never_waits():
 
 
 def test_verdicts_come_in_turn_and_say_the_same_but_a_failing_service_has_its_own_at_once(monkeypatch):
-    fleet, judged, verdict = Fleet(), [], Judge.verdict
-    monkeypatch.setattr(Judge, "verdict", lambda *args: judged.append(1) or verdict(*args))
+    fleet, judged, verdict = Fleet(), [], Review.verdict
+    monkeypatch.setattr(Review, "verdict", lambda *args: judged.append(1) or verdict(*args))
     fleet.append(*fleet.notices())
     fleet.wait(0.1)
     assert len(judged) <= BURST + PER_S
@@ -103,8 +103,8 @@ def test_verdicts_come_in_turn_and_say_the_same_but_a_failing_service_has_its_ow
 
 
 def test_services_that_are_deployed_again_and_again_do_not_multiply_the_verdicts_of_a_second(monkeypatch):
-    fleet, judged, verdict = Fleet(), [], Judge.verdict
-    monkeypatch.setattr(Judge, "verdict", lambda *args: judged.append(1) or verdict(*args))
+    fleet, judged, verdict = Fleet(), [], Review.verdict
+    monkeypatch.setattr(Review, "verdict", lambda *args: judged.append(1) or verdict(*args))
     for number in range(2, 18):
         fleet.append(*fleet.notices(f"v{number}"))
     for _ in range(40):

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.causes import Excuse
-from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census, Instance
+from galewatch.evidence.deploys.census import Census, Instance
 from galewatch.evidence.deploys.releases import (
     Notice,
     Release,
@@ -79,16 +79,6 @@ class Premises:
             self._censuses = self.seen.censuses.of(self.need)
         return self._censuses
 
-    def is_wide_and_well(self) -> bool:
-        """Whether it is a rollback of a wide service on which nothing fires. That takes no census to tell."""
-        world, premise = self.seen.world, self.action.when[0]
-        if not self.notices or premise.state != "firing":
-            return False
-        series = world.series_about(
-            world.policy.conditions[premise.condition].signal, "service", self.need.target
-        )
-        return len(series) > NARROW_SERIES_MAX and not self.seen.firing(series)
-
     def witnesses(self, census: Census) -> list[Instance]:
         """The instances that bear a premise out, the longest-standing first."""
         if self.is_recovery(census):
@@ -100,7 +90,7 @@ class Premises:
             return None
         since, began, dated, came_by = [], 0, math.inf, math.inf
         for census in self.censuses:
-            if len(witnesses := self.witnesses(census)) < (enough := census.enough):
+            if not census.agreeing or len(witnesses := self.witnesses(census)) < (enough := census.enough):
                 return None
             # The longest-standing instances make the premise true, so a flap in the rest voids nothing.
             since.append(witnesses[enough - 1].since)
@@ -130,7 +120,7 @@ class Premises:
     def _latest_deploy(self, census: Census) -> float:
         notices = without_echoes(self.notices)
         is_repeated = notices[-2].version == census.version
-        deployed = max((notice.ts for notice in changes(notices)), default=-math.inf)
+        deployed = max((notice.ts for notice in changes(notices)), default=-math.inf) if is_repeated else 0
         fired = [
             w.own_ts if is_repeated and w.keeps_version and w.own_ts >= deployed else w.alerted_ts
             for w in census.witnesses

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from galewatch.evidence.conditions import silence, unions
-from galewatch.evidence.conditions.conditions import Reading, reading_of, readings_of_each
+from galewatch.evidence.conditions.conditions import CLEAR, Reading, reading_of, readings_of_each
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.histories import Histories
@@ -64,6 +64,14 @@ class Readings:
             ]
         table, slots = tables.by_condition[condition], list(map(tables.slots.item, series))
         return readings_of_each(table.read_pods(slots, self.time if time is None else time))
+
+    def are_clear(self, series: Sequence[int], condition: str) -> bool:
+        """Whether every pod that counts is clear, and no other was firing when it was last heard."""
+        table = self.tables.by_condition.get(condition)
+        if table and any(map(table.firing.item, map(self.tables.slots.item, series))):
+            return False
+        each = self.pods_of_each(series, condition)
+        return not [pod for pods in each for pod in pods if pod.state is not CLEAR and pod.counts]
 
     def run_dated(self, series: int, condition: str) -> float:
         """`Reading.dated`, as it stood when the series last reported."""

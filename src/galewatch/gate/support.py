@@ -70,7 +70,11 @@ class Tally(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def is_seconded(votes: Sequence[Vote]) -> bool:
     """Two groups' replicas on one machine may share a fault, and so cannot second each other."""
-    return len({machine_of(vote.worker) for vote in votes}) >= 2
+    first = machine_of(votes[0].worker) if votes else None
+    for vote in votes[1:]:  # noqa: SIM110 A generator takes twice as long.
+        if machine_of(vote.worker) != first:
+            return True
+    return False
 
 
 def culprit_among(ayes: Sequence[Vote], noes: Sequence[Vote], alive: int) -> Culprit | None:

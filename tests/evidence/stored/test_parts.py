@@ -133,7 +133,7 @@ def test_a_slice_with_its_own_numbers_writes_the_same_part_as_the_whole():
     sliced = live(slice_of(whole), ["cart"])
     assert sliced.series("error_rate", "h1") != whole.series("error_rate", "h1")
     (ledger,), (notices,) = (its := decoded(parts(whole)[number])).ledgers.values(), its.notices.values()
-    assert all([ledger.departed[0].rows, ledger.joined, ledger.retractions, notices[-1].before.proofs])
+    assert all([ledger.departed[0].past, ledger.joined, ledger.retractions, notices[-1].before.proofs])
     assert parts(sliced)[number] == parts(whole)[number]
 
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from galewatch.evidence.deploys.deploys import Deploys
-from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.deploys.unanimous import Review
 from tests.gate.pods import Web
 from tests.gate.rig import Rig
 
@@ -27,11 +27,11 @@ def calls_for_ten_repeats(monkeypatch, owner, method, values=(0.5,)):
 
 
 def test_a_repeat_of_a_service_that_is_still_failing_is_only_noted(monkeypatch):
-    assert calls_for_ten_repeats(monkeypatch, Judge, "verdict") == 0
+    assert calls_for_ten_repeats(monkeypatch, Review, "verdict") == 0
 
 
 def test_a_repeat_of_a_service_whose_errors_come_and_go_takes_at_most_one_verdict(monkeypatch):
-    assert 0 < calls_for_ten_repeats(monkeypatch, Judge, "verdict", (0.5, 0)) <= 10
+    assert 0 < calls_for_ten_repeats(monkeypatch, Review, "verdict", (0.5, 0)) <= 10
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -2,10 +2,10 @@
 
 import pytest
 
-from galewatch.evidence.deploys import verdicts
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
 from galewatch.gate import records
+from galewatch.native.table import Table
 from galewatch.policy.parse import default_policy_text
 from tests.gate.pods import ROLLBACK, Web, pods
 from tests.gate.rig import refolded
@@ -514,9 +514,9 @@ def test_a_dismissal_pages_and_ends_with_the_next_deploy(web):
 
 
 def test_pods_that_each_announce_their_version_cost_a_few_surveys(monkeypatch):
-    web, reads, read = Web(100), [], verdicts.traces_at
+    web, reads, read = Web(100), [], Table.pasts_at
     web.scrape(bad=range(100))
-    monkeypatch.setattr(verdicts, "traces_at", lambda table, slot: reads.append(slot) or read(table, slot))
+    monkeypatch.setattr(Table, "pasts_at", lambda table, slots: reads.extend(slots) or read(table, slots))
     for turn in range(50):
         web.send("deploy", None, service="web", text=f"v{2 - turn % 2}")
         web.wait(0.001)

@@ -4,14 +4,14 @@ import pytest
 
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.ledger import BLANK
-from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.deploys.unanimous import Review
 from tests.evidence import histories
 from tests.gate.rig import Rig
 
 
 def test_a_healthy_services_repeats_are_not_judged_until_it_fails(monkeypatch):
-    judged, verdict = [], Judge.verdict
-    monkeypatch.setattr(Judge, "verdict", lambda *its: judged.append(its) or verdict(*its))
+    judged, verdict = [], Review.verdict
+    monkeypatch.setattr(Review, "verdict", lambda *its: judged.append(its) or verdict(*its))
     rig = Rig()
     service = min(rig.gate.world.topology)
     version = rig.gate.world.topology.version_of(service)
@@ -28,7 +28,7 @@ def test_a_healthy_services_repeats_are_not_judged_until_it_fails(monkeypatch):
 
 @pytest.mark.parametrize("past", ["none", "deploy", "errors", "silence"])
 def test_whatever_its_past_a_service_that_is_well_has_its_repeats_only_noted(past, monkeypatch):
-    rig, work, derive, verdict = Rig(), [], Deploys.derive, Judge.verdict
+    rig, work, derive, verdict = Rig(), [], Deploys.derive, Review.verdict
     service = min(rig.gate.world.topology)
     version = "v2" if past == "deploy" else rig.gate.world.topology.version_of(service)
 
@@ -40,7 +40,7 @@ def test_whatever_its_past_a_service_that_is_well_has_its_repeats_only_noted(pas
 
     scrape(3, 0.5 * (past == "errors"))
     scrape(3)
-    monkeypatch.setattr(Judge, "verdict", lambda *its: work.append("verdict") or verdict(*its))
+    monkeypatch.setattr(Review, "verdict", lambda *its: work.append("verdict") or verdict(*its))
     monkeypatch.setattr(Deploys, "derive", lambda *its: work.append("timeline") or derive(*its))
     rig.wait(150 * (past == "silence"))
     scrape(16)
@@ -50,7 +50,7 @@ def test_whatever_its_past_a_service_that_is_well_has_its_repeats_only_noted(pas
 
 @pytest.mark.parametrize(("value", "is_judged"), [(0, False), (0.5, True)])
 def test_an_instance_that_moves_has_the_repeats_judged_only_if_it_was_failing(value, is_judged, monkeypatch):
-    rig, judged, verdict = Rig(), [], Judge.verdict
+    rig, judged, verdict = Rig(), [], Review.verdict
     service = min(topology := rig.gate.world.topology)
     for _ in range(14):
         rig.errors(service, 0, instances=3)
@@ -58,7 +58,7 @@ def test_an_instance_that_moves_has_the_repeats_judged_only_if_it_was_failing(va
         rig.wait(15)
     rig.errors(service, value, instances=1)
     rig.wait(1)
-    monkeypatch.setattr(Judge, "verdict", lambda *its: judged.append(its) or verdict(*its))
+    monkeypatch.setattr(Review, "verdict", lambda *its: judged.append(its) or verdict(*its))
     hosts = topology[service].hosts
     rig.move(service, *hosts[1:], min({host.id for host in topology.inventory().hosts} - set(hosts)))
     rig.wait(1)

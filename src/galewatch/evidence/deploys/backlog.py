@@ -77,5 +77,10 @@ def hurry_if_failing(need: Need, seen: Readings) -> None:
 def follows_a_deploy(need: Need, seen: Readings) -> bool:
     """Whether it is a rollback of a service that has lately changed its version."""
     within_s = seen.world.policy.actions[need.kind].reverts_deploy_within_s
-    deploys = changes(seen.notices(need.target)) if within_s else ()
-    return any(one.ts > seen.time - (within_s or 0) for one in deploys)
+    history = within_s and seen.histories.by_series.get(seen.histories.series_of(need.target) or -1)
+    if not history:
+        return False
+    at = len(history) - 1
+    while at and history[at].version == history[at - 1].version:
+        at -= 1
+    return at > 0 and history[at].ts > seen.time - (within_s or 0)

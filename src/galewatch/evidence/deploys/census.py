@@ -58,6 +58,8 @@ class Instance(msgspec.Struct, frozen=True, order=True, gc=False):
     """When its alert began, if that alone makes it fire. Otherwise infinity."""
     own_ts: float
     """`fired_ts`, or when it came, if it took the place of one that was firing."""
+    was_heard: bool
+    """When the series was read."""
 
 
 class Census:
@@ -136,6 +138,8 @@ class Census:
         return dates
 
     def was_heard(self, series: int) -> bool:
+        if (its := self.instances.get(series)) and its[0].was_heard:
+            return True
         return not math.isnan(self._seen.newest(series, self.premise.condition))
 
     def all_were_heard(self) -> bool:
@@ -199,6 +203,7 @@ class Census:
                     state is conditions.UNKNOWN and not it.may_resume,
                     it.alerted_ts if state is FIRING else math.inf,
                     it.fired_ts if it.fired_ts > it.born else it.born,
+                    it.heard > -math.inf,
                 )
                 instances.append(instance)
                 self.total += 1

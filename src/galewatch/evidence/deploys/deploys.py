@@ -24,14 +24,12 @@ from galewatch.evidence.deploys.releases import (
     bounded,
     changes,
     failures,
-    has_proofs,
     is_mere_repeat,
     resets,
 )
 from galewatch.evidence.deploys.stays import Pasts, opened, with_late_sample
 from galewatch.evidence.deploys.traces import LATE_S, Trace, traces_at
-from galewatch.evidence.deploys.unanimous import unanimous_verdict
-from galewatch.evidence.deploys.verdicts import Judge
+from galewatch.evidence.deploys.unanimous import Review
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.evidence.readings import Readings
@@ -268,8 +266,8 @@ class Deploys:
         self, series: int, history: History, ledger: Ledger, time: float, is_urgent: bool
     ) -> tuple[History, Ledger]:
         """`is_urgent` if samples or a retraction may have changed the past."""
-        service, judge = self._world.subject_name(series, "service"), None
-        slot, reported = self._world.targets["service"][service], None
+        slot = self._world.targets["service"][service := self._world.subject_name(series, "service")]
+        review = Review(self._seen, self.pasts, slot, ledger, time)
         has_repeats = len(changes(history)) < len(history) - 1
         has_ailed = has_repeats and bool(
             ledger.departed or any(any(map(self._seen.changed_at, its)) for its in self._symptoms(service))
@@ -300,20 +298,13 @@ class Deploys:
                 _is_open(notice.before, time)
                 and not (only_repeats and notice.version == previous.version and _is_plain(notice.before))
             ):
-                given = self._seen, self.pasts, slot, ledger
-                if usual := not (judge or has_proofs(history)) and unanimous_verdict(
-                    *given, first, notice, time
-                ):
-                    verdict, reported = usual
-                else:
-                    judge = judge or Judge(*given, self.shares, time)
-                    verdict, reported = judge.verdict(first, notice, judged), judge.reported
+                verdict = review.verdict(first, notice, judged)
                 notice = replace(notice, before=_better(notice.before, verdict, time))
             judged.append(notice)
-        if reported is not None:
+        if review.reported is not None:
             width = len(self._world.topology.instances_of("service", slot)) + len(ledger.departed)
             rests_until = time + width * REST_S_PER_INSTANCE if width > NARROW_SERIES_MAX else -math.inf
-            ledger = replace(ledger, reported=reported, rests_until=rests_until)
+            ledger = replace(ledger, reported=review.reported, rests_until=rests_until)
         if awaited := [its for one in judged if one.before and (its := one.before.settles_at) > time]:
             poll_s = POLL_S if any(map(self._seen.firing, self._symptoms(service))) else IDLE_POLL_S
             ledger = replace(ledger, review_at=max(ledger.rests_until, min(time + poll_s, *awaited)))

@@ -32,7 +32,7 @@ class Pasts:
     """It lasts as long as a policy."""
 
     def __init__(self, seen: Readings, symptoms: Shares) -> None:
-        self._seen = seen
+        self._seen, self.shares = seen, symptoms
         self.judged: dict[Subject, list[tuple[str, Table, str]]] = {"instance": [], "service": []}
         """Each condition that a rollback rests on, with its table and its signal."""
         self._others: dict[Subject, list[Table]] = {"instance": [], "service": []}

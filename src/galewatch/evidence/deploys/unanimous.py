@@ -6,14 +6,36 @@ Invariant: where this gives a verdict, `verdicts.Judge` would give the same, but
 """
 
 import math
+from collections.abc import Sequence
 
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys.ledger import Ledger
-from galewatch.evidence.deploys.releases import UNKNOWN, Headcount, Notice, Verdict, bounded
+from galewatch.evidence.deploys.releases import UNKNOWN, Headcount, Notice, Verdict, bounded, has_proofs
 from galewatch.evidence.deploys.stays import Pasts, first_sample
 from galewatch.evidence.deploys.traces import Standing, Trace, awaited_until, traces_at, word_of
+from galewatch.evidence.deploys.verdicts import Judge
 from galewatch.evidence.readings import Readings
 from galewatch.native.table import Rule
+
+
+class Review:
+    """Gives one service's verdicts at one log time. It calls a judge only for one that is not unanimous."""
+
+    def __init__(self, seen: Readings, pasts: Pasts, service: int, ledger: Ledger, time: float) -> None:
+        self._given, self._shares, self._time = (seen, pasts, service, ledger), pasts.shares, time
+        self._judge: Judge | None = None
+        self.reported: float | None = None
+        """As `Ledger.reported`, once it has given a verdict."""
+
+    def verdict(self, first: Notice, notice: Notice, earlier: Sequence[Notice]) -> Verdict:
+        """As `Judge.verdict`."""
+        may_be_usual = not (self._judge or has_proofs([*earlier, notice]))
+        if may_be_usual and (usual := unanimous_verdict(*self._given, first, notice, self._time)):
+            verdict, self.reported = usual
+            return verdict
+        self._judge = self._judge or Judge(*self._given, self._shares, self._time)
+        self.reported = self._judge.reported
+        return self._judge.verdict(first, notice, earlier)
 
 
 def unanimous_verdict(

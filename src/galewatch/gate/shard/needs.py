@@ -46,7 +46,8 @@ class Surroundings(Protocol):
     seen: Observations
     dismissals: dict[Need, Dismissal]
     asked: set[Need]
-    awaited: dict[str, str | None]
+    usually_holding: set[str]
+    """The undos that wait only for conditions to be clear."""
 
     @property
     def time(self) -> float: ...
@@ -69,8 +70,8 @@ class Needs:
 
     # Inputs
 
-    def moved(self, need: Need, series: int, position: int, may_have_gone: bool) -> None:
-        """An event has changed one of the need's series.
+    def may_have_gone(self, need: Need, series: int, position: int) -> None:
+        """An event has changed one of the need's series, in a way that may end its symptom.
 
         The symptom may go and come back before the next step, so whether it has gone is asked at once.
         """
@@ -78,7 +79,7 @@ class Needs:
         watch, shard = self.watches.get(need), self._shard
         told = watch.told if watch else self._usual_level(need)
         is_news = not told.has_gone and (watch is None or watch.went_at == told.went_at)
-        if may_have_gone and is_news and is_recovery(Premises(need, shard.seen, shard.time)):
+        if is_news and is_recovery(Premises(need, shard.seen, shard.time)):
             watch, ts = self._watch(need), shard.seen.newest(series)
             # An alert is called resolved only while it still is, however long ago that began.
             if ts >= shard.time - TIMELY_S or shard.seen.recovery_is_unproven(series, shard.time):
@@ -158,25 +159,30 @@ class Needs:
             returns = {undos[kind] for kind in drains}
             due.update([Need(undo, host) for kind, host in due if kind in returns for undo in returns])
         self.due, self._voted = set(), set()
-        levels, tallies = {}, {}
+        levels, tallies, time = {}, {}, self._shard.time
         for need in sorted(due | voted):
-            if level := self._review(need, position, reads := need in due):
-                # The arbiter may have dropped an undo's level, and may have voided one that has repeats.
-                if reads or not level.symptoms or level.repeats or self._is_undo(need):
-                    levels[need] = level
-                else:
+            told = watch.told if (watch := self.watches.get(need)) else QUIET
+            # The arbiter may have dropped an undo's level, and may have voided one that has repeats.
+            is_kept = told.symptoms and not (told.repeats or self._is_undo(need) or need in self._retold)
+            if watch and is_kept and need not in due:
+                if self._recount(need, watch, time):
+                    tallies[need] = watch.told.tally
+            elif level := self._review(need, position, time, need in due):
+                if is_kept and level.symptoms == told.symptoms and replace(told, tally=level.tally) == level:
                     tallies[need] = level.tally
+                else:
+                    levels[need] = level
         self._retold.clear()
         return levels, tallies
 
-    def _review(self, need: Need, position: int, reads: bool) -> Level | None:
+    def _review(self, need: Need, position: int, time: float, reads: bool) -> Level | None:
         shard = self._shard
         if not shard.seen.world.knows(need):
             self.drop(need)
             return QUIET
         watch = self._watch(need)
         told, poll = watch.told, watch.poll
-        found = Premises(need, shard.seen, shard.time) if reads else None
+        found = Premises(need, shard.seen, time) if reads else None
         if found and found.notices:
             backlog.hurry_if_failing(need, shard.seen)
         level = watch.read(found, position, self._recalled(found)) if found else told
@@ -184,14 +190,14 @@ class Needs:
             level.has_gone or level.went_at != told.went_at or level.is_of_another_version(told)
         ):
             del shard.dismissals[need]
-        tally, counts_at = self._count(need, poll, level, reads)
+        tally, counts_at = self._count(need, poll, level, time, reads)
         if tally is not level.tally:
             level = replace(level, tally=tally)
-        watch.told = QUIET if level.is_quiet else level
+        watch.told = QUIET if (is_quiet := level.is_quiet) else level
         reads_at = min(watch.looks_at, self._next_reading(found, watch) if found else NEVER)
         if found and level.items:
             reads_at = min(reads_at, self._next_search(level, watch))
-        is_usual = level.is_quiet if self._usual_level(need) is QUIET else not level.has_gone
+        is_usual = not level.has_gone if need.kind in shard.usually_holding else is_quiet
         if (
             is_usual
             and min(counts_at, reads_at, watch.absent_since) == NEVER
@@ -200,26 +206,36 @@ class Needs:
         ):
             self._forget(need)
         else:
-            self._wake(need, watch, min(counts_at, reads_at))
+            self._wake(need, watch, time, min(counts_at, reads_at))
         # The arbiter may have dropped an undo's level, when there was nothing to undo.
-        may_be_dropped = reads and not level.is_quiet and self._is_undo(need)
+        may_be_dropped = reads and not is_quiet and self._is_undo(need)
         return level if level != told or may_be_dropped or need in self._retold else None
+
+    def _recount(self, need: Need, watch: Watch, time: float) -> bool:
+        """For premises that hold, when only the votes have changed. Returns whether the tally has."""
+        tally, counts_at = self._count(need, watch.poll, told := watch.told, time, False)
+        self._wake(need, watch, time, min(counts_at, watch.looks_at))
+        if has_changed := tally != told.tally:
+            watch.told = replace(told, tally=tally)
+        return has_changed
 
     def _recalled(self, found: Premises) -> Recalled:
         undoes = found.action.undoes
         watch = self.watches.get(Need(undoes, found.need.target) if undoes else found.need)
         return watch.recalled if watch else NOTHING
 
-    def _count(self, need: Need, poll: Poll, level: Level, reads: bool) -> tuple[Tally | None, float]:
+    def _count(
+        self, need: Need, poll: Poll, level: Level, time: float, reads: bool
+    ) -> tuple[Tally | None, float]:
         """The tally for the level, and when time alone could change it."""
         shard, dismissal = self._shard, self._shard.dismissals.get(need)
         if not (poll.votes or dismissal or poll.mood != "waiting"):
             return None, NEVER
         before = poll.round, poll.mood
         if reads:  # So it is after a timer and after a patch, which alone can make a vote lapse.
-            poll.drop_lapsed(shard.seen.world.deciders(need), shard.time)
+            poll.drop_lapsed(shard.seen.world.deciders(need), time)
         began = level.symptoms.began if level.symptoms else None
-        tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.electorate, need), shard.time)
+        tally, now = poll.count(dismissal, began, shard.sessions, partial(shard.electorate, need), time)
         if now is None and dismissal:
             del shard.dismissals[need]
         elif now and now is not dismissal:
@@ -238,7 +254,9 @@ class Needs:
             return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
         if watch.absent_since < NEVER:  # A bad run takes as long as a healthy one, so this misses none.
             return found.time + min(max(RUN_EVERY_S, (found.time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
-        is_unproven = any(cause.persistence is Persistence.UNPROVEN for cause in level.other_causes)
+        is_unproven = level.other_causes and any(
+            cause.persistence is Persistence.UNPROVEN for cause in level.other_causes
+        )
         if is_unproven or level.unsettled_since < NEVER:
             return found.time + RUN_EVERY_S_MAX
         if level.is_blind and found.need.kind in found.seen.world.undos:
@@ -254,11 +272,11 @@ class Needs:
         away_s += [time - left_at for left_at in watch.recalled.left_at.values()]
         return time + min(max(RUN_EVERY_S, min(away_s) / 30), VANISHED_EVERY_S_MAX) if away_s else NEVER
 
-    def _wake(self, need: Need, watch: Watch, time: float) -> None:
+    def _wake(self, need: Need, watch: Watch, now: float, time: float) -> None:
         """A timer that is still to come is early enough. Moving it each time would only fill the heap."""
-        was, now = watch.wake_at, self._shard.time
-        if was <= now or time < was:
-            watch.wake_at = soonest(now, time)
+        was = watch.wake_at
+        if (was <= now or time < was) and (wake_at := soonest(now, time)) != was:
+            watch.wake_at = wake_at
             self.timers.changed(need, was)
 
     def _watch(self, need: Need) -> Watch:
@@ -281,4 +299,4 @@ class Needs:
 
     def _usual_level(self, need: Need) -> Level:
         """Of a need with no watch. What an undo waits for, that conditions are clear, is usually so."""
-        return _PRESENT if self._shard.awaited[need.kind] == "clear" and self._is_undo(need) else QUIET
+        return _PRESENT if need.kind in self._shard.usually_holding else QUIET

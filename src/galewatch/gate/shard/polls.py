@@ -17,6 +17,7 @@ Invariant: each replica has one vote, whatever the number of rounds.
 """
 
 from collections.abc import Callable
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -40,6 +41,7 @@ REVIEW_FIRST_S, REVIEW_LAST_S = 60.0, 3600.0
 PATIENCE_S = 3.0
 REVIEW_PATIENCE_S = 8.0
 """From when the calls began. Only one call in a hundred takes longer."""
+_BEGAN, _AFTER = attrgetter("began"), attrgetter("after")
 
 
 class Dismissal(msgspec.Struct, frozen=True, gc=False):
@@ -70,7 +72,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     @property
     def changes_at(self) -> float:
         """When time alone could change the count."""
-        began = min([vote.began for vote in self.votes.values()]) if self.votes else NEVER
+        began: float = min(map(_BEGAN, self.votes.values()), default=NEVER)
         return min(began + VOTE_LASTS_S, self.closes_at)
 
     def drop_lapsed(self, deciders: list[str], time: float) -> None:
@@ -135,7 +137,7 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
     def _sides(self, began: int, sessions: dict[str, str], time: float) -> tuple[tuple[Vote, ...], ...]:
         """A replica that has not heard of the target's last action is answering an older question."""
         # `after` falls when a target's past is forgotten, so the one to go by is the most recently known.
-        if len(afters := {vote.after for vote in self.votes.values()}) > 1:
+        if len(afters := set(map(_AFTER, self.votes.values()))) > 1:
             _, after = max((max(vote.reasoned_at, vote.after), vote.after) for vote in self.votes.values())
         else:
             after = afters.pop() if afters else 0

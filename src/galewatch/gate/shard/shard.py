@@ -8,6 +8,7 @@ the rest of the fleet is the view that the dealer last shared (`evidence/fleet.p
 """
 
 from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -40,6 +41,7 @@ from galewatch.gate.support import Vote
 from galewatch.gate.timers import NEVER
 from galewatch.log.entries import Entry
 from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.schema import Action
 from galewatch.policy.slices.audience import reads_across
 from galewatch.policy.slices.slice import Slice
 from galewatch.policy.topology import Touched
@@ -56,6 +58,14 @@ def _awaited_states(world: World) -> dict[str, str | None]:
     """For each kind of action: the state that all its premises ask for. None if they differ."""
     states = {kind: {one.state for one in action.when} for kind, action in world.policy.actions.items()}
     return {kind: its.pop() if len(its) == 1 else None for kind, its in states.items()}
+
+
+class _Reader(NamedTuple):
+    """A kind of action that reads some signal."""
+
+    kind: str
+    action: Action
+    awaited: str | None
 
 
 def readable(entries: Sequence[Entry]) -> Samples | None:
@@ -101,7 +111,29 @@ class Shard:
         return part
 
     def _take_policy(self, world: World) -> None:
-        self.awaited, self._reads_across = _awaited_states(world), reads_across(world.policy)
+        awaited, self._reads_across = _awaited_states(world), reads_across(world.policy)
+        policy = world.policy
+        readers = [_Reader(kind, action, awaited[kind]) for kind, action in policy.actions.items()]
+        self._readers: dict[str | None, list[_Reader]] = {
+            signal: [one for one in readers if signal in world.signals_of(one.kind)]
+            for signal in policy.signals
+        }
+        self._undos_of_instances = [
+            (kind, action.target)
+            for kind, action in policy.actions.items()
+            if action.undoes
+            if any(
+                policy.signals[policy.conditions[one.condition].signal].of == "instance"
+                for one in action.when
+            )
+        ]
+        self._may_doubt_others = any(
+            policy.conditions[one.condition].reset_by_deploy
+            for action in policy.actions.values()
+            if not action.reverts_deploy_within_s
+            for one in action.when
+        )
+        self.usually_holding = {one.kind for one in readers if one.action.undoes and one.awaited == "clear"}
 
     def state(self) -> ShardState:
         """All but the evidence."""
@@ -146,25 +178,39 @@ class Shard:
         if self.vetoed is not None:
             self._moved_while_halted(series, position)
             return
-        seen, world = self.seen, self.seen.world
-        role = world.policy.signals[world.signal_of(series) or ""].role
-        state = "firing" if role == "sample" and seen.fires(series) else "clear"
-        # `state` is of all the signal's conditions together, so one may have cleared while another fires.
-        may_be_mixed = state == "firing" and len(seen.tables.of_series(series)) > 1
-        is_news = role == "deploy" and not is_mere_repeat(seen.histories.by_series.get(series, ()))
-        if role == "deploy":
-            self.examine(redeploys.needs_doubted(series, seen))
-        for need in filter(self.owns, world.needs_reading(series)):
-            awaited = self.awaited[need.kind]
-            if awaited == "firing" != state and not is_news and need not in self._needs.watches:
+        seen, world, needs = self.seen, self.seen.world, self._needs
+        if (
+            not (readers := self._readers[signal := world.signal_of(series)])
+            and signal != world.deploy_signal
+        ):
+            return
+        tables, state, is_news = seen.tables.by_signal.get(signal or ""), "clear", False
+        if tables:
+            state = "firing" if seen.fires(series) else "clear"
+        elif signal == world.deploy_signal:
+            is_news = not is_mere_repeat(seen.histories.by_series.get(series, ()))
+            if self._may_doubt_others:
+                self.examine(redeploys.needs_doubted(series, seen))
+        for kind, action, awaited in readers:
+            need = Need(kind, target := world.subject_name(series, action.target))
+            if awaited == "firing" != state and not is_news and need not in needs.watches:
                 continue  # A healthy pod has come or gone, say, or a healthy service repeated its version.
-            if not self._is_patching and self._needs.may_wait(need) and backlog.follows_a_deploy(need, seen):
-                self._lines.add(Place(position, need, is_failing=role == "sample"))
-            elif not self._is_patching:
-                may_have_gone = role == "sample" and (state != awaited or may_be_mixed)
-                self._needs.moved(need, series, position, may_have_gone)
-            elif not world.policy.actions[need.kind].undoes:  # A target that joins has nothing to undo.
-                self._needs.due.add(need)  # Only an event is a recovery.
+            if target not in world.targets[action.target] or not self.owns(need):
+                continue
+            if self._is_patching:
+                if not action.undoes:  # A target that joins has nothing to undo.
+                    needs.due.add(need)  # Only an event is a recovery.
+            elif (
+                action.reverts_deploy_within_s
+                and needs.may_wait(need)
+                and backlog.follows_a_deploy(need, seen)
+            ):
+                self._lines.add(Place(position, need, is_failing=bool(tables)))
+            elif tables and (state != awaited or (state == "firing" and len(tables) > 1)):
+                # `state` is of all the signal's conditions, so one may have cleared while another fires.
+                needs.may_have_gone(need, series, position)
+            else:
+                needs.due.add(need)
 
     def _moved_while_halted(self, series: int, position: int) -> None:
         """Only a recovery that ends a veto or a dismissal is looked for: it may be over by the `resume`."""
@@ -265,12 +311,13 @@ class Shard:
     def hear(self, report: Report, worker: Worker) -> None:
         """The dealer has taken out any cause that the fleet does not have."""
         for gone in report.withdrawals:
-            if self.owns(gone.need) and (replica := self._replica(gone, worker)):
+            if gone.need in self._needs.watches and (replica := self._replica(gone, worker)):
                 self._needs.withdraw(gone.need, replica)
         for said in report.proposals:
             is_current = said.reasoned_at >= self._common.edited_at.get(said.need.kind, 0)
-            if self.owns(said.need) and is_current and (replica := self._replica(said, worker)):
-                cause = self._cause_of(said)
+            is_own = said.need in self._needs.watches or self.owns(said.need)
+            if is_own and is_current and (replica := self._replica(said, worker)):
+                cause = said.cause and self._cause_of(said)
                 if said.shared and cause is None:
                     continue  # A finding about another need can only ever hold this one back.
                 vote = Vote(
@@ -353,20 +400,16 @@ class Shard:
             self._note_who_joined(touched)
         if self._away or self._common.unsplit:
             self._await_the_returned(touched)
-        self._examine_rollouts(touched.rollouts)
+        if touched.rollouts:
+            self._examine_rollouts(touched.rollouts)
         if world.topology.version_by_label or world.topology.unconfirmed:
             slots = world.targets["service"]
             self._examine_scrapes(slots[n] for of, n in touched.targets if of == "service" and n in slots)
             for host in touched.host_readiness:
                 self._examine_scrapes(world.topology.services_of("host", host).tolist())
         # An undo may wait for its target's instances, of which some have come or gone.
-        policy = world.policy
-        for kind in world.undos.values():
-            action = policy.actions[kind]
-            if any(
-                policy.signals[policy.conditions[p.condition].signal].of == "instance" for p in action.when
-            ):
-                self.examine(Need(kind, name) for of, name in touched.targets if of == action.target)
+        for kind, target in self._undos_of_instances:
+            self.examine(Need(kind, name) for of, name in touched.targets if of == target)
 
     def _note_who_joined(self, touched: Touched) -> None:
         """An instance that leaves is judged on those that joined after its action was decided."""

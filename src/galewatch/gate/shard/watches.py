@@ -110,7 +110,7 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         return level if found.is_selected or not level.notices else _with_no_failing_deploy(level)
 
     def _read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
-        if self.told.is_quiet and self.absent_since == NEVER and found.is_wide_and_well():
+        if self.told.is_quiet and self.absent_since == NEVER and self._is_plainly_well(found):
             self.failing_since = self.looks_at = NEVER
             return Level(
                 went_at=self.went_at,
@@ -171,6 +171,20 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
             items=items,
             ailed_ts=self._look(found, shows),
         )
+
+    def _is_plainly_well(self, found: Premises) -> bool:
+        """For a rollback, as after most deploys. That takes no census to tell."""
+        world, premise = found.seen.world, found.action.when[0]
+        if not found.notices or premise.state != "firing":
+            return False
+        series = world.series_about(
+            world.policy.conditions[premise.condition].signal, "service", found.need.target
+        )
+        if len(series) > NARROW_SERIES_MAX:
+            return not found.seen.firing(series)
+        if len(found.action.when) > 1 or found.need.kind in world.sources or self.looks_at < NEVER:
+            return False
+        return bool(series) and found.seen.are_clear(series, premise.condition)
 
     def _look(self, found: Premises, shows: State) -> float:
         """Plans the next look, and returns the level's `ailed_ts`."""
