@@ -14,7 +14,7 @@ enum { IGNORED = -1, STATED = -2, DEPARTED = -3 };
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
 // A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
-enum { PREFETCH = 16, USUAL_ROW_BYTES = sizeof(struct row) + 2 * DEPTH * sizeof(double) + STRETCHES * sizeof(struct stretch) };
+enum { PREFETCH = 16 };
 
 // Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See evidence/frames/provenance.py.
 enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1, METERED_SHIFT = 61, LABELLED_SHIFT = 62 };
@@ -318,6 +318,9 @@ static bool has_missed_scrapes(const struct table *t, const struct row *row, con
 // it keeps: the longest may have been a pause too, and the shortest may lie between two servers' copies.
 static bool has_paused(const struct table *t, const struct row *row, double ts) {
     const double *newest = BUFFER_TS(t, row) + DEPTH - 1;
+    // The usual gap is no shorter than the shorter of the last two, which settles it for nearly every sample.
+    const double least_s = smaller(newest[0] - newest[-1], newest[-1] - newest[-2]);
+    if (newest[-2] > -INFINITY && ts - row->heard <= PAUSE_GAPS * least_s) return false;
     double longest_s = 0, usual_s = 0;
     for (int back = 0; back < 2 * DEPTH - 1 && newest[-back - 1] > -INFINITY; back++) {
         const double gap_s = gap_before(newest - back);
@@ -580,16 +583,23 @@ __attribute__((noinline)) static int take(struct table *t, int64_t slot, struct 
     return row ? news | take_into(t, row, &s, is_new) : news;
 }
 
+// Of a row whose buffer is not full yet.
+static inline bool is_calm_from_the_start(const struct table *t, const struct row *row, const struct sample *s) {
+    const bool has_no_past = row->flags == (s->by_host ? GUESSED | BY_HOST : GUESSED) && row->state == CLEAR && !row->run;
+    return has_no_past && leads_to(t, row, row->value[DEPTH - 1]) == CLEAR && row->born <= s->ts;
+}
+
 // A short cut for nearly every sample: the newest of a row in which nothing else is going on, and one that
 // does not lead away from the state. It can only end a run. False if the sample is not such a one.
-static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
+__attribute__((always_inline)) static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(t, row, s->value);
     const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | DOUBLED | NAMED)) && !row->base.resets_owed && !row->base.stands_in;
     if (!is_idle || (leads != row->state && leads != NEITHER) || isnan(s->value)) return false;
     if (t->rule.out_of && row->run) return false;  // Its bad samples go on counting.
     if (row->variant != s->variant || row->kinship != s->kinship || is_alert(s->variant) || row->pod != s->pod) return false;
-    if (ts[0] == -INFINITY || s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
+    if (ts[0] == -INFINITY && !is_calm_from_the_start(t, row, s)) return false;
+    if (s->sent_ts > s->time || s->ts < ts[DEPTH - 1]) return false;
     if (row->stamp[DEPTH - 1] == GAP_STAMP || fingerprint(s) == row->anchor) return false;
     if (row->heard + t->rule.unknown_after_s < s->time || is_repeat(row, s)) return false;
     if (row->pod && (row->flags & GUESSED || row->until < t->time)) return false;
@@ -746,11 +756,17 @@ static inline const struct route *route_of(const struct cursor *c, int64_t at) {
 static inline void prefetch(const struct cursor *c, int64_t at) {
     const struct route *soon = route_of(c, at + PREFETCH), *later = route_of(c, at + 2 * PREFETCH);
     __builtin_prefetch(route_of(c, at + 3 * PREFETCH));
-    if (later && later->table >= 0) __builtin_prefetch(&c->tables[later->table]->first[later->slot]);
+    if (at % 8 == 0 && at + 8 * PREFETCH < c->count) {  // Beside so many misses, the processor fetches no column by itself.
+        const void *columns[] = {c->series, c->positions, c->ts, c->value, c->variants, c->pods, c->kinships};
+        for (unsigned one = 0; one < sizeof columns / sizeof *columns; one++)
+            if (columns[one]) __builtin_prefetch((const int64_t *)columns[one] + at + 8 * PREFETCH);
+    }
+    if (later && later->table >= 0)
+        for (struct table *const *t = &c->tables[later->table]; *t; t++) __builtin_prefetch(&(*t)->first[later->slot]);
     if (!soon || soon->table < 0) return;
-    const struct table *t = c->tables[soon->table];
-    const char *row = t->rows + t->first[soon->slot] * t->stride;
-    for (unsigned line = 0; line < USUAL_ROW_BYTES + 56; line += 64) __builtin_prefetch(row + line, 1);
+    // Few samples reach beyond the newest stretch of a trace.
+    for (struct table *const *t = &c->tables[soon->table]; *t; t++)
+        prefetch_row(*t, soon->slot, (*t)->trace_at && !(*t)->overrides ? (*t)->trace_at + (int64_t)sizeof(struct stretch) : (*t)->stride);
 }
 
 // Returns why it stopped, with `next` at the sample in question.
