@@ -13,8 +13,8 @@ enum { IGNORED = -1, STATED = -2, DEPARTED = -3 };
 // The marks on a row of a frame, and the variants that are special. See evidence/frames/variants.py.
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
-// A big table misses the cache at nearly every sample, so each of three look-ups starts this many early.
-enum { PREFETCH = 16 };
+// See `prefetch`.
+enum { BATCH = 32, ROWS_AHEAD = 6 };
 
 // Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See evidence/frames/provenance.py.
 enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1, METERED_SHIFT = 61, LABELLED_SHIFT = 62 };
@@ -753,20 +753,31 @@ static inline const struct route *route_of(const struct cursor *c, int64_t at) {
     return at < c->count && c->series[at] < c->series_count ? &c->routes[c->series[at]] : NULL;
 }
 
+// Runs a statement for each table `t` to which each `route` of a batch of samples leads.
+#define FOR_TABLES(c, from, count)                                  \
+    for (int64_t one = (from); one < (from) + (count); one++)       \
+        if ((route = route_of(c, one)) && route->table >= 0)        \
+            for (struct table *const *t = &c->tables[route->table]; *t; t++)
+
+// In a big fleet a sample's route, its row's number and its row each miss the cache, and the TLB too. A prefetch
+// waits for its page to be looked up, and those waits overlap only in a tight loop. So each of the three is begun
+// for a whole batch, one batch before the next is. The rest of a row is fetched just in time.
 static inline void prefetch(const struct cursor *c, int64_t at) {
-    const struct route *soon = route_of(c, at + PREFETCH), *later = route_of(c, at + 2 * PREFETCH);
-    __builtin_prefetch(route_of(c, at + 3 * PREFETCH));
-    if (at % 8 == 0 && at + 8 * PREFETCH < c->count) {  // Beside so many misses, the processor fetches no column by itself.
+    const struct route *route;
+    if (at % BATCH == 0) {
         const void *columns[] = {c->series, c->positions, c->ts, c->value, c->variants, c->pods, c->kinships};
-        for (unsigned one = 0; one < sizeof columns / sizeof *columns; one++)
-            if (columns[one]) __builtin_prefetch((const int64_t *)columns[one] + at + 8 * PREFETCH);
+        for (unsigned column = 0; column < sizeof columns / sizeof *columns; column++)
+            for (int64_t one = at + 4 * BATCH; columns[column] && one < at + 5 * BATCH && one < c->count; one += 8)
+                __builtin_prefetch((const int64_t *)columns[column] + one);
+        // The first call has no batches before it to build on.
+        const int64_t ahead = at ? BATCH : 0, more = BATCH - ahead;
+        for (int64_t one = at + 3 * ahead; one < at + 4 * BATCH; one++) __builtin_prefetch(route_of(c, one));
+        FOR_TABLES(c, at + 2 * ahead, BATCH + 2 * more) __builtin_prefetch(&(*t)->first[route->slot]);
+        FOR_TABLES(c, at + ahead, BATCH + more) prefetch_row(*t, route->slot, 1);
     }
-    if (later && later->table >= 0)
-        for (struct table *const *t = &c->tables[later->table]; *t; t++) __builtin_prefetch(&(*t)->first[later->slot]);
-    if (!soon || soon->table < 0) return;
     // Few samples reach beyond the newest stretch of a trace.
-    for (struct table *const *t = &c->tables[soon->table]; *t; t++)
-        prefetch_row(*t, soon->slot, (*t)->trace_at && !(*t)->overrides ? (*t)->trace_at + (int64_t)sizeof(struct stretch) : (*t)->stride);
+    FOR_TABLES(c, at + ROWS_AHEAD, 1)
+        prefetch_row(*t, route->slot, (*t)->trace_at && !(*t)->overrides ? (*t)->trace_at + (int64_t)sizeof(struct stretch) : (*t)->stride);
 }
 
 // Returns why it stopped, with `next` at the sample in question.
