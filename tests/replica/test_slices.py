@@ -38,7 +38,7 @@ def everything_in(graph):
         ],
         [(graph.by_host.of(one), graph.racks.slots_of(graph.racks[one])) for one in hosts],
         [graph.services.slots_of(graph.services[one]) for one in services],
-        (graph.by_service.counts.tolist(), graph.by_host.counts.tolist(), graph.depends_on.count),
+        graph.depends_on.count,
     )
 
 
@@ -47,7 +47,7 @@ def test_a_graph_that_follows_rewirings_is_the_graph_of_the_inventory(seed, monk
     monkeypatch.setattr(slots, "SPARE_MIN", dict.fromkeys(slots.SPARE_MIN, 3))
     monkeypatch.setattr(columns, "REPACKED_AT_LEAST", 40)
     world, editor, edges = World.of(POLICY, Inventory([], [], [])), Editor(seed), 0
-    graph, rewirer = Graph.of(world.topology), Rewirer(world.topology)
+    rewirer = Rewirer(world.topology, graph := Graph.of(world.topology))
     for editor.turn in range(600):
         with contextlib.suppress(InvalidInput):
             world.vet(patch := editor.patch(world))

@@ -19,6 +19,7 @@ enum {
 struct summaries {
     struct summary *rows;
     uint8_t *taken;  // By row. All are 0 between calls.
+    bool *may_be_rising;  // By row. Each elevated sample sets it, which spares a search for those from reading every row.
     const int32_t *places;  // By series: its row plus `first_place`, if it is of this signal.
     const bool *present;  // By series.
     int64_t series_count, first_place, row_count;
@@ -51,6 +52,7 @@ static inline void take(struct summaries *s, struct summary *row, double ts, dou
     const bool is_elevated = value > limit_of(s, row);
     const uint8_t before = row->elevated, now = before << 1 | is_elevated;
     row->elevated = now;
+    if (is_elevated) s->may_be_rising[row - s->rows] = true;
     row->high = row->high << 1 | is_elevated | (value > (float)s->floor);
     if (row->blind_to > -INFINITY && row->learnt < LEARNT_MIN) row->blind_to = ts;
     if (is_elevated && !(before & 3)) row->rose_at = ts, row->first = position;

@@ -55,7 +55,7 @@ class Symptom(NamedTuple):
 
 class _Native(ctypes.Structure):
     _fields_ = (
-        *((name, c_void_p) for name in ("rows", "taken", "places", "present")),
+        *((name, c_void_p) for name in ("rows", "taken", "may_be_rising", "places", "present")),
         *((name, c_int64) for name in ("series_count", "first_place", "row_count")),
         *((name, c_double) for name in ("sign", "fires", "clears", "floor", "spreads", "rise_min")),
         ("unknown_after_s", c_double),
@@ -68,6 +68,7 @@ class Summariser:
         self,
         symptom: Symptom,
         rows: Records,
+        may_be_rising: NDArray[np.bool_],
         first_place: int,
         places: NDArray[np.int32],
         present: NDArray[np.bool_],
@@ -75,9 +76,9 @@ class Summariser:
     ) -> None:
         """`places` and `present` are by series. That of the first of `rows` is `first_place`."""
         taken, count = np.zeros(len(rows), np.uint8), len(places)
-        self._kept_alive = rows, taken, places, present
+        self._kept_alive = rows, taken, may_be_rising, places, present
         self._native = _Native(
-            *(rows.ctypes.data, taken.ctypes.data),
+            *(rows.ctypes.data, taken.ctypes.data, address(may_be_rising, np.bool_, len(rows))),
             *(address(places, np.int32, count), address(present, np.bool_, count)),
             *(count, first_place, len(rows)),
             *(symptom.sign, symptom.fires, symptom.clears, symptom.floor, SPREADS, RISE_MIN, unknown_after_s),

@@ -26,6 +26,7 @@ struct witnesses {
     const uint8_t *told_trouble;  // By slot: the `trouble` of other workers' series, as their bulletins have it.
     const struct summary *rows;  // By own slot, as is the next.
     const int64_t *series;
+    bool *may_be_rising;  // By own slot. False only if the newest sample is not elevated.
     const bool *present;  // By series.
     const struct table *table;  // Of the condition that a rollback rests on.
     const double (*ratios)[1 << RECENT];  // By the samples since the onset, and by the bits of the recent ones.
@@ -75,6 +76,15 @@ int64_t read_told(const struct witnesses *w, const int64_t *slots, int64_t count
     for (int64_t at = 0; at < count; at++)
         out[at] = (struct told){*row_of(w, slots[at]), fired_ts(w, slots[at], now), now};
     return count;
+}
+
+// Lists those of other workers, of which none has spoken after the log time `since`.
+int64_t find_unheard(const struct witnesses *w, const int64_t *slots, int64_t count, double since, int64_t *out) {
+    if (!are_in_range(w, slots, count)) return -1;
+    int64_t found = 0;
+    for (int64_t at = 0; at < count; at++)
+        if (place_of(w, slots[at]) < 0 && w->guests[~place_of(w, slots[at])].at <= since) out[found++] = slots[at];
+    return found;
 }
 
 // Whether what it takes for usual may be a failure that began with the onset, before the summary did.
@@ -156,6 +166,8 @@ int64_t read_trouble(const struct witnesses *w, const int64_t *slots, int64_t co
 int64_t find_trouble(const struct witnesses *w, int64_t *out) {
     int64_t found = 0;
     for (int64_t own = 0; own < w->own_slots; own++) {
+        if (!(w->may_be_rising[own] | w->table->firing[own])) continue;
+        w->may_be_rising[own] = w->rows[own].elevated & 1;
         const enum trouble trouble = own_trouble(w, own);
         if (trouble) out[found++] = 2 * own + (trouble == RISEN);
     }

@@ -44,6 +44,7 @@ _read_told = _of_slots("read_told", c_double, c_void_p)
 _count_doubted = _of_slots("count_doubted", c_double)
 _read_witnesses = _of_slots("read_witnesses", c_double, c_double, c_double, c_bool, c_bool, c_void_p)
 _read_rises = _of_slots("read_rises", c_void_p, c_void_p)
+_find_unheard = _of_slots("find_unheard", c_double, c_void_p)
 _read_trouble = _of_slots("read_trouble", c_void_p)
 _find_trouble = kernel("find_trouble", c_void_p, c_void_p, brief=True)
 
@@ -51,7 +52,7 @@ _find_trouble = kernel("find_trouble", c_void_p, c_void_p, brief=True)
 class _Native(ctypes.Structure):
     _fields_ = (
         *((name, c_void_p) for name in ("places", "guests", "told_trouble")),
-        *((name, c_void_p) for name in ("rows", "series", "present", "table", "ratios")),
+        *((name, c_void_p) for name in ("rows", "series", "may_be_rising", "present", "table", "ratios")),
         *((name, c_int64) for name in ("slots", "own_slots", "guest_count")),
         *((name, c_double) for name in ("time", "unknown_after_s", "floor", "surely", "no_alert")),
     )
@@ -63,6 +64,7 @@ class Reader:
     def __init__(
         self,
         rows: Records,
+        may_be_rising: NDArray[np.bool_],
         series: Integers,
         present: NDArray[np.bool_],
         table: Table,
@@ -71,15 +73,15 @@ class Reader:
         time: float,
         floor: float,
     ) -> None:
-        """The first two are by own slot, and `present` is by series. A worker that has only a slice brings
+        """The first three are by own slot, and `present` is by series. A worker that has only a slice brings
         `hearsay`: the `places`, `guests` and `told_trouble` of `struct witnesses`."""
         self._own_count = count = min(len(rows), len(series), len(table.first))
         self._count, self._guests = len(hearsay[0]) if hearsay else count, hearsay[1] if hearsay else None
-        self._series, self._kept_alive = series, (rows, present, table, hearsay, ratios)
+        self._series, self._kept_alive = series, (rows, may_be_rising, present, table, hearsay, ratios)
         self._native = _Native(
             *((address(hearsay[0], np.int32, 0), hearsay[1].ctypes.data) if hearsay else (None, None)),
             address(hearsay[2], np.uint8, self._count) if hearsay else None,
-            *(rows.ctypes.data, address(series, np.int64, count)),
+            *(rows.ctypes.data, address(series, np.int64, count), address(may_be_rising, np.bool_, count)),
             *(address(present, np.bool_, 0), table.address, address(ratios, np.float64, RECENT << RECENT)),
             *(self._count, count, len(hearsay[1]) if hearsay else 0),
             *(time, table.rule.unknown_after_s, floor, SURELY, NO_ALERT),
@@ -109,6 +111,11 @@ class Reader:
         out = np.empty(len(slots) // 8 * TOLD.itemsize // 8)
         self._call(_read_told, slots, now, address(out, np.float64, 0))
         return out.tobytes()
+
+    def unheard(self, slots: Slots, since: float) -> Integers:
+        """Those of other workers, of which none has spoken after that log time."""
+        found: Integers = self._table(_find_unheard, 1, slots, since).view(np.int64).flatten()
+        return found
 
     def has_doubts(self, slots: Slots, onset_ts: float) -> bool:
         return self._call(_count_doubted, slots, onset_ts) > 0

@@ -34,7 +34,7 @@ def test_only_a_rollbacks_signal_has_summaries_and_they_outlast_the_catalogs_gro
 
 def test_draws_of_instances_follow_each_move():
     world, draw = Scene().world, random.Random(0)
-    graph, rewirer = Graph.of(world.topology), Rewirer(world.topology)
+    rewirer = Rewirer(world.topology, graph := Graph.of(world.topology))
     kept, compared = Draws(graph, 3), 0
     for _ in range(30):
         hosts = [f"h{host}" for host in draw.sample(range(20), 3)]

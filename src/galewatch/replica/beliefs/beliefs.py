@@ -46,7 +46,8 @@ class Beliefs:
     ) -> None:
         """A slice of the whole fleet needs no `graph` and no `groups`."""
         self.part, self.world, self.weigher, self._zone = part, part.world, Weigher(zone), zone
-        self.graph, self._rewirer = graph or Graph.of(part.world.topology), Rewirer(part.world.topology)
+        self.graph = graph or Graph.of(part.world.topology)
+        self._rewirer = Rewirer(part.world.topology, self.graph)
         # A cycle would keep replaced beliefs, and their world, until a full collection.
         self.seen = Observations(part.world, weakref.proxy(self), gives_hints=True, numbers=part)
         self.foresight = Foresight(self.seen)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.native.library import Integers
 from galewatch.policy.catalog import BLANK, lengthened
 
 Slots = NDArray[np.int32]
@@ -35,35 +36,33 @@ class Members:
     def fit(self, item_count: int, owner_count: int) -> None:
         self.owners = lengthened(self.owners, item_count, BLANK)
         items = np.flatnonzero(self.owners != BLANK).astype(np.int32)
-        self.counts = np.bincount(self.owners[items], minlength=owner_count).astype(np.int32)
-        self.owner_of, self._count_of = self.owners.data, self.counts.data
-        self._packed = _packed(items, self.owners[items])
-        self._newcomers: dict[int, list[int]] = {}
-        """For each owner that has changed since the packing: the items that came. Some may have left."""
-        self._moves_left = REPACKED_AT_LEAST + int(REPACKED_AT_SHARE * item_count)
+        self.owner_of, self._packed = self.owners.data, _packed(items, self.owners[items])
+        self._has_changed = np.zeros(owner_count + 1, np.bool_)
+        """By owner, since the packing. `BLANK` takes the last place."""
+        self._moved, self._moved_to = np.empty(
+            (2, REPACKED_AT_LEAST + int(REPACKED_AT_SHARE * item_count)), "i4"
+        )
+        self._moves = 0
 
     def of(self, owner: int) -> list[int]:
         """In rising order."""
         items = _unpacked(*self._packed, owner)
-        if (newcomers := self._newcomers.get(owner)) is None:
+        if owner == BLANK or not self._has_changed.item(owner):
             return items
-        return sorted({item for item in items + newcomers if self.owner_of[item] == owner})
+        items += self._moved.take((self._moved_to[: self._moves] == owner).nonzero()[0]).tolist()
+        return sorted({item for item in items if self.owner_of[item] == owner})
 
-    def move(self, item: int, owner: int) -> int:
-        """Returns its last owner."""
-        if (old := self.owner_of[item]) == owner:
-            return old
-        self.owner_of[item] = owner
-        if old != BLANK:
-            self._count_of[old] -= 1
-            self._newcomers.setdefault(old, [])
-        if owner != BLANK:
-            self._count_of[owner] += 1
-            self._newcomers.setdefault(owner, []).append(item)
-        self._moves_left -= 1
-        if not self._moves_left:
-            self.fit(len(self.owners), len(self.counts))
-        return old
+    def move(self, items: Integers, owners: Integers) -> list[int]:
+        """Each item once. Returns their last owners and their new ones."""
+        changed = np.concatenate([self.owners.take(items), owners])
+        self.owners[items], self._has_changed[changed] = owners, True
+        start, self._moves = self._moves, self._moves + len(items)
+        if self._moves > len(self._moved):
+            self.fit(len(self.owners), len(self._has_changed) - 1)
+        else:
+            self._moved[start : self._moves], self._moved_to[start : self._moves] = items, owners
+        listed: list[int] = changed.tolist()
+        return listed
 
 
 class Edges:

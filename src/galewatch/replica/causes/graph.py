@@ -3,6 +3,7 @@
 It follows a patch at about a tenth of a `World`'s cost. Only subjects that are in the inventory are in it.
 """
 
+from array import array
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -21,14 +22,19 @@ class Rewiring(msgspec.Struct, frozen=True, omit_defaults=True):
     """How the subjects that some patches changed stand afterwards. One that has left is blank."""
 
     epoch_start: int
-    instances: list[tuple[int, int, int]] = []
-    """Each with its service and its host."""
+    instances: bytes = b""
+    """Their slots, then their services and then their hosts, as 64-bit numbers."""
     services: list[tuple[int, str, list[int]]] = []
     """Each with its name and its dependencies."""
     hosts: list[tuple[int, str, str]] = []
     """Each with its name and its rack."""
     sizes: dict[Subject, int] = {}
     """If the catalog has grown."""
+
+    @property
+    def placements(self) -> Numbers:
+        """`instances`, as three rows."""
+        return np.frombuffer(self.instances, "<i8").reshape(3, -1)
 
 
 @dataclass
@@ -48,8 +54,9 @@ class Rewired:
 class Rewirer:
     """Stands beside a whole inventory, and gathers what its patches mean for graphs."""
 
-    def __init__(self, topology: Topology) -> None:
-        self._topology, self._has_grown = topology, False
+    def __init__(self, topology: Topology, graph: "Graph") -> None:
+        """The `graph` must follow each rewiring before the next is taken."""
+        self._topology, self._graph, self._has_grown = topology, graph, False
         self._instances, self._services, self._hosts = set[int](), set[int](), set[int]()
 
     def note(self, patch: Patch, touched: Touched) -> None:
@@ -66,25 +73,26 @@ class Rewirer:
     def take(self) -> Rewiring:
         """For all patches since the last call."""
         topology, catalog = self._topology, self._topology.catalog
-        ranks, services, hosts = (
-            topology.columns["rank"],
-            topology.targets["service"],
-            topology.targets["host"],
+        graph, services, hosts = self._graph, topology.targets["service"], topology.targets["host"]
+        placements = array("q", slots := list(self._instances))
+        for owners in catalog.instance_services, catalog.instance_hosts:
+            placements.extend([BLANK if topology.ranks[slot] == BLANK else owners[slot] for slot in slots])
+        described = (
+            (slot, name, _dependencies(topology, slot))
+            if (name := catalog.services[slot]) in services
+            else (slot, "", [])
+            for slot in self._services
         )
         rewiring = Rewiring(
             catalog.epoch_start,
+            placements.tobytes(),
             [
-                (slot, catalog.instance_services[slot], catalog.instance_hosts[slot])
-                if ranks.item(slot) != BLANK
-                else (slot, BLANK, BLANK)
-                for slot in self._instances
-            ],
-            [
-                (slot, name, _dependencies(topology, slot))
-                if (name := catalog.services[slot]) in services
-                else (slot, "", [])
-                for slot in self._services
-            ],
+                one
+                for one in described
+                if one[1:] != (graph.services[one[0]], graph.depends_on.targets(one[0]))
+            ]
+            if not self._has_grown
+            else list(described),
             [
                 (slot, name, topology.racks[slot])
                 if (name := catalog.hosts[slot]) in hosts
@@ -171,9 +179,12 @@ class Graph:
             self.services.fit(sizes["service"])
             self.hosts.fit(sizes["host"])
             self.racks.fit(sizes["host"])
-        for slot, service, host in rewiring.instances:
-            rewired.services += self.by_service.move(slot, service), service
-            rewired.hosts += self.by_host.move(slot, host), host
+        if rewiring.instances:
+            slots, services, hosts = rewiring.placements
+            rewired.services, rewired.hosts = (
+                self.by_service.move(slots, services),
+                self.by_host.move(slots, hosts),
+            )
         for slot, name, dependencies in rewiring.services:
             if self.services.rename(slot, name):
                 rewired.renamed.append(slot)

@@ -111,11 +111,6 @@ class Hearsay:
         self._raw[1 : self._used], self._slots[1 : self._used] = kept, slots
         self.places[slots] = ~np.arange(1, self._used)
 
-    def unheard(self, slots: Integers, since: float) -> Integers:
-        """Those of other workers, of which none has spoken after that log time."""
-        places = self.places.take(slots)
-        return slots[(places < 0) & (self._told_at[~np.minimum(places, -1)] <= since)]
-
     def take(self, slots: Integers, told: Records, time: float) -> None:
         """What other workers have said of these. `time` is this worker's own log time."""
         if self._used + len(slots) > len(self._raw):

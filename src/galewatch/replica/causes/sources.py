@@ -60,12 +60,17 @@ class Sources:
     def seat(self, unseen: set[int]) -> None:
         """Call it when services have come or gone with their pasts. `unseen` are the own slots of those whose
         past it still lacks: it takes them for other workers'."""
-        own = self.part.own_slots(self.of, np.arange(self.graph.size(self.of)))
-        if unseen:
-            services = self.seen.world.catalog.instances["service"][own] if self.of == "instance" else own
-            own[np.isin(services, list(unseen))] = BLANK
-        self.hearsay, self._unseen, self._reader = Hearsay(own.astype(np.int32)), unseen, None
+        self._unseen, self._reader = unseen, None
+        self.hearsay = Hearsay(self._read_as(np.arange(self.graph.size(self.of))).astype(np.int32))
         self.take_bulletins(())
+
+    def _read_as(self, slots: Integers) -> Integers:
+        """The own slot of each, or `BLANK` if it takes that for another worker's."""
+        own = self.part.own_slots(self.of, slots)
+        if self._unseen:
+            services = self.seen.world.catalog.instances["service"][own] if self.of == "instance" else own
+            own[np.isin(services, list(self._unseen))] = BLANK
+        return own
 
     def take_bulletins(self, bulletins: Sequence[tuple[float, Bulletin]]) -> None:
         if self.hearsay:
@@ -74,13 +79,15 @@ class Sources:
 
     def follow(self, rewiring: Rewiring) -> None:
         if not self.hearsay or rewiring.sizes:
-            return self.forget_hearsay()
-        places, services = self.hearsay.places.data, self.seen.world.catalog.instance_services
-        for slot, _, _ in rewiring.instances if self.of == "instance" else rewiring.services:
-            own = self.part.own_slot(self.of, slot)
-            is_unseen = own != BLANK and (services[own] if self.of == "instance" else own) in self._unseen
-            places[slot] = BLANK if is_unseen else own
-        return None
+            self.forget_hearsay()
+            return
+        is_of_instances = self.of == "instance"
+        slots = (
+            rewiring.placements[0]
+            if is_of_instances
+            else np.array([one[0] for one in rewiring.services], int)
+        )
+        self.hearsay.places[slots] = self._read_as(slots)
 
     def forget_hearsay(self) -> None:
         if self.hearsay:
@@ -124,9 +131,10 @@ class Sources:
 
     def unheard(self, slots: Integers, within_s: float) -> Integers:
         """Those that other workers read, and of which none has spoken so lately."""
-        since = self.seen.time - within_s
-        if not (self.hearsay and len(slots) and len(slots := self.hearsay.unheard(slots, since))):
+        if not (self.hearsay and len(slots)):
             return slots[:0]
+        if not len(slots := self.reader().unheard(slots.tobytes(), self.seen.time - within_s)):
+            return slots
         return slots[self.graph.are_live(self.of, slots)]
 
     def reader(self) -> Reader:
@@ -137,6 +145,7 @@ class Sources:
             symptom = summaries.symptoms[signal]
             self._reader = old = Reader(
                 summaries.rows[summaries.spans[signal]],
+                summaries.may_be_rising[summaries.spans[signal]],
                 series,
                 seen.world.present,
                 seen.tables.by_condition[symptom.condition],

@@ -56,6 +56,8 @@ class Summaries:
         self._bytes = np.tile(_BLANK, (count, 1))
         """The same memory as `rows`. NumPy copies records field by field, which is far slower."""
         self.rows: Records = self._bytes.view(ROW)[:, 0]
+        self.may_be_rising = np.ones(count, np.bool_)
+        """By row. False only if its newest sample is not elevated."""
         self.places = np.zeros(world.catalog.size, np.int32)
         """By series: where its row is. Those of other signals share the first, which stays blank."""
         self.spans: dict[str, slice] = {}
@@ -65,7 +67,13 @@ class Summaries:
             span = self.spans[signal] = slice(start, start + len(world.series[signal]))
             self.places[world.series[signal]] = np.arange(span.start, span.stop)
             self.summarisers[signal] = Summariser(
-                symptom, self.rows[span], start, self.places, world.present, world.policy.unknown_after_s
+                symptom,
+                self.rows[span],
+                self.may_be_rising[span],
+                start,
+                self.places,
+                world.present,
+                world.policy.unknown_after_s,
             )
             start = span.stop
 
@@ -153,4 +161,4 @@ class Summaries:
             rose &= self.summarisers[signal].are_elevated(merged)
             merged["elevated"][rose] = merged["high"][rose]
             merged["rose_at"][rose] = np.where(learned["elevated"] & 0b11, learned, merged)["rose_at"][rose]
-        self.rows[places] = merged
+        self.rows[places], self.may_be_rising[places] = merged, True

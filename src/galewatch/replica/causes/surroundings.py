@@ -33,6 +33,8 @@ from galewatch.replica.causes.suspects import Heard, Survey, Surveyor
 
 SURVEY_EVERY_S, PRESSING_EVERY_S, SURVEY_APART_S_MAX = 1.0, 0.2, 30.0
 SURVEYS_PER_S, SURVEYS_AT_ONCE = 500, 50
+GLANCE_SHARE = 0.25
+"""Of a survey's cost."""
 REPEATS_PER_S = {False: 40, True: 100}
 FETCHED_EVERY_S, FETCHED_FOR_S = 0.25, 1.5
 """A survey asks again for another worker's summary that is older than the first, and waits for one that is
@@ -67,6 +69,10 @@ class Pace:
             self._queues[2 - is_open - (is_open and holds_a_vote)][need] = None
             return False
         return True
+
+    def refund(self) -> None:
+        """The survey that it admitted took only a glance."""
+        self._allowance += 1 - GLANCE_SHARE
 
     def advance(self, time: float) -> set[Need]:
         """Returns the queued needs whose turn has come. Nothing else can take those turns."""

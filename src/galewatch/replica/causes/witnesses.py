@@ -90,10 +90,9 @@ class Draws:
 
     def follow(self, rewired: Rewired) -> None:
         """The catalog must not have grown, nor have freed any slot."""
-        for service in rewired.services:
-            self._instances.pop(service, None)
-        for host in rewired.hosts:
-            self._residents.pop(host, None)
+        for kept, outdated in (self._instances, rewired.services), (self._residents, rewired.hosts):
+            for one in kept.keys() & outdated:
+                del kept[one]
         for service in rewired.dependencies:
             self._all_dependants.pop(service, None)
         if rewired.renamed or rewired.dependencies:

@@ -442,6 +442,7 @@ class Stances:
             del self._seconds[seat.need]
         if old.is_told:
             self._outbox.withdraw(seat)
+            self.urgent |= seat.need in self._open
         if old.asking:
             self.calls[seat] = None
 
@@ -459,7 +460,10 @@ class Stances:
                 stance.survey_at = 0.0
                 return None
             last = None if is_for_a_call else stance.survey
-            if (survey := self.beliefs.surroundings.survey(need, last, stance.needs_news)) is None:
+            survey = self.beliefs.surroundings.survey(need, last, stance.needs_news)
+            if not is_told and (survey is None or survey is last):
+                self._pace.refund()
+            if survey is None:
                 stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None

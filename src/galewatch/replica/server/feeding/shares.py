@@ -134,7 +134,8 @@ class _Table:
 class Shares:
     def __init__(self, world: World, first: Update) -> None:
         """The world and the update with which a gate's feed opened."""
-        self._world, self._graph, self._rewirer = world, Graph.of(world.topology), Rewirer(world.topology)
+        self._world, self._graph = world, Graph.of(world.topology)
+        self._rewirer = Rewirer(world.topology, self._graph)
         self._tables: list[_Table] = []
         self._board, self._seats, self._last = Board(), dict(first.seats), _bare(first)
         self._board.take(first)
