@@ -34,6 +34,8 @@ PULL_S = WAIT_S + 4
 STARTING_S_MAX = 30.0
 """How long a worker waits for a feeder that says that it is starting or catching up."""
 GO_HOME_EVERY_S = 3.0
+WHOLE_PASS_GAP_S = 0.05
+"""A pass costs two calls and a wake-up, however little it brings."""
 
 
 class Starved(Unavailable):
@@ -57,13 +59,16 @@ class WholeStream:
     def __init__(self, source: Source, session: str) -> None:
         self._source, self._passes = source, source.passes()
         self.session: str | None = session
+        self._due_at = 0.0
 
     async def open(self) -> tuple[Slice, Graph | None, Delivery]:
         world, first = await self._source.open()
         return Slice.whole(world), None, Delivery(first, [], [])
 
     async def next(self) -> Delivery | None:
-        update, run, *_ = await anext(self._passes)
+        await asyncio.sleep(self._due_at - time.monotonic())
+        update, run, _, is_midway = await anext(self._passes)
+        self._due_at = time.monotonic() + WHOLE_PASS_GAP_S * (not is_midway)
         return Delivery(update, [run], [*update.edits])
 
 

@@ -5,8 +5,8 @@ then follows the stream and reports. Edits come in the stream. Any gap in it end
 starts afresh. A feeder's stream outlasts sessions: when groups move, the worker joins again and keeps its
 beliefs.
 
-The log's rounds drive it. Each delivery gets one pass, and at most one report follows before the next.
-Otherwise it wakes only when a call ends, when a peer asks, to compare, or to say that it is alive.
+The log's rounds drive it. Each delivery gets one pass. Otherwise it wakes only when a call ends, when a peer
+asks, to compare, or to report.
 """
 
 import asyncio
@@ -72,6 +72,8 @@ AFTER_FAILURE_S = 2.0
 """Before a replica asks a failing reasoner the same question again."""
 REPORT_GAP_S = 0.002
 """For each worker, so that all workers together append at most 500 reports a second."""
+URGENT_GAPS_S = 0.025, 0.15
+"""After a report with news, the next waits for a round, or behind a slow gate up to the second."""
 
 
 async def serve(site: Site) -> None:
@@ -321,19 +323,15 @@ class Worker:
         return is_current and not self._waiting_for
 
     async def _keep_reporting(self) -> None:
-        def is_due() -> bool:
-            """A report opens a round of its own, so the next never waits for more than that."""
-            return stances.urgent and stances.index > reported_in and self._is_voting
-
-        stances, reported_in = self._stances, -1
+        stances = self._stances
         self._unseen.clear()
         for seq in itertools.count(1):
             every_s = max(stances.report_every_s if self._is_voting else REPORT_IDLE_S, self._report_gap_s)
-            is_urgent = await self._bell.wait(is_due, every_s)
+            is_urgent = await self._bell.wait(lambda: stances.urgent and self._is_voting, every_s)
             began, heading = time.monotonic(), (self._name, self._session.session, seq)
             is_idle = not (stances.groups or self._waiting_for)
             if self._is_voting:
-                reported_in, report, self._mute_since = stances.index, stances.report(*heading), math.inf
+                report, self._mute_since = stances.report(*heading), math.inf
             elif is_idle:
                 report = Report(*heading, prefix=self._position)
             else:  # While it catches up, or its gate hangs, a worker says only that it is alive.
@@ -346,9 +344,10 @@ class Worker:
                     await asyncio.sleep(RESEND_GAP_S)
             if not is_idle:
                 self._unseen.append((index, time.monotonic()))
-            # A report with no news must not make a vote wait.
-            if is_urgent and (early_s := began + self._report_gap_s - time.monotonic()) > 0:
-                await asyncio.sleep(early_s)
+            if is_urgent:  # A report with no news must not make a vote wait.
+                least_s, most_s = URGENT_GAPS_S
+                gap_s = max(self._report_gap_s, least_s, min(self._round_trip_s / 4, most_s))
+                await asyncio.sleep(began + gap_s - time.monotonic())
 
     # Comparing
 
