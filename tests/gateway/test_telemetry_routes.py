@@ -29,6 +29,7 @@ async def gateway():
     app[BACKEND], app[INTAKE] = mock.Mock(warn=mock.AsyncMock()), mock.MagicMock(store_rows=mock.AsyncMock())
     app[BACKEND].settings.configure_mock(policy=POLICY, controls=Controls())
     app[BACKEND].names.configure_mock(directory=Directory(), index=SeriesIndex(Catalog(), {}))
+    app[BACKEND].names.load_directory = mock.AsyncMock()
     app[BACKEND].siblings.ups, app[INTAKE].gateways = Ups(), 2
     app[bodies.UPLOADS] = Transfers(1 << 20)
     app.add_routes(telemetry.routes)

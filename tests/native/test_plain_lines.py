@@ -19,6 +19,7 @@ from galewatch.policy.inventory import Inventory
 from galewatch.policy.parse import default_policy_text, parse_policy
 from galewatch.policy.world import World
 from tests.cluster import small_inventory
+from tests.runbooks.gateway import Gateway
 
 POLICY = parse_policy(default_policy_text())
 INDEX = SeriesIndex(World.of(POLICY, msgspec.convert(small_inventory(), Inventory)).catalog, POLICY.signals)
@@ -42,12 +43,12 @@ def outcome(read, body):
     return {name: one.tobytes() if isinstance(one, np.ndarray) else one for name, one in fields.items()}
 
 
-def check(lines, end=b"\n"):
+def check(lines, end=b"\n", index=INDEX):
     """Among enough plain lines that the body is not left to the full decoder for being mostly odd."""
     body = b"\n".join([*[PLAIN] * (len(lines) + 1), *lines]) + end
-    for way in contextlib.nullcontext(), INDEX.spelling_out():
+    for way in contextlib.nullcontext(), index.spelling_out():
         with way:
-            assert outcome(INDEX.rows_of_lines, body) == outcome(lambda it: INDEX.rows(parse_lines(it)), body)
+            assert outcome(index.rows_of_lines, body) == outcome(lambda it: index.rows(parse_lines(it)), body)
 
 
 numbers = st.from_regex(r"-?[0-9]{1,17}(\.[0-9]{0,21})?([eE]-?[0-9])?", fullmatch=True) | st.sampled_from(
@@ -109,6 +110,28 @@ def test_numbers_of_up_to_nineteen_digits_are_rounded_to_the_nearest_double():
     rows = INDEX.rows_of_lines(body)
     assert rows.packed_count == len(sent)
     assert rows.value.tolist() == list(map(float, sent))
+
+
+@pytest.mark.parametrize("metric", ["celsius", "picky", "bytes_total", "log"])
+def test_lines_that_signals_of_other_names_read_are_routed_without_the_full_decoder(metric):
+    signals = """
+      heat: {of: host, metric: celsius}
+      warmth: {of: service, metric: celsius}
+      picky: {of: host, where: [disk=a]}
+      lax: {of: host, metric: picky}
+      flow: {of: host, metric: bytes_total, rate_s: 60}
+      oops: {of: host, metric: log, pattern: oops, within_s: 60}"""
+    index = Gateway(f"signals:{signals}\nconditions: {{}}").index
+    hosts = ["h0", "h1"] if metric == "bytes_total" else ["h0", "elsewhere"]
+    lines = [msgspec.json.encode({"ts": 1, "signal": metric, "host": host, "value": 1}) for host in hosts]
+    assert not index.rows_of_lines(b"\n".join(lines)).details
+    with index.spelling_out():
+        body = b"\n".join(lines)
+        assert outcome(index.rows_of_lines, body) == outcome(lambda it: index.rows(parse_lines(it)), body)
+    # The full decoder's copies always carry their names, and these only where their series cannot tell them.
+    ours, theirs = outcome(index.rows_of_lines, body), outcome(lambda it: index.rows(parse_lines(it)), body)
+    series = np.frombuffer(ours["series"], np.int64)
+    assert ours == theirs | {"details": [one for one in theirs["details"] if not series[one.row]]}
 
 
 def test_only_the_lines_that_are_not_plain_are_decoded(monkeypatch):

@@ -185,6 +185,8 @@ class Cursor(msgspec.Struct, frozen=True):
     numbers_time: float = 0
     """No patch after `numbers` has an earlier log time."""
     settings: int = -1
+    with_aliases: bool = False
+    """Whether the gateway keeps aliases. If not, `aliases` only says how far the gate had folded."""
 
 
 class NewsWanted(msgspec.Struct, frozen=True):
@@ -224,6 +226,8 @@ class AllAliases(msgspec.Struct, frozen=True):
     of_hosts: dict[str, dict[str, str]]
     of_services: dict[str | int, dict[str, str]]
     """By a service's id, or an instance's slot."""
+    renamed_ago_s: dict[str, float]
+    """Instances' ids and aliases that came or went lately."""
 
 
 class WholeCatalog(msgspec.Struct, frozen=True):
@@ -233,7 +237,7 @@ class WholeCatalog(msgspec.Struct, frozen=True):
     signals: dict[str, Signal]
     labels: Labels
     aliases: AllAliases | None
-    """None if the gateway lacks only some."""
+    """None if the gateway lacks only some, or keeps none."""
 
 
 class Aliases(msgspec.Struct, frozen=True):

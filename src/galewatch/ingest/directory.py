@@ -47,6 +47,13 @@ class Directory:
             for name in placed:
                 self._own(name, service)
 
+    def recall(self, renamed_ago_s: Mapping[str, float]) -> None:
+        """After `fill`. Those of these names that no service has now have left."""
+        now = time.monotonic()
+        self._left_at.update(
+            (name, now - ago_s) for name, ago_s in renamed_ago_s.items() if name not in self.owners
+        )
+
     def update(
         self,
         hosts: Mapping[str, Sequence[str] | None],

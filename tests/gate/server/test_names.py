@@ -105,6 +105,51 @@ def test_a_pods_change_is_told_without_the_rest_of_its_service(rig, monkeypatch)
             assert getattr(copy.directory, table) == getattr(afresh.directory, table)
 
 
+def test_a_large_fleets_aliases_are_told_only_once_asked_for_and_then_with_the_pods_that_left(
+    rig, monkeypatch
+):
+    monkeypatch.setattr(names, "SMALL_FLEET_SERIES", 0)
+    gates, service = OneGate(rig, monkeypatch), {"id": "a", "group": "g0", "tenant": "t0", "version": "v1"}
+    copy, pods = Names(gates), [{"id": f"p{n}", "host": "h1", "aliases": [f"10.1.0.{n}"]} for n in range(3)]
+    asyncio.run(copy.reach(gates.head()))
+    for listed in pods, pods[1:]:
+        assert not rig.patch(services=[service | {"instances": listed}]).error
+        asyncio.run(copy.reach(gates.head(), numbers=True))
+    assert not copy.directory.services and not any(told.aliases.services for told in gates.told)
+    assert copy.index.catalog == rig.gate.world.catalog
+
+    asyncio.run(copy.load_directory())
+    assert list(map(copy.directory.is_leaving, ["p0", "10.1.0.0", "p1", "other"])) == [
+        True,
+        True,
+        False,
+        False,
+    ]
+    assert not rig.patch(updates=[{"service": "a", "remove": ["p1"]}]).error
+    asyncio.run(copy.reach(gates.head()))
+    assert copy.directory.services["a"] == {"p2": "h1", "10.1.0.2": "h1"}
+    assert not gates.told[-1].whole
+
+
+def test_a_gate_that_never_reaches_the_head_still_tells_what_it_has(rig, monkeypatch):
+    gates = OneGate(rig, monkeypatch)
+
+    async def ask_any(method, wanted, timeout_s):
+        if wanted.index > rig.gate.clock.index:
+            raise Unavailable(api.BEHIND)
+        return await gates.ask_any(method, wanted, timeout_s)
+
+    copy = Names(SimpleNamespace(ask_any=ask_any))
+    asyncio.run(copy.reach(gates.head()))
+    rig.patch(hosts=hosts("new", 1))
+    far = Head(10**6, 0, 0, Latest(edit=10**6))
+    with pytest.raises(Unavailable):
+        asyncio.run(copy.reach(far, numbers=True))
+    assert not copy.is_stuck
+    asyncio.run(copy.keep_up_with(far))
+    assert copy.index.catalog == rig.gate.world.catalog
+
+
 def test_aliases_are_told_before_marks_confirm_them_and_numbers_only_after(rig, monkeypatch):
     gates = OneGate(rig, monkeypatch)
     copy, key = Names(gates), ("hw_errors", None, "new0", None)

@@ -98,7 +98,30 @@ def test_a_request_whose_framing_is_unusual_is_the_servers(sent):
     uvloop.run(scenario())
 
 
-def test_a_connection_comes_back_from_the_server_and_is_charged_nothing(tls):  # noqa: F811
+def test_a_storms_body_is_taken_unless_too_many_bytes_are_arriving(tls, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("galewatch.gateway.http.express.BODY_PATIENCE_S", 3600)
+
+    async def scenario():
+        async with serving(tls) as (reader, writer, taken, held):
+            for room in 1 << 20, 1 << 19:
+                monkeypatch.setattr("galewatch.gateway.http.express.ARRIVING_BYTES_MAX", room)
+                sent, before = post(bytes(1_000_000)), len(taken)
+                writer.write(sent[:400_000])
+                while held.unread_bytes < 400_000:
+                    await asyncio.sleep(0.001)
+                writer.write(sent[400_000:-1])
+                while held.unread_bytes in range(400_000, len(sent) - 1) and len(taken) == before:
+                    await asyncio.sleep(0.001)
+                writer.write(sent[-1:])
+                assert (await answer(reader))[0] == 200
+            assert (taken, held.unread_bytes) == ([True, False], 0)
+
+    uvloop.run(scenario())
+
+
+def test_a_connection_comes_back_from_the_server_and_is_charged_nothing(tls, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("galewatch.gateway.http.express.BODY_BYTES_MAX", 512 << 10)
+
     async def scenario():
         async with serving(tls) as (reader, writer, taken, held):
             for sent in post(), post(target=b"/other"), post(), post(bytes(600_000)), post():

@@ -5,13 +5,16 @@ Aliases are told as soon as they are folded. Numbers are told only once marks co
 was set aside would take them back, and frames that used them would then mean other series.
 """
 
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
-from itertools import takewhile
+from itertools import islice
+from operator import attrgetter
 from typing import NamedTuple, Protocol
 
 import numpy as np
 import zstandard
+from msgspec.structs import replace
 
 from galewatch.capture import capture
 from galewatch.gate import api
@@ -24,7 +27,11 @@ from galewatch.policy.world import Edit, World
 
 CHANGES_KEPT = 100_000
 """Of subjects. A gateway that is further behind gets everything afresh."""
+RENAMINGS_KEPT = 100_000
+SMALL_FLEET_SERIES = 100_000
+"""A larger fleet's aliases are told only to gateways that ask, since JSON Lines and columns need none."""
 _BULK = *(f"catalog.{name}" for name in CATALOG_BULK), "aliases.of_hosts", "aliases.of_services"
+_log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
 
 
 class Source(Protocol):
@@ -73,12 +80,20 @@ class RecentNames:
         self._revisions: deque[_Revision] = deque()
         """All after the entry `_since`."""
         self._since, self._weight = source.clock.index, 0
+        self._renamed, self._renamed_at = (
+            deque[str](maxlen=RENAMINGS_KEPT),
+            deque[float](maxlen=RENAMINGS_KEPT),
+        )
+        """From these a gateway that begins to keep aliases learns which pods are still terminating."""
         self.changed_index = source.clock.index
         """There has been no revision after this entry."""
 
     def publish(self, output: Edited) -> None:
         for (index, version, touched), edit in zip(output.revisions, _edits_of(output), strict=True):
             subjects, renamed = [], list(touched.renamed if touched else ())
+            for _, name in renamed:
+                self._renamed.append(name)
+                self._renamed_at.append(edit.time)
             numbering = self._renumbering(version, touched, edit)
             if touched and edit.patch:
                 subjects = list(touched.realiased)
@@ -111,27 +126,35 @@ class RecentNames:
     def after(self, cursor: api.Cursor, confirmed: int) -> Told:
         """Numbers go as far as `confirmed` where they can."""
         clock, is_known = self._source.clock, cursor.epoch == self._epoch
-        realiased = self._later_than(cursor.aliases) if is_known else None
-        later = None if realiased is None else self._later_than(cursor.numbers)
-        now, aliases = (
-            api.Cursor(self._epoch, clock.index, clock.index, clock.time),
-            self._aliases(realiased or []),
-        )
-        if later is None or not all(revision.numbering for revision in later):
-            return Told(
-                api.Names(now, aliases, []), self.changed_index, _whole(self._source.world, realiased is None)
-            )
-        told = list(takewhile(lambda revision: revision.log_index <= confirmed, later))
+        is_known &= cursor.aliases >= self._since
+        is_small = self._source.world.catalog.size <= SMALL_FLEET_SERIES
+        with_aliases = cursor.with_aliases or (is_small and not is_known)
+        realiased = self._later_than(cursor.aliases) if is_known and with_aliases else None
+        later = self._later_than(cursor.numbers) if is_known else None
+        now = api.Cursor(self._epoch, clock.index, clock.index, clock.time, with_aliases=with_aliases)
+        aliases = self._aliases(realiased or [])
+        if later is None or not all(map(_numbering, later)):
+            whole = _whole(self._source.world, self._all_aliases() if with_aliases and not is_known else None)
+            return Told(api.Names(now, aliases, []), self.changed_index, whole)
+        told = later[: bisect_right(later, confirmed, key=_log_index)]
         if untold := later[len(told) :]:
-            now = api.Cursor(self._epoch, clock.index, untold[0].log_index - 1, untold[0].time)
-        numberings = [revision.numbering for revision in told if revision.numbering]
+            now = replace(now, numbers=untold[0].log_index - 1, numbers_time=untold[0].time)
+        numberings = list(map(_numbering, told))
         return Told(api.Names(now, aliases, numberings), told[-1].log_index if told else 0)
 
     def _later_than(self, index: int) -> list[_Revision] | None:
         """None if some have been forgotten."""
         if index < self._since:
             return None
-        return list(takewhile(lambda revision: revision.log_index > index, reversed(self._revisions)))[::-1]
+        count = len(self._revisions) - bisect_right(self._revisions, index, key=_log_index)
+        return list(islice(reversed(self._revisions), count))[::-1]
+
+    def _all_aliases(self) -> api.AllAliases:
+        topology, now = self._source.world.topology, float(self._source.clock.time)
+        hosts, services = (np.packbits(topology.are_live(of)).tobytes() for of in ("host", "service"))
+        ranks, held = topology.columns["rank"].astype("<i4").tobytes(), topology.aliases
+        ago_s = dict(zip(self._renamed, map(now.__sub__, self._renamed_at), strict=True))
+        return api.AllAliases(hosts, services, ranks, held.of_hosts.held, held.of_services.held, ago_s)
 
     def _aliases(self, revisions: list[_Revision]) -> api.Aliases:
         topology, aliases = self._source.world.topology, api.Aliases({}, {}, {}, [])
@@ -147,12 +170,7 @@ class RecentNames:
         return aliases
 
 
-def _whole(world: World, with_aliases: bool) -> Callable[[], bytes]:
-    topology, aliases = world.topology, None
-    if with_aliases:
-        hosts, services = (np.packbits(topology.are_live(of)).tobytes() for of in ("host", "service"))
-        ranks, held = topology.columns["rank"].astype("<i4").tobytes(), topology.aliases
-        aliases = api.AllAliases(hosts, services, ranks, held.of_hosts.held, held.of_services.held)
+def _whole(world: World, aliases: api.AllAliases | None) -> Callable[[], bytes]:
     present, policy = np.packbits(world.present).tobytes(), world.policy
     content = capture(api.WholeCatalog(world.catalog, present, policy.signals, policy.labels, aliases), _BULK)
     return lambda: zstandard.compress(b"".join(content), 1)

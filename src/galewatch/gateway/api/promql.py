@@ -78,6 +78,7 @@ class Queries:
         try:
             elements = await ask(backend, self._caller, signal.query or "", PATIENCE_S)
             await backend.catch_up()
+            await backend.names.load_directory()
             if backend.settings.policy.signals.get(name) != signal:
                 return ""
             collected = await asyncio.to_thread(decode_answer, name, elements, reader_of(backend), ts)

@@ -156,6 +156,7 @@ async def _take(
     except web.HTTPRequestTimeout as error:  # These senders would drop the request after a 408.
         raise Unavailable(error.text) from None
     await current_names(request)
+    await backend.names.load_directory()
     reader = reader_of(backend)
     with intake.room_for(sender, len(body)):
         try:

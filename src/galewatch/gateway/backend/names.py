@@ -4,6 +4,7 @@ The copy is refreshed twice a second, and whenever a request needs more. That is
 their subjects' ids. One that the copy cannot number carries its names, the gate reads a number that has just
 been retired by its name, and the leader declines a frame whose `basis` is too old for that.
 Whatever resolves an alias, or hands out a number, must `reach` the head of the log first.
+The aliases of a large fleet take much memory and work, so they are kept only from the first `load_directory`.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ SLOW_S = 60.0
 """For calls whose cost grows with the inventory."""
 PATIENCE_S = 2.5
 """How long a request waits for the copy to catch up."""
+DIRECTORY_PATIENCE_S = 10.0
 CLOSED_KEPT = 2
 """Readers go through the log in order, so they need few closed epochs at a time."""
 
@@ -44,7 +46,7 @@ class Names:
         self.is_stuck = False
         """The leader has found the copy too old, a request has waited for the gates in vain, and none has
         told it anything since. Events then carry their names, which costs every reader dearly."""
-        self._last_pull_failed = False
+        self._last_pull_failed = self._wants_aliases = False
         self._first_index = self._wanted_index = self._wanted_numbers = 0
         self._pull: asyncio.Task[None] | None = None
         self._closed = deque[Catalog](maxlen=CLOSED_KEPT)
@@ -53,6 +55,11 @@ class Names:
         """Afterwards the policy and aliases are as new as the head. The newest numbers may not be."""
         latest = self._follow_generation(head)
         await self._await(latest.edit, latest.edit if numbers else latest.policy)
+
+    async def load_directory(self) -> None:
+        """Until then `directory` may be empty."""
+        self._wants_aliases = True
+        await self._await(0, 0, DIRECTORY_PATIENCE_S, with_aliases=True)
 
     async def refresh(self, log_index: int) -> SeriesIndex:
         """Learns everything up to this entry of the log, settings and numbers too."""
@@ -82,20 +89,23 @@ class Names:
             self._closed.clear()
         return latest
 
-    async def _await(self, index: int, numbers: int, patience_s: float = PATIENCE_S) -> None:
-        if self._has(index, numbers):
+    async def _await(
+        self, index: int, numbers: int, patience_s: float = PATIENCE_S, with_aliases: bool = False
+    ) -> None:
+        if self._has(index, numbers, with_aliases):
             return
         try:
             async with asyncio.timeout(patience_s):
-                while not self._has(index, numbers):
+                while not self._has(index, numbers, with_aliases):
                     self._wanted_index = max(self._wanted_index, index)
                     self._wanted_numbers = max(self._wanted_numbers, numbers)
                     await asyncio.shield(self._start_pull())
         except TimeoutError:
             raise Unavailable("this machine has yet to catch up with the policy and inventory") from None
 
-    def _has(self, index: int, numbers: int) -> bool:
-        cursor = self.cursor
+    def _has(self, index: int, numbers: int, with_aliases: bool) -> bool:
+        if with_aliases > (cursor := self.cursor).with_aliases:
+            return False
         return cursor.settings >= index and cursor.aliases >= index and cursor.numbers >= numbers
 
     def _start_pull(self) -> asyncio.Task[None]:
@@ -106,11 +116,13 @@ class Names:
         return self._pull
 
     async def _pull_once(self) -> None:
-        generation = self.generation
+        generation, cursor = self.generation, self.cursor
+        if self._wants_aliases and not cursor.with_aliases:
+            cursor = replace(cursor, aliases=-1, with_aliases=True)
         # A gate that is behind, or whose marks are stuck, must still get to tell what it has.
-        wanted = api.NewsWanted(self.cursor, self._first_index, 0)
+        wanted = api.NewsWanted(cursor, max(self._first_index, self.cursor.aliases), 0)
         if not self._last_pull_failed:
-            wanted = api.NewsWanted(self.cursor, max(wanted.index, self._wanted_index), self._wanted_numbers)
+            wanted = api.NewsWanted(cursor, max(wanted.index, self._wanted_index), self._wanted_numbers)
         self._wanted_index, self._wanted_numbers, self._last_pull_failed = 0, 0, True
         try:
             news = await self._gates.ask_any(api.NEWS, wanted, SLOW_S)
@@ -208,6 +220,7 @@ def _open(packed: bytes, directory: Directory) -> tuple[SeriesIndex, Directory]:
         directory, hosts = Directory(), compress(catalog.hosts, _bits(aliases.hosts))
         directory.update({host: tuple(aliases.of_hosts.get(host, ())) for host in hosts}, {})
         directory.fill(_names_by_service(catalog, aliases))
+        directory.recall(aliases.renamed_ago_s)
     return index, directory
 
 

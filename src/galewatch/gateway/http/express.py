@@ -1,8 +1,8 @@
 """Serves the plainest requests of the busiest routes without the HTTP server, which costs more than they do.
 
-It refuses nothing. It takes a request only if the head is in one strict form and a small body follows at
-once. Anything else goes to the server byte for byte, so there is still one judge of what is valid HTTP. The
-routes' own handlers run either way.
+It refuses nothing. It takes a request only if the head is in one strict form and the body follows
+quickly. Anything else goes to the server byte for byte, so there is still one judge of what is valid HTTP.
+The routes' own handlers run either way.
 
 Invariant: this and the server never disagree about where a request begins. After a head that is not plain, or
 a request that does not wait for the server's last answer, the connection is the server's for good.
@@ -24,10 +24,13 @@ from multidict import CIMultiDict
 from galewatch.gateway.http.bodies import WHOLE
 from galewatch.gateway.http.connections import Connection, Connections
 
-HEAD_BYTES_MAX, BODY_BYTES_MAX = 4096, 512 << 10
+HEAD_BYTES_MAX, BODY_BYTES_MAX = 4096, 4 << 20
 UNSENT_BYTES_MAX = 16 << 10
-BODY_PATIENCE_S = 0.02
-"""A slower body is left to the server, which shares out room and may send its producer elsewhere."""
+ARRIVING_BYTES_MAX = 16 << 20
+"""Of all connections."""
+BODY_PATIENCE_S, STEP_BYTES = 0.05, 128 << 10
+"""Each step of a body may take so long. Slower ones, and those that find no room, are left to the server,
+which shares out room and may send their producers elsewhere."""
 
 _HEAD = re.compile(
     r"((?:GET|POST|PUT|PATCH) /[\w/.-]*)(?:\?producer=([\w.~-]+)&seq=(\d+)|(\?[!-~]*))? HTTP/1\.1\r\n"
@@ -75,7 +78,7 @@ class ExpressConnection(Connection):
         self._arriving: _Arriving | None = None
         self._answering: asyncio.Task[None] | None = None
         self._body_timer: asyncio.TimerHandle | None = None
-        self._kept = bytearray()
+        self._kept, self._kept_bytes = list[bytes](), 0
         """Of the request that is arriving, or those behind the one being answered. Charged as unread."""
         self._servers_bytes: float = 0
         """What has yet to come of the request that the server has."""
@@ -95,18 +98,28 @@ class ExpressConnection(Connection):
                 self._server_is_busy = True
                 self._pass_on(data)
                 return
-        if self._arriving and len(self._kept) + len(data) == self._arriving.ends:
-            self._begin(self._arriving, self._take_kept() + data)
+        if self._arriving and self._kept_bytes + len(data) == self._arriving.ends:
+            self._begin(self._arriving, [*self._take_kept(), data])
             return
-        self._kept += data
+        if self._kept and len(self._kept[-1]) + len(data) <= HEAD_BYTES_MAX:
+            self._kept[-1] += data  # A trickle would otherwise hold many times its bytes.
+        else:
+            self._kept.append(data)
+        self._kept_bytes += len(data)
         self._connections.charge(self, len(data))
         if self._arriving is None:
             cast(asyncio.Transport, self._transport).pause_reading()
-        elif len(self._kept) > self._arriving.ends:
+        elif self._kept_bytes > self._arriving.ends or self._connections.unread_bytes > ARRIVING_BYTES_MAX:
             self._give_up(self._arriving)
         elif self._body_timer is None:
-            loop = asyncio.get_running_loop()
-            self._body_timer = loop.call_later(BODY_PATIENCE_S, self._give_up, self._arriving)
+            self._check_progress(self._arriving, 0)
+
+    def _check_progress(self, arriving: _Arriving, due_bytes: int) -> None:
+        if self._kept_bytes < due_bytes:
+            self._give_up(arriving)
+        else:
+            later = asyncio.get_running_loop().call_later
+            self._body_timer = later(BODY_PATIENCE_S, self._check_progress, arriving, due_bytes + STEP_BYTES)
 
     def end(self, request: web.Request) -> None:
         super().end(request)
@@ -144,23 +157,25 @@ class ExpressConnection(Connection):
 
     def _give_up(self, arriving: _Arriving) -> None:
         self._arriving, self._servers_bytes, self._server_is_busy = None, arriving.ends, True
-        if (kept := self._take_kept()) and not self._is_lost:
+        if (kept := b"".join(self._take_kept())) and not self._is_lost:
             self._pass_on(kept)
 
-    def _take_kept(self) -> bytes:
+    def _take_kept(self) -> list[bytes]:
         if self._body_timer is not None:
             self._body_timer.cancel()
             self._body_timer = None
-        if kept := bytes(self._kept):
-            self._kept.clear()
-            self._connections.charge(self, -len(kept))
+        if kept := self._kept:
+            self._connections.charge(self, -self._kept_bytes)
+            self._kept, self._kept_bytes = [], 0
         return kept
 
-    def _begin(self, arriving: _Arriving, data: bytes) -> None:
-        self._arriving, arriving.request[WHOLE] = None, data[arriving.body_starts :]
-        self._connections.on_bytes(len(data))
+    def _begin(self, arriving: _Arriving, pieces: list[bytes]) -> None:
+        """The first piece has the whole head."""
+        body = b"".join([memoryview(pieces[0])[arriving.body_starts :], *pieces[1:]])
+        self._arriving, arriving.request[WHOLE] = None, body
+        self._connections.on_bytes(arriving.ends)
         self._connections.mark(self, busy=True, storing=True)
-        self.buffered(len(data))
+        self.buffered(arriving.ends)
         self._end_deadline()
         # This ends the server's timer, which would close a connection that seems to it to be idle.
         cast(web.RequestHandler, self._http).keep_alive(True)
@@ -180,7 +195,7 @@ class ExpressConnection(Connection):
             self._connections.mark(self, busy=False)
             if self._kept:
                 self._transport.resume_reading()
-                self.data_received(self._take_kept())
+                self.data_received(b"".join(self._take_kept()))
 
 
 def _encode(response: web.Response) -> bytes:

@@ -54,6 +54,7 @@ async def get_search(request: web.Request) -> web.Response:
     offset = query_number(request, "offset", 0, 0, 2**32)
     end = offset + query_limit(request, 50, LIMIT_MAX)
     racks = await _racks(backend).names()
+    await backend.names.load_directory()
     catalog, directory = backend.names.index.catalog, backend.names.directory
     names: dict[Sort, list[str]] = {
         "host": catalog.hosts,
