@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.event import pod_number
+from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.variants import Origin, origin_of
 from galewatch.ingest import limits, series
@@ -94,7 +95,8 @@ def stored(reader, values, start):
     catalog = World.of(POLICY, msgspec.convert(small_inventory(), Inventory)).catalog
     rows = collected.rows(SeriesIndex(catalog, POLICY.signals), Directory())
     collected.labelling.confirm(100 * start)
-    return rows.details, rows.kinships.tolist(), rows.labelled_at.tolist(), rows.variants.tolist()
+    details = msgspec.msgpack.decode(rows.encoded_details(), type=list[Detail])
+    return details, rows.kinships.tolist(), rows.labelled_at.tolist(), rows.variants.tolist()
 
 
 @pytest.mark.parametrize(("room", "read_again"), [(1 << 20, 0), (1, 2), (0, 3)])

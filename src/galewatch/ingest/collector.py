@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import InvalidInput
-from galewatch.evidence.event import FINER_THAN_SECONDS, Event
+from galewatch.evidence.event import FINER_THAN_SECONDS
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Rows
 from galewatch.evidence.frames.index import SeriesIndex
@@ -59,7 +59,8 @@ class Collected:
     """One request's events, as columns."""
 
     source: str
-    series: list[Event]
+    series: list[Series]
+    traits: Traits
     ts: Floats
     value: Floats
     variants: Integers
@@ -84,16 +85,16 @@ class Collected:
         return len(self.series) - provenance.count_copies(self.kinships)
 
     def rows(self, index: SeriesIndex, directory: Directory) -> Rows:
-        rows, variants = index.rows(self.series, self.source, unread=self.unread), self.variants
+        columns = np.array((self.ts.view(np.int64), self.value.view(np.int64), self.traits["marks"]))
+        hashed, variants = (self.traits["names"].copy(), columns), self.variants
+        rows = index.rows(self.series, self.source, unread=self.unread, hashed=hashed)
         if rows.variants is not None:
             variants = variants | rows.variants & MARKS
         if not all(stay := [not directory.is_leaving(name) for name in rows.unmatched_instances]):
             keys, instances = compress(rows.unmatched, stay), compress(rows.unmatched_instances, stay)
             rows = msgspec.structs.replace(rows, unmatched=list(keys), unmatched_instances=list(instances))
         provenance.tell_matches_apart(kinships := self.kinships.copy(), variants, rows.series, self.ts)
-        return self.labelling.added_to(
-            msgspec.structs.replace(rows, ts=self.ts, value=self.value, variants=variants, kinships=kinships)
-        )
+        return self.labelling.added_to(msgspec.structs.replace(rows, variants=variants, kinships=kinships))
 
 
 class Collector:
@@ -195,7 +196,7 @@ class Collector:
         value = np.where(np.isfinite(value) & (variants & MARKS != ENDED), value, np.nan)
         is_wrong, is_untimed = traits["flags"] & WRONG != 0, ~((ts > 0) & (ts < FINER_THAN_SECONDS[0]))
         is_kept, sizes = ~(is_wrong | is_untimed), traits["size"]
-        if sizes.sum(where=is_kept) > limits.EXPANDED_BYTES_MAX:
+        if sizes.sum() > limits.EXPANDED_BYTES_MAX:
             _fit(is_kept, traits)
         if not is_kept.all():
             row = int(is_kept.argmin())
@@ -203,18 +204,19 @@ class Collector:
             cause = (series[row].text or "") if is_wrong[row] else cause
             self.reject(series[row].signal, cause, int((~is_kept).sum()))
             series = list(compress(series, is_kept.tolist()))
+            traits, ts, value, variants = traits[is_kept], ts[is_kept], value[is_kept], variants[is_kept]
         lasting = self._reader.referee.lasting(target for target, _ in self._disputes)
         self.notices.update(one.notice(at[1]) for at, one in self._disputes.items() if at[0] in lasting)
         left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
-        traits = traits if is_kept.all() else traits[is_kept]
         return Collected(
             self._source,
-            [*series],
-            ts[is_kept],
-            value[is_kept],
-            variants[is_kept],
+            series,
+            traits,
+            np.array(ts, np.float64),
+            value,
+            variants,
             self._reader.kinships(traits),
-            int(sizes.sum(where=is_kept)) + len(series) * BYTES_AN_EVENT,
+            int(traits["size"].sum()) + len(series) * BYTES_AN_EVENT,
             self._rejected,
             "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),
             self.notices,

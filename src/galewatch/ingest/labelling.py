@@ -12,8 +12,9 @@ No gateway can tell when a rate will fire. So the fold keeps a counter's labels 
 within the silence limit, in case it has forgotten the series. So it does for `always_labelled_signals`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import compress, repeat
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -24,8 +25,6 @@ from galewatch.evidence.frames.frame import Detail, Rows
 from galewatch.ingest import limits
 from galewatch.ingest.series import ALWAYS_LABELLED, PLACED, Series, Traits, is_bad, packed_labels
 from galewatch.native.library import Integers
-
-_unpack_labels = msgspec.msgpack.Decoder(dict[str, str]).decode
 
 
 class Labelling:
@@ -56,7 +55,10 @@ class Labelling:
         has_labels = np.zeros(len(traits), np.bool_)
         has_labels[list(labels)] = has_labels[bad] = True
         labelled_at[bad] = -1
-        labels.update(zip(bad.tolist(), map(_unpack_labels, theirs), strict=True))
+        # A frame takes packed labels as they are, and nothing reads these details before it.
+        labels.update(
+            zip(bad.tolist(), cast(Iterable[dict[str, str]], map(msgspec.Raw, theirs)), strict=True)
+        )
         kinships[has_labels & (is_wanted | (traits["flags"] & ALWAYS_LABELLED != 0))] |= provenance.LABELLED
         kinships[~has_labels & (traits["flags"] & PLACED != 0)] &= ~provenance.OF_LABELS
         details = _with_labels(rows.details, labels) if labels else rows.details

@@ -71,9 +71,8 @@ def decode_answer(
         raise InvalidInput(f"the answer is not Prometheus's: {str(error)[:200]}") from None
     keys = np.array([hash((QUERIES, signal, *one.metric.items())) for one in elements], np.int64)
     times = np.full(len(values), ts)
-    series, _ = reader.look_up(keys, times[:-1], values[:-1], read)
+    series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
     outcome = f"The query failed: {failure}" if failure else f"The answer has {len(elements):,} series"
-    traits = traits_of(
-        series := [*series, collector.read(signal, {}, Origin.PLAIN, outcome, signals=[signal])]
-    )
+    series.append(collector.read(signal, {}, Origin.PLAIN, outcome, signals=[signal]))
+    traits = np.concatenate([traits, traits_of(series[-1:])])
     return collector.collect(series, traits, times, values, traits["variant"].copy())

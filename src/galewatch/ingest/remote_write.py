@@ -114,7 +114,6 @@ def decode_remote_write(
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
     if agent.startswith(_RULE_EVALUATORS):
         rules.mark(variants, traits, points["ts"])
-        traits = traits.copy()
         traits["kinship"] |= provenance.MAY_BE_RULE
     # Unlike 1.0, version 2.0 forbids a success for a request of which anything was not stored.
     for count, what in (scanned.histograms, "a native histogram"), (scanned.exemplars, "an exemplar"):

@@ -10,8 +10,9 @@ A placed series keeps its labels packed, because each of its bad samples is stor
 
 import math
 import struct
+import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import compress, repeat
+from itertools import compress
 from operator import attrgetter
 from sys import intern
 from typing import NamedTuple
@@ -22,12 +23,15 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames import provenance
+from galewatch.evidence.frames.subject_tables import HASHER
 from galewatch.evidence.frames.variants import Origin, kinship, of_text, scoped, variant
 from galewatch.ingest import limits
 from galewatch.ingest.directory import Directory, buckets_of
 from galewatch.ingest.disputes import Dispute, Referee
 from galewatch.ingest.subjects import NOBODY, Reading, Subjects, first
+from galewatch.native.events import NAMES, HashTable, greatest_at
 from galewatch.native.library import Floats, Integers
+from galewatch.policy.catalog import lengthened
 from galewatch.policy.items import always_labelled_signals
 from galewatch.policy.label_names import Scrapers
 from galewatch.policy.readers import Readers, calm_values
@@ -76,17 +80,18 @@ TRAITS = np.dtype(
         ("labelled_at", np.int64),  # The position of a sample that was stored with its labels, or 0.
         ("labelled_until", np.float64),  # A sample with a later `ts` is stored with them again.
         ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
+        ("names", np.int64, NAMES),  # These two are as `Hasher.events` gives them.
+        ("marks", np.int64),
     ]
 )
 Traits = NDArray[np.void]
 _PACKS = [
-    struct.Struct(f"=6qI2H2dqd{count}I{4 * (NAMES_MAX - count)}x").pack for count in range(NAMES_MAX + 1)
+    struct.Struct(f"=6qI2H2dqd{count}I{4 * (NAMES_MAX - count) + 8 * (NAMES + 1)}x").pack
+    for count in range(NAMES_MAX + 1)
 ]
 """For each number of buckets."""
 _NEVER = -1
 """The version of a meaning that must be read afresh each time."""
-_LABELLED = struct.Struct("=qd")
-_LABELLED_FROM = TRAITS.itemsize - 4 * NAMES_MAX - _LABELLED.size
 
 
 class _Fields(msgspec.Struct, gc=False):
@@ -114,7 +119,7 @@ class Series(Event, gc=False):
     """An event without its time and value."""
 
     traits: bytes = _Fields(flags=WRONG).packed(set())
-    """One item of `TRAITS`. A request's are joined, and read as columns."""
+    """One item of `TRAITS`. Those of a kept series are in its `_Kept` instead."""
     dispute: Dispute | None = None
     labels_of_up: dict[str, str] | None = None
     """As they came, if this is a target's `up`."""
@@ -126,19 +131,16 @@ class Series(Event, gc=False):
     packed: bytes = b""
     """Of one that is kept: `sent` as MessagePack, if there was room."""
     labelled_for_s: float = LABELLED_FOR_S
-    kept: "Series | None" = None
-    """What stands for it in later requests."""
+    kept: "tuple[_Kept, int, Series] | None" = None
+    """Where it is kept, and what stands for it there."""
 
-    def for_keeping(self, with_labels: bool) -> "Series":
-        if not (self.sent or self.copies):
-            return self
+    def for_keeping(self, with_labels: bool, traits: bytes = b"") -> "Series":
         if copies := self.copies:
             # `look_up` asks only the original, so it has labels only if every placed copy has.
             with_labels = with_labels and all(one.sent for one in copies if one.sent_bytes)
-            copies = tuple(one.for_keeping(with_labels) for one in copies)
+            copies = tuple(one.for_keeping(with_labels, one.traits) for one in copies)
         packed = _pack_labels(self.sent) if with_labels and self.sent else b""
-        self.kept = msgspec.structs.replace(self, sent=None, packed=packed, copies=copies)
-        return self.kept
+        return msgspec.structs.replace(self, traits=traits, sent=None, packed=packed, copies=copies)
 
     def packed_bytes(self) -> int:
         """With its copies'."""
@@ -147,11 +149,60 @@ class Series(Event, gc=False):
 
     def note_labelled(self, position: int, ts: float) -> None:
         """Its labels are in the log. Series take turns to be read again, so that no scrape pays for all."""
-        if kept := self.kept:
-            labelled = _LABELLED.pack(position, ts + self.labelled_for_s * (1 - position // 512 % 32 / 64))
-            kept.traits = (
-                kept.traits[:_LABELLED_FROM] + labelled + kept.traits[_LABELLED_FROM + len(labelled) :]
-            )
+        if self.kept:
+            kept, number, stand_in = self.kept
+            until = ts + self.labelled_for_s * (1 - position // 512 % 32 / 64)
+            kept.note_labelled(number, stand_in, position, until)
+
+
+class _Kept:
+    """Series by their keys. Their traits lie in one array, so that a request visits no object for them."""
+
+    def __init__(self) -> None:
+        self._numbers, self._lock, self._count = HashTable(), threading.Lock(), 0
+        self._series, self._traits = _objects([_UNSEEN]), traits_of([_UNSEEN])
+        """By number. Number 0 is for keys that it has never had."""
+
+    def __len__(self) -> int:
+        """With those that were dropped, whose keys keep their numbers."""
+        return self._count
+
+    def get(self, keys: Integers) -> tuple[NDArray[np.object_], Traits]:
+        with self._lock:
+            numbers = self._numbers.get(keys)
+            return self._series.take(numbers), self._traits.take(numbers)
+
+    def drop(self, keys: Integers) -> list[Series]:
+        with self._lock:
+            numbers = self._numbers.get(keys)
+            dropped: list[Series] = self._series.take(numbers[numbers > 0]).tolist()
+            self._series[numbers], self._traits[numbers] = self._series[:1], self._traits[:1]
+            return dropped
+
+    def put(self, keys: Integers, series: list[Series], stand_ins: list[Series], traits: Traits) -> None:
+        """The keys are distinct."""
+        with self._lock:
+            new = np.flatnonzero((numbers := self._numbers.get(keys)) == 0)
+            numbers[new] = np.arange(len(new)) + self._count + 1
+            self._numbers.put(keys[new], numbers[new])
+            self._count += len(new)
+            if self._count >= len(self._series):
+                size = 2 * self._count
+                self._series, self._traits = lengthened(self._series, size), lengthened(self._traits, size)
+            self._series[numbers], self._traits[numbers] = _objects(stand_ins), traits
+        for number, one, stand_in in zip(numbers.tolist(), series, stand_ins, strict=True):
+            one.kept = self, number, stand_in
+            for copy, its in zip(one.copies, stand_in.copies, strict=True) if one.copies else ():
+                copy.kept = self, 0, its
+
+    def note_labelled(self, number: int, stand_in: Series, position: int, until: float) -> None:
+        """A copy has the number 0, and holds its own traits."""
+        with self._lock:
+            traits = self._traits if number else np.frombuffer(stand_in.traits, TRAITS).copy()
+            if not number or self._series[number] is stand_in:
+                traits["labelled_at"][number], traits["labelled_until"][number] = position, until
+            if not number:
+                stand_in.traits = traits.tobytes()
 
 
 class _Record(NamedTuple):
@@ -179,7 +230,14 @@ def _pack_labels(labels: dict[str, str]) -> bytes:
 
 
 def traits_of(series: Sequence[Series]) -> Traits:
-    return np.frombuffer(b"".join(map(_traits, series)), TRAITS)
+    """Of series that have just been read, or of copies."""
+    traits = np.frombuffer(bytearray().join(map(_traits, series)), TRAITS)
+    traits["names"], (_, _, traits["marks"]) = HASHER.events(series)
+    return traits
+
+
+def _objects(series: list[Series]) -> NDArray[np.object_]:
+    return np.fromiter(series, object, len(series))
 
 
 def packed_labels(series: Sequence[Series], rows: Integers) -> list[bytes]:
@@ -220,7 +278,7 @@ class SeriesReader:
         self._scrapers, self._readers = Scrapers(policy.labels), Readers(policy.signals)
         self._calm = calm_values(policy.signals, policy.conditions)
         self._always_labelled = always_labelled_signals(policy)
-        self._kept: dict[int, Series] = {}
+        self._kept = _Kept()
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
         self._turned_away = self._packed_bytes = 0
@@ -288,26 +346,22 @@ class SeriesReader:
         self, keys: Integers, ts: Floats, value: Floats, read: Callable[[Integers], Iterable[Series]]
     ) -> tuple[list[Series], Traits]:
         """Each row's series, by a hash of its name and labels. `read` gives those of rows that need it."""
-        listed = keys.tolist()
-        series = list(map(self._kept.get, listed, repeat(_UNSEEN)))
-        traits = traits_of(series)
-        is_stale = self._directory.changed_at.take(traits["buckets"]).max(axis=1) > traits["version"]
+        series, traits = (kept := self._kept).get(keys)
+        is_stale = greatest_at(self._directory.changed_at, traits["buckets"]) > traits["version"]
         until = traits["labelled_until"]
         is_stale |= (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf))
         bad = np.flatnonzero(is_bad(traits, value))
-        if not all(packed := packed_labels(series, bad)):
+        if not all(packed := list(map(_packed, series.take(bad)))):
             is_stale[bad] |= [not one for one in packed]
-        if not is_stale.any():
-            return series, traits
-        rows = np.flatnonzero(is_stale)
-        rows = np.sort(rows[np.unique(keys[rows], return_index=True)[1]])  # One for each series.
-        kept = self._kept
-        fresh = dict(zip(keys[rows].tolist(), read(rows), strict=True))
-        series = list(map(fresh.get, listed, series))
-        stale, traits = traits[rows], traits_of(series)
-        if kept is self._kept:  # Otherwise some of these were read by what has just been forgotten.
-            self._keep(fresh, traits[rows], stale)
-        return series, traits
+        if len(rows := np.flatnonzero(is_stale)):
+            _, firsts, which = np.unique(keys[rows], return_index=True, return_inverse=True)
+            read_rows = rows[np.sort(firsts)]  # One for each series.
+            theirs, stale = traits_of(fresh := list(read(read_rows))), traits[read_rows]
+            which = read_rows.searchsorted(rows[firsts][which])
+            series[rows], traits[rows] = _objects(fresh)[which], theirs[which]
+            if kept is self._kept:  # Otherwise some of these were read by what has just been forgotten.
+                self._keep(kept, keys[read_rows], fresh, theirs, stale)
+        return series.tolist(), traits
 
     def read(
         self,
@@ -438,11 +492,10 @@ class SeriesReader:
         fields.flags |= UNREAD if signal in self._signals and not reader else 0
         return Series(0, signal, service, host, tenant, None, record.text, labels or None), set(), fields
 
-    def _keep(self, fresh: dict[int, Series], traits: Traits, stale: Traits) -> None:
+    def _keep(self, kept: _Kept, keys: Integers, fresh: list[Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
-        kept, kept_before = self._kept, stale["version"] != _NEVER
-        for key in compress(fresh, kept_before.tolist()):
-            self._packed_bytes -= kept.pop(key, _UNSEEN).packed_bytes()
+        kept_before = stale["version"] != _NEVER
+        self._packed_bytes -= sum(map(Series.packed_bytes, kept.drop(keys)))
         for placed, room in (PLACED, PLACED_BYTES_MAX), (0, UNPLACED_BYTES_MAX):
             self._bytes[placed] -= int(
                 _bytes_of(stale)[kept_before & (stale["flags"] & PLACED == placed)].sum()
@@ -450,16 +503,20 @@ class SeriesReader:
             is_wanted = (traits["version"] != _NEVER) & (traits["flags"] & PLACED == placed)
             sizes = _bytes_of(traits) * is_wanted
             fits = is_wanted & (self._bytes[placed] + sizes.cumsum() <= room)
-            for key, one in compress(fresh.items(), fits.tolist()):
-                kept[key] = its = one.for_keeping(with_labels=self._packed_bytes < PACKED_BYTES_MAX)
+            stand_ins = []
+            for one in (fitting := list(compress(fresh, fits.tolist()))):
+                stand_ins.append(its := one.for_keeping(with_labels=self._packed_bytes < PACKED_BYTES_MAX))
                 self._packed_bytes += its.packed_bytes()
+            if fitting:
+                kept.put(keys[fits], fitting, stand_ins, traits[fits])
             self._bytes[placed] += int(sizes[fits].sum())
             self._turned_away += int((is_wanted & ~fits).sum())
-        if self._turned_away > 20 * max(len(self._kept), 1):  # Many of those that it has may have ended.
+        # Many of those that it has may have ended.
+        if self._turned_away > 20 * max(len(kept), 1) or len(kept) > 2 * PLACED_BYTES_MAX // SERIES_BYTES:
             self._forget()
 
     def _forget(self) -> None:
-        self._kept, self._bytes, self._turned_away, self._packed_bytes = {}, [0, 0], 0, 0
+        self._kept, self._bytes, self._turned_away, self._packed_bytes = _Kept(), [0, 0], 0, 0
 
 
 def _bytes_of(traits: Traits) -> Integers:

@@ -74,6 +74,18 @@ int64_t events_carry(const Table *old, const uint8_t *is_kept, const Table *tabl
     return carried;
 }
 
+// For each row: the greatest of the `values` at its places, which end before the first 0. Rows are `stride` bytes apart.
+int64_t events_greatest(const int64_t *values, const char *rows, int64_t count, int64_t stride, int64_t width,
+                        int64_t *greatest) {
+    for (int64_t row = 0; row < count; row++) {
+        const uint32_t *places = (const uint32_t *)(rows + row * stride);
+        greatest[row] = 0;
+        for (int64_t at = 0; at < width && places[at]; at++)
+            greatest[row] = values[places[at]] > greatest[row] ? values[places[at]] : greatest[row];
+    }
+    return 0;
+}
+
 // The one present instance that has this part of its names, or 0. An instance that has left is still known by its
 // id, since its late samples speak of its version.
 static int64_t complete(const Finder *finder, const Signal *signal, int part, uint64_t key) {

@@ -53,6 +53,7 @@ _read = kernel("events_read", c_void_p, py_object, c_int64, c_void_p, c_void_p, 
 _subject_keys = kernel("events_subject_keys", c_void_p, c_void_p, c_int64, c_void_p, brief=True)
 _exchange = kernel("events_exchange", c_void_p, c_void_p, c_int64, c_void_p, c_void_p, brief=True)
 _carry = kernel("events_carry", c_void_p, c_void_p, c_void_p)
+_greatest = kernel("events_greatest", c_void_p, c_void_p, c_int64, c_int64, c_int64, c_void_p, brief=True)
 _find_exactly = kernel("events_find_exactly", c_void_p, c_void_p, c_int64, c_void_p, brief=True)
 _find = kernel("events_find", c_void_p, c_void_p, c_int64, c_int64, c_void_p, brief=True)
 _count_lines = kernel("events_count_lines", c_char_p, c_int64, c_int64, brief=True)
@@ -238,6 +239,14 @@ class Finder:
         if (result := function(self._described, *arguments)) < 0:
             raise LackingTableError(-result)
         return result
+
+
+def greatest_at(values: Integers, places: NDArray[np.uint32]) -> Integers:
+    """As `values.take(places).max(axis=1)`, where each row ends with its zeros, and `values[0]` is 0."""
+    greatest = np.empty(len(places), np.int64)
+    rows = places.ctypes.data, len(places), places.strides[0], places.shape[1]
+    _greatest(address(values, np.int64, 1), *rows, _out(greatest))
+    return greatest
 
 
 def items_in(listed: bytes) -> list[bytes]:

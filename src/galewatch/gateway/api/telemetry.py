@@ -9,11 +9,11 @@ import re
 import time
 from collections.abc import Callable
 from functools import partial
-from itertools import compress, repeat
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import msgspec
+import numpy as np
 from aiohttp import web
 from google.protobuf import json_format
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
@@ -32,7 +32,7 @@ from galewatch.ingest.limits import ALERTS_BYTES_MAX, OTLP_BYTES_MAX, REMOTE_WRI
 from galewatch.ingest.otlp import decode_logs, decode_metrics
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import MESSAGES, VERSION_1, Unsupported, decode_remote_write
-from galewatch.ingest.series import SeriesReader
+from galewatch.ingest.series import UP, SeriesReader
 from galewatch.log.entries import Batch
 
 PROTOBUF, JSON = "application/x-protobuf", "application/json"
@@ -138,8 +138,10 @@ def reader_of(backend: Backend) -> SeriesReader:
 
 
 def _ups_in(collected: Collected) -> list[Up]:
-    labels = list(map(getattr, collected.series, repeat("labels_of_up"), repeat(None)))
-    return list(map(Up, filter(None, labels), compress(collected.ts.tolist(), labels)))
+    rows = np.flatnonzero(collected.traits["flags"] & UP).tolist()
+    return [
+        Up(labels, collected.ts.item(row)) for row in rows if (labels := collected.series[row].labels_of_up)
+    ]
 
 
 async def _take(
