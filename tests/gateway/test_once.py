@@ -7,6 +7,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
 from galewatch.gate.gate import Gate
 from galewatch.gate.state import answers
+from galewatch.gate.state.memory import DealerState
 from galewatch.log.entries import Kind
 from galewatch.policy.inventory import parse_patch
 from tests.gate.rig import Rig
@@ -128,3 +129,17 @@ def test_the_gate_decides_what_the_target_of_a_hold_is(rig):
     rig.patch(remove={"services": ["s1"]})
     assert guess("s1", held=False).of == "service"
     assert [hold.target for hold in rig.gate.memory.controls.holds.values()] == ["t1"]
+
+
+def test_old_patches_receipts_are_dropped_many_at_once(monkeypatch):
+    """Each search for the oldest takes as long as many patches do."""
+    monkeypatch.setattr(answers, "PATCH_RECEIPTS_MAX", limit := 300)
+    state, obeyed, oldest = DealerState(), [], set()
+    patches = answers.PatchAnswers(state)
+    for number in range(2000):
+        for key in number, max(0, number - limit + 1):
+            patches.once(change(key=str(key), **host("h")), lambda key=key: obeyed.append(key))
+        oldest.add(next(iter(state.patch_receipts)))
+        assert len(state.patch_receipts) < 2 * limit
+    assert obeyed == list(range(2000))
+    assert len(oldest) < 10

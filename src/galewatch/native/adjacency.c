@@ -121,3 +121,11 @@ int64_t placement_follow(const Placement *fleet, uint64_t *slots, int64_t moved,
         if (!at || key_of(slots[at]) != key_of(slots[at - 1])) survey(fleet, key_of(slots[at]));
     return DONE;
 }
+
+// For each of a host's instances: twice its service's slot, and one more if it is ready.
+int64_t placement_on_host(const Placement *fleet, int64_t host, int32_t *restrict out) {
+    const int64_t *instances = fleet->by_host->items + fleet->by_host->starts[host];
+    for (int64_t at = 0; at < fleet->by_host->counts[host]; at++)
+        out[at] = 2 * fleet->services[instances[at]] + fleet->ready[instances[at]];
+    return 0;
+}

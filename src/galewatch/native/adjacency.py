@@ -2,11 +2,12 @@
 
 import ctypes
 from array import array
-from ctypes import c_int64, c_void_p
+from ctypes import c_char_p, c_int64, c_void_p
 
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.native.deal import unfilled_bytes
 from galewatch.native.library import Integers, address, kernel
 
 _SPARE_MIN = 4096
@@ -15,6 +16,7 @@ _NO_ROOM = 1
 _toggle = kernel("adjacency_toggle", c_void_p, c_void_p, c_int64, brief=True)
 _repack = kernel("adjacency_repack", c_void_p, c_void_p, c_int64, brief=True)
 _survey = kernel("placement_survey", c_void_p)
+_on_host = kernel("placement_on_host", c_void_p, c_int64, c_char_p, brief=True)
 _follow = kernel("placement_follow", c_void_p, c_void_p, c_int64, c_int64, brief=True)
 
 
@@ -118,3 +120,8 @@ class Placement:
         while outcome := _follow(self._address, at, len(moved), count):
             for table in self._tables:
                 table.make_room(outcome)
+
+    def on_host(self, host: int) -> bytes:
+        """32 bits for each of its instances: twice the service's slot, and one more if it is ready."""
+        _on_host(self._address, host, numbers := unfilled_bytes(None, 4 * self._tables[1].counts.item(host)))
+        return numbers

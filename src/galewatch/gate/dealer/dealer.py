@@ -27,7 +27,7 @@ from galewatch.gate.dealer.editor import Dealt, Editor
 from galewatch.gate.dealer.hands import Hands
 from galewatch.gate.messages import ArbiterCue, Link, Ruling
 from galewatch.gate.state.answers import PatchAnswers, refusal
-from galewatch.gate.state.clock import DOWN_S, Moment
+from galewatch.gate.state.clock import DOWN_S
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, DealerState
 from galewatch.log.entries import Entry, Kind
@@ -86,7 +86,7 @@ class Dealer:
         unlabelled_through = self.decides_after * self.state.follows_unlabelled
         for entry, before in self._editor.walk(entries, samples, unlabelled_through):
             if before:
-                self._note_any_absence(before)
+                self._note_any_absence(*before)
                 self._follow(entry)
             elif entry.kind is Kind.MARK and self._terms.unseen_stop:
                 self._read_mark(entry)
@@ -162,12 +162,12 @@ class Dealer:
 
     # Entries
 
-    def _note_any_absence(self, before: Moment) -> None:
+    def _note_any_absence(self, last_time: float, last_steady: float) -> None:
         clock = self.clock
-        away_s = (clock.time - before.time) - (clock.steady - before.steady)
+        away_s = (clock.time - last_time) - (clock.steady - last_steady)
         if away_s > RESTORE_S_MIN and clock.index > self.decides_after:
             is_paged = away_s > DOWN_S and clock.index > self.decides_after + 1
-            self._tell(cues.Absence(float(before.time), away_s, is_paged))
+            self._tell(cues.Absence(float(last_time), away_s, is_paged))
 
     def _read_mark(self, entry: Entry) -> None:
         with contextlib.suppress(msgspec.DecodeError):  # Another sort of statement.

@@ -12,7 +12,7 @@ from galewatch.evidence.retraction import Retraction
 from galewatch.gate import messages as cues
 from galewatch.gate.dealer.hands import Hands
 from galewatch.gate.output import Revision
-from galewatch.gate.state.clock import Clock, Moment
+from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.memory import Retracted
 from galewatch.log.entries import Entry, Kind
 from galewatch.policy.inventory import Patch
@@ -44,9 +44,9 @@ class Editor:
 
     def walk(
         self, entries: Sequence[Entry], samples: Samples, unlabelled_through: int
-    ) -> Iterator[tuple[Entry, Moment | None]]:
-        """Yields each entry once the clock is there. For a tick or a record the shards are there too, and the
-        moment of the entry before comes with it.
+    ) -> Iterator[tuple[Entry, tuple[float, float] | None]]:
+        """Yields each entry that has no events, once the clock is there. For a tick or a record the shards
+        are there too, and it comes with the log time and the steady time of the entry before.
 
         Up to the index `unlabelled_through`, frames tell no series apart by labels or scopes.
         """
@@ -54,12 +54,17 @@ class Editor:
         if clock.index < unlabelled_through:
             samples = samples.labelled_through(unlabelled_through)
         samples = shards.take(samples)
+        events = Kind.EVENTS
         for entry in entries:
-            before = clock.now if entry.count and entry.kind is not Kind.EVENTS else None
-            self._advance(entry)
-            if before:
+            if entry.kind is events or not entry.count:
+                self._advance(entry)
+                if not entry.count:
+                    yield entry, None
+            else:
+                before = clock.time, clock.steady
+                self._advance(entry)
                 shards.reach(clock)
-            yield entry, before
+                yield entry, before
             if entry.index == unlabelled_through:
                 shards.reach(clock)
                 shards.tell(cues.AwaitScopes())

@@ -16,6 +16,7 @@ from galewatch.policy.topology import TARGETS, Topology, Touched
 from galewatch.policy.world import World
 
 TARGETS_PER_PIECE = 10_000
+_OWNERS = {"host": "host owner", "tenant": "tenant owner"}
 
 
 def outline_of(world: World) -> Outline:
@@ -34,14 +35,19 @@ def pieces(world: World) -> Iterator[OutlineChange]:
 
 def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> OutlineChange:
     """Call it as soon as the world has applied the patch."""
-    topology = world.topology
-    described = [(of, item.id) for of, items in patch.items().items() for item in items]
-    described += [("service", update.service) for update in patch.updates if update.templates is not UNSET]
-    # A tenant's `by_label` bears on no action, so a change of it alone touches nothing.
-    targets = touched.targets | {one: None for one in described if one[0] == "tenant"}
+    topology, targets, details = world.topology, touched.targets, []
+    for of, items in patch.items().items():
+        for item in items:
+            if item.id in topology.targets[of]:
+                details.append(_details(topology, of, item.id))
+    for update in patch.updates:
+        if update.templates is not UNSET and update.service in topology.targets["service"]:
+            details.append(_details(topology, "service", update.service))
+    if patch.tenants:  # A tenant's `by_label` bears on no action, so a change of it alone touches nothing.
+        targets = targets | {("tenant", tenant.id): None for tenant in patch.tenants}
     return OutlineChange(
         [_outlined(topology, of, name) for of, name in targets],
-        [_details(topology, of, name) for of, name in described if name in topology.targets[of]],
+        details,
         list(touched.racks),
         [of for of in TARGETS if touched.joined[of] or of in touched.relisted],
         clock.position,
@@ -52,40 +58,32 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
 def _outlined(topology: Topology, of: Target, name: str) -> Outlined:
     if (slot := topology.targets[of].get(name)) is None:
         return Outlined(of, name, None)
-    owner, traits = topology.groups[topology.deciders(of)[0].item(slot)], _traits(topology, of, name, slot)
-    if of == "service":
-        return Outlined(of, name, slot, owner, traits, topology.serving_hosts.item(slot))
-    if of == "tenant":
-        services, rack = 2 * topology.tenants_services.of(slot), ""
-    else:
-        instances, rack = topology.instances["host"].of(slot), topology.racks[slot]
-        services = topology.catalog.instances["service"].take(instances)
-        services = services + services + topology.columns["ready"].take(instances)
-    return Outlined(of, name, slot, owner, traits, 0, services.astype(np.intc).tobytes(), rack)
-
-
-def _traits(topology: Topology, of: Target, name: str, slot: int) -> tuple[Trait, ...]:
-    traits: tuple[Trait, ...] = ()
-    if name in topology.protected[of]:
-        traits += ("protected",)
+    traits: tuple[Trait, ...] = ("protected",) if name in topology.protected[of] else ()
     if name in topology.unlisted[of]:
         traits += ("unlisted",)
-    if of == "host" and name in topology.unready_hosts:
+    if of == "service":
+        if slot in topology.unconfirmed:
+            traits += ("unconfirmed",)
+        if slot in topology.redundant:
+            traits += ("redundant",)
+        owner = topology.groups[topology.service_groups[slot]]
+        return Outlined(of, name, slot, owner, traits, topology.serving_hosts.item(slot))
+    owner = topology.groups[topology.columns[_OWNERS[of]].item(slot)]
+    if of == "tenant":
+        if name in topology.tenants_by_label:
+            traits += ("by_label",)
+        services = (2 * topology.tenants_services.of(slot)).astype(np.intc).tobytes()
+        return Outlined(of, name, slot, owner, traits, 0, services)
+    if name in topology.unready_hosts:
         traits += ("unready",)
-    if of == "tenant" and name in topology.tenants_by_label:
-        traits += ("by_label",)
-    if of == "service" and slot in topology.unconfirmed:
-        traits += ("unconfirmed",)
-    if of == "service" and slot in topology.redundant:
-        traits += ("redundant",)
-    return traits
+    return Outlined(of, name, slot, owner, traits, 0, topology.placement.on_host(slot), topology.racks[slot])
 
 
 def _details(topology: Topology, of: Target, name: str) -> tuple[Target, int, bytes]:
     slot, labels = topology.targets[of][name], topology.labels[of].get(name, {})
     if of != "service":
         return of, slot, _encode(Details(labels)) if labels else b""
-    tenant = topology.catalog.tenants[topology.columns["tenant"].item(slot)]
+    tenant = topology.catalog.tenants[topology.service_tenants[slot]]
     details = Details(labels, tenant, topology.depends_on.get(slot, ()), topology.templates.get(slot, {}))
     return of, slot, _encode(details)
 

@@ -10,6 +10,7 @@ A request with neither a key nor a producer cannot be told from its copies, and 
 """
 
 from collections.abc import Callable
+from itertools import islice
 
 import xxhash
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput, Refusal
 from galewatch.gate import records
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.memory import Answer, DealerState, Receipt, remember
+from galewatch.gate.state.memory import Answer, DealerState, Receipt
 from galewatch.log.ledger import dormant
 from galewatch.log.ledger.ledger import BATCHES_REMEMBERED, out_of_turn
 from galewatch.log.ledger.orders import content_hash
@@ -27,6 +28,8 @@ ANSWERS_MAX = 8192
 RECEIPTS_MAX = 40_000
 PATCH_RECEIPTS_MAX = 262_144
 """Patches have a table of their own, or a stream of them would soon push out every order's receipt."""
+PATCH_RECEIPTS_DROPPED_AT_ONCE = 256
+"""To find its oldest key, a dictionary walks over all that it has dropped since it last grew."""
 PRODUCERS_MAX = Settings.producers_max
 MESSAGE_CHARACTERS_MAX = 2000
 
@@ -51,15 +54,17 @@ class Answers:
         if not (order.key or (isinstance(order, records.Change) and order.producer is not None)):
             return self._obeyed(order, obey)
         receipts, is_patch = self._receipts, isinstance(order, records.Change)
-        fingerprint = str(content_hash(_as_sent(order)))
+        fingerprint = str(content_hash(order if is_patch else _as_sent(order)))
         name, content = _name_and_content(order) or (fingerprint, 0)
-        refused_as = _fingerprint_if_refused(order)
-        if receipt := receipts.get(refused_as or name) or receipts.get(name):
+        refused_as = None if is_patch else _fingerprint_if_refused(order)
+        if receipt := (receipts.get(refused_as) if refused_as else None) or receipts.get(name):
             if receipt.content != content:
                 raise _name_is_taken(order, receipt.answer)
             return receipt.answer
-        for known_as in fingerprint, *(str(content_hash(one)) for one in _as_once_kept(order)):
-            if receipt := receipts.get(known_as):
+        if receipt := receipts.get(fingerprint):
+            return receipt.answer
+        for once_kept in () if is_patch else _as_once_kept(order):
+            if receipt := receipts.get(str(content_hash(once_kept))):
                 return receipt.answer
         answer = self._obeyed(order, obey)
         if answer.error:
@@ -68,7 +73,10 @@ class Answers:
             if not order.outcome:
                 return answer  # The gateway may yet refuse it.
             answer = replace(answer, message=order.outcome)
-        remember(receipts, name, Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX)
+        receipts[name], limit = Receipt(content, answer), PATCH_RECEIPTS_MAX if is_patch else RECEIPTS_MAX
+        if (excess := len(receipts) - limit) > is_patch * PATCH_RECEIPTS_DROPPED_AT_ONCE:
+            for oldest in list(islice(receipts, excess)):
+                del receipts[oldest]
         return answer
 
     def _obeyed(self, order: records.Order, obey: Callable[[], Answer | None]) -> Answer:

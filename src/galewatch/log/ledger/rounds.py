@@ -27,4 +27,7 @@ def ends_round(entry: Entry, stepwise: Iterable[Span] = ()) -> bool:
     """
     if entry.count > 0 and not is_routine(entry.kind, entry.payload):
         return True
-    return entry.holds_record and any(after < entry.index <= last for after, last in stepwise)
+    for after, last in stepwise:
+        if after < entry.index <= last:
+            return entry.holds_record
+    return False
