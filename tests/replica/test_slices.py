@@ -209,6 +209,29 @@ def test_it_backs_an_undo_though_the_host_s_signs_of_life_are_all_in_other_slice
     assert stances.calls.get(Seat(need))
 
 
+@pytest.mark.parametrize(
+    ("signals", "good"),
+    [({"v1": ["error_rate"], "v2": ["latency_ms"]}, "v2"), ({"v1": ["latency_ms"], "v2": []}, "v1")],
+)
+def test_it_backs_the_gates_rollback_when_only_an_unread_signal_shows_which_version_ran(signals, good):
+    rig, need = Followed(), Need("rollback_deploy", "s1")
+    zone = Mates(rig.gate, rig.feeds, "s", a=rig.gate.world.groups)
+    stances = zone.start("a")
+    for version, following in ("v1", "v2"), ("v2", "v3"):
+        for _ in range(12):
+            for signal in signals[version]:
+                rig.send_all(signal, {"s1": 0})
+            rig.wait(10)
+            zone.catch_up()
+        rig.send("deploy", None, service="s1", text=following)
+    for _ in range(12):
+        rig.wait(1)
+        rig.send_all("error_rate", {"s1": 0.5})
+        zone.catch_up()
+    assert rig.gate.view.questions[need].open
+    assert stances.calls[Seat(need)].params == {"from": "v3", "to": good}
+
+
 def test_a_belief_that_a_slice_has_lost_is_found_by_a_worker_with_other_numbers(moved):
     rig, zone, stances = moved
     zone.give_past("b")

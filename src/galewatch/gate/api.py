@@ -12,7 +12,7 @@ from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import PackedSamples
 from galewatch.evidence.observations import Observed
 from galewatch.evidence.portrait import Portrait
-from galewatch.evidence.premises import Standing
+from galewatch.evidence.premises import Plan, Standing
 from galewatch.gate.output import BudgetUse as BudgetUse
 from galewatch.gate.records import Hold
 from galewatch.gate.state.actions import Act
@@ -71,6 +71,8 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     mood: Mood = "waiting"
     parked: bool = False
     """It is blocked, and may be for long."""
+    rollback: Plan | None = None
+    """The one for which its slot is open."""
 
 
 class Update(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from galewatch.evidence.frames.samples import Samples
+from galewatch.evidence.premises import Plan
 from galewatch.gate.decisions import Decision
 from galewatch.gate.messages import Attendance, Bulletin, Seating
 from galewatch.gate.state.actions import Act
@@ -58,6 +59,8 @@ class Outcome(msgspec.Struct, omit_defaults=True, gc=False):
     """All that are in use in a rack, or under the empty name in the fleet."""
     blockers: dict[Need, str | None] = {}
     """The rule that now blocks each need whose blocker has changed, or None if none does."""
+    rollbacks: dict[Need, Plan] = {}
+    """Of open slots. It has at least those that have changed."""
     seats: list[Seating | Attendance] = []
     policy: Policy | None = None
     paged: bool = False

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Refusal
+from galewatch.evidence.premises import Plan
 from galewatch.gate import lasting, records, retractions
 from galewatch.gate import messages as cues
 from galewatch.gate.arbiter import edits
@@ -37,6 +38,7 @@ class _Unsent(msgspec.Struct):
     retitled: list[str] = []
     slots: dict[Need, tuple[bool, bool]] = {}
     polls: dict[Need, tuple[int, Mood]] = {}
+    rollbacks: dict[Need, Plan] = {}
     answers: dict[int, Answer] = {}
     seats: list[cues.Seating | cues.Attendance] = []
     policy: Policy | None = None
@@ -222,6 +224,7 @@ class ArbiterEnd:
         if not self._has_sent:
             self._has_sent, outcome.whole = True, msgspec.msgpack.encode((self.memory, arbiter.state.targets))
             outcome.slots = {need: (bool(case.slot), case.parked) for need, case in cases.by_need.items()}
+            outcome.rollbacks = arbiter.slots.open_rollbacks()
         return outcome
 
     def _collect(self, dealers: cues.Changes | None) -> None:
@@ -232,6 +235,9 @@ class ArbiterEnd:
             unsent.slots |= cases.asked
             arbiter.retitled.clear()
             cases.asked.clear()
+        if planned := arbiter.slots.planned:
+            unsent.rollbacks |= planned
+            planned.clear()
         unsent.paged |= arbiter.pages.changed
         unsent.ordered |= arbiter.vetoes.changed
         arbiter.pages.changed = arbiter.vetoes.changed = False

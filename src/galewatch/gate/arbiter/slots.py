@@ -85,6 +85,13 @@ class Slots:
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
         self._plans, self._commons, self._outages = plans, commons, outages
         self._turns = Turns(outline, targets, plans, rules)
+        self.planned: dict[Need, Plan] = {}
+        """The rollbacks whose open slots it has considered, until the replicas hear of them."""
+
+    def open_rollbacks(self) -> dict[Need, Plan]:
+        levels = ((need, self._cases[need].level) for need in sorted(self._cases.open))
+        found = (self._grounds(need, level) for need, level in levels if level.notices)
+        return {grounds.need: grounds.plan for grounds in found if grounds}
 
     def consider(self, need: Need) -> None:
         case = self._cases[need]
@@ -106,6 +113,8 @@ class Slots:
             case, causes = self._block(case, grounds, block)
         else:
             case = self._count(case, grounds)
+            if case.level.notices and case.slot:
+                self.planned[need] = grounds.plan
             if isinstance(rest := case.rest, Escalated):
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]

@@ -94,7 +94,7 @@ class View:
                 self.blockers[need] = rule
         output = Output(
             targets=set(outcome.retitled),
-            needs=outcome.slots.keys() | outcome.polls.keys(),
+            needs={*outcome.slots, *outcome.polls, *self._replanned(outcome)},
             steps=outcome.steps,
             edits=bulletin.edits,
             packed_edits=bulletin.packed_edits,
@@ -120,11 +120,19 @@ class View:
         output.judged += rows.judged
         output.decisions += [(_decode_decision(line), line, step.index) for line in rows.decisions]
 
+    def _replanned(self, outcome: Outcome) -> list[Need]:
+        asked = self.questions
+        return [
+            need for need, its in outcome.rollbacks.items() if need in asked and its != asked[need].rollback
+        ]
+
     def _pose(self, need: Need, outcome: Outcome) -> None:
         question = self.questions.pop(need, blank := Question(need))
         if slot := outcome.slots.get(need):
             question = replace(question, open=slot[0], parked=slot[1])
         if poll := outcome.polls.get(need):
             question = replace(question, round=poll[0], mood=poll[1])
+        if rollback := outcome.rollbacks.get(need, question.rollback):
+            question = replace(question, rollback=rollback if question.open else None)
         if question != blank:
             self.questions[need] = question

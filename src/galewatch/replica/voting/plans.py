@@ -14,6 +14,14 @@ from galewatch.policy.world import Need
 KEPT_S = 5.0
 
 
+def vouched(own: Plan | None, gates: Plan | None, notices: Sequence[Notice]) -> Plan | None:
+    """Any signal can show that a version ran, and so is one to go back to, but a slice does not get them all.
+    So about a deploy that it knows of, it reasons on the rollback for which the gate has opened the slot."""
+    if gates is None or len(notices) < 2 or gates.params["from"] != notices[-1].version:
+        return own
+    return own if own and own.params == gates.params and not own.look_alike else gates
+
+
 class Plans:
     def __init__(self) -> None:
         self._kept: dict[Need, tuple[object, Plan | None]] = {}

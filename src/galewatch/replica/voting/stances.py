@@ -45,7 +45,7 @@ from galewatch.replica.voting.head_starts import HeadStarts
 from galewatch.replica.voting.load import LoadMeter
 from galewatch.replica.voting.options import Options
 from galewatch.replica.voting.outbox import Outbox
-from galewatch.replica.voting.plans import Plans
+from galewatch.replica.voting.plans import Plans, vouched
 from galewatch.replica.voting.prospects import Prospect, Prospects
 from galewatch.replica.voting.questions import Questions, proposal_of, reuse
 from galewatch.replica.voting.stance import Stance
@@ -213,6 +213,16 @@ class Stances:
                 needs = self._world.needs_on(of, name)
                 self.beliefs.stirred.update(needs if is_known else self._asked.keys() & needs)
 
+    def _follow_question(self, question: api.Question) -> None:
+        blank = api.Question(need := question.need)
+        earlier, since = self._asked.pop(need, None) or (blank, self._time)
+        if question != blank:
+            is_news = replace(question, rollback=earlier.rollback) != earlier
+            self._asked[need] = question, self._time if is_news else since
+        (self._open.add if question.open else self._open.discard)(need)
+        is_mere_progress = question.mood == "settled" and question.rollback == earlier.rollback
+        (self._due if is_mere_progress else self.beliefs.stirred).add(need)
+
     def absorb(
         self, update: api.Update, events: list[Samples] | None = None, changes: Sequence[Change] | None = None
     ) -> None:
@@ -257,11 +267,7 @@ class Stances:
                 del self._standings[key]
             stirred.update(self._world.needs_on(*split_key(key)))
         for question in update.questions:
-            self._asked[question.need] = question, self._time
-            if question == api.Question(question.need):
-                del self._asked[question.need]
-            (self._open.add if question.open else self._open.discard)(question.need)
-            (self._due if question.mood == "settled" else stirred).add(question.need)
+            self._follow_question(question)
         if self._alarms.advance(self._time, bool(runs or update.edits), self._due):
             self._findings.sweep(self._time, self._is_asking)
             self._questions.outcomes.judge(self.beliefs.seen)
@@ -386,6 +392,8 @@ class Stances:
                 return None
             found = Items(found).for_a_vote(standing.turns[need.kind].item)
         plan = self._plans.of(need, action, standing, found.notices, time)
+        if is_vouched_for:
+            plan = vouched(plan, self._asked[need][0].rollback, found.notices)
         if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
             return None
         if symptoms := found.symptoms():
