@@ -37,6 +37,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
 
 STATUS: Method[int, WorkerStatus] = Method("status", int, WorkerStatus)
 """Waits a moment for the replicas to reach the given position."""
+GROUPS: Method[None, list[str]] = Method("groups", None, list[str])
 COMPARE: Method[View, Comparison | None] = Method("compare", View, Comparison | None)
 SUMMARIES: Method[Wanted, Offer | None] = Method("summaries", Wanted, Offer | None)
 

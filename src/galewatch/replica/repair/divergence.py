@@ -10,6 +10,7 @@ leaves out the series that have changed since, so both sides are compared as the
 
 import random
 from collections import Counter
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -19,6 +20,7 @@ from numpy.typing import NDArray
 
 from galewatch.evidence.facts import facts
 from galewatch.evidence.stored import split
+from galewatch.policy.catalog import BLANK, Numbers
 from galewatch.replica.beliefs.beliefs import Beliefs
 from galewatch.replica.repair.deltas import Delta, Excerpt, Outcome, graft
 
@@ -96,6 +98,10 @@ class Fingerprints:
         return held
 
     def view(self, prefix: int) -> View:
+        return self.views(prefix, [None])[0]
+
+    def views(self, prefix: int, peers: Sequence[Collection[str] | None]) -> list[View]:
+        """One for each peer: of the series that fall to its groups, or for None of all."""
         beliefs, held = self.beliefs, self._held()
         series = np.flatnonzero(
             held if beliefs.part.is_whole else held & beliefs.world.series_read_by(beliefs.groups)
@@ -105,7 +111,28 @@ class Fingerprints:
         beliefs.revised.update(turn.tolist())
         self._retake()
         numbers = beliefs.part.fleet_numbers(series).astype("<u4")
-        return View(prefix, beliefs.graph.epoch_start, numbers.tobytes(), self._prints[series].tobytes())
+        prints, owners = (
+            self._prints[series],
+            self._owners(series) if any(peers) else np.full(len(series), BLANK),
+        )
+
+        def view_for(groups: Collection[str] | None) -> View:
+            # A blank group takes the last place.
+            its = (
+                ...
+                if groups is None
+                else np.array([*map(set(groups).__contains__, beliefs.world.groups), False])[owners]
+            )
+            return View(prefix, beliefs.graph.epoch_start, numbers[its].tobytes(), prints[its].tobytes())
+
+        return list(map(view_for, peers))
+
+    def _owners(self, series: Numbers) -> Numbers:
+        """The number of a group that reads each."""
+        groups = np.empty(self.beliefs.world.catalog.size, np.int64)
+        for its, readers in self.beliefs.world.readers():
+            groups[its] = readers
+        return groups[series]
 
     def compare(self, view: View, prefix: int) -> Comparison | None:
         """For beliefs that have reached `prefix`. None if they cannot be compared with the view."""

@@ -209,15 +209,24 @@ class Peers:
     def _other_zones(self) -> list[Link]:
         return [link for (machine, _), link in self._links.items() if machine.zone != self._site.machine.zone]
 
-    async def _round(self, stances: Stances, links: list[Link]) -> Round:
-        view = self._fingerprints_of(stances).view(stances.prefix)
+    async def _groups_of(self, link: Link) -> list[str] | None:
+        """None for a zone's only worker, which has them all."""
+        if len(self._in_zone(link.machine.zone)) == 1:
+            return None
+        with contextlib.suppress(Unavailable):
+            return await link.call(api.GROUPS, None, ANSWER_S)
+        return []
 
-        async def ask(link: Link) -> Comparison | None:
+    async def _round(self, stances: Stances, links: list[Link]) -> Round:
+        groups = await asyncio.gather(*map(self._groups_of, links))
+        views = self._fingerprints_of(stances).views(stances.prefix, groups)
+
+        async def ask(link: Link, view: View) -> Comparison | None:
             with contextlib.suppress(Unavailable):
-                return await link.call(api.COMPARE, view, ANSWER_S)
+                return await link.call(api.COMPARE, view, ANSWER_S) if view.series else None
             return None
 
-        answers = [found for found in await asyncio.gather(*map(ask, links)) if found is not None]
+        answers = [found for found in await asyncio.gather(*map(ask, links, views)) if found is not None]
         disputes = [found for found in answers if found.deltas]
         deltas = [delta for found in disputes for delta in found.deltas]
         ours = [Delta.of(stances.beliefs, delta.series) for delta in deltas]

@@ -34,8 +34,9 @@ PULL_S = WAIT_S + 4
 STARTING_S_MAX = 30.0
 """How long a worker waits for a feeder that says that it is starting or catching up."""
 GO_HOME_EVERY_S = 3.0
-WHOLE_PASS_GAP_S = 0.05
-"""A pass costs two calls and a wake-up, however little it brings."""
+WHOLE_PASS_GAP_S = 0.08
+"""A pass costs two calls and a wake-up, however little it brings. This saves over a quarter of a worker,
+and starts a call 40 ms later on average."""
 
 
 class Starved(Unavailable):

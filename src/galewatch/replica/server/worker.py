@@ -111,6 +111,7 @@ class Worker:
     async def run(self) -> None:
         server = Server(self._site)
         server.on(api.STATUS, self._status)
+        server.on(api.GROUPS, self._groups)
         server.on(api.COMPARE, self._compare)
         server.on(api.SUMMARIES, self._offer)
         relay.serve(server, lambda: self._reasoners.model)
@@ -380,6 +381,9 @@ class Worker:
             None if self._waiting_for else exchange.offer(stances.beliefs, stances.prefix, wanted)
         )
         return answer
+
+    async def _groups(self, _: None) -> list[str]:
+        return list(self._stances.groups)
 
     async def _compare(self, view: View) -> Comparison | None:
         await self._bell.wait(lambda: self._waiting_for or self._has_reached(view.prefix), 0.3)

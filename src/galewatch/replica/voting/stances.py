@@ -51,7 +51,7 @@ from galewatch.replica.voting.questions import Questions, proposal_of, reuse
 from galewatch.replica.voting.stance import Stance
 
 REPORT_BUSY_S = 0.1
-"""Between reports while it has a vote on an open slot, since that counts only with a recent prefix."""
+"""Between reports while it has a vote to tell, or one on a slot that waits only for recent prefixes."""
 REPORT_IDLE_S = 0.5
 RENEW_AFTER_S = VOTE_LASTS_S - 15
 """Leaves time for the next call before a vote lapses."""
@@ -103,8 +103,10 @@ class Stances:
 
     @property
     def report_every_s(self) -> float:
-        stances = (self._stances.get(seat) for need in self._open for seat in self._held(need))
-        return REPORT_BUSY_S if any(one and one.is_told for one in stances) else REPORT_IDLE_S
+        settled = (need for need in self._open if self._asked[need][0].mood == "settled")
+        stances = (self._stances.get(seat) for need in settled for seat in self._held(need))
+        is_busy = self._outbox.proposals or any(one and one.is_told for one in stances)
+        return REPORT_BUSY_S if is_busy else REPORT_IDLE_S
 
     @property
     def presses_for_summaries(self) -> bool:
@@ -215,7 +217,7 @@ class Stances:
 
     def _follow_question(self, question: api.Question) -> None:
         blank = api.Question(need := question.need)
-        earlier, since = self._asked.pop(need, None) or (blank, self._time)
+        earlier, since = self._asked.pop(need, (blank, self._time))
         if question != blank:
             is_news = replace(question, rollback=earlier.rollback) != earlier
             self._asked[need] = question, self._time if is_news else since
@@ -312,10 +314,12 @@ class Stances:
         return has_stance or need in self._asked or need in self._prospects
 
     def _is_far(self, need: Need) -> bool:
-        """Whether it is plainly not worth a call: there is nothing to undo, or too few instances turn."""
-        if self._world.policy.actions[need.kind].undoes is None:
-            return self.beliefs.foresight.is_far(need)
-        return (key := self._world.key_of(need)) not in self._standings and key not in self._shadow_standings
+        """Whether it is plainly not worth a call: there is nothing to undo, the target is busy, or too few
+        of its instances turn."""
+        if (standing := self._standing(need)).unfinished is not None:
+            return True
+        is_undo = self._world.policy.actions[need.kind].undoes is not None
+        return not standing.in_force if is_undo else self.beliefs.foresight.is_far(need)
 
     def _can_wait(self, need: Need) -> bool:
         """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
@@ -361,6 +365,7 @@ class Stances:
         asked, asked_at = self._asked.get(need) or (api.Question(need), time)
         held_s, asked_s = standing.free_at - time, time - asked_at
         outlook = turns.Outlook(found.due_s, held_s, found.holds, asked, asked_s, self._lag_s)
+        wants_prefix = found.holds and not asked.parked and (found is not kept or asked.mood == "settled")
         for seat in seats:
             if (stance := self._stances.get(seat)) and self._is_outdated(
                 stance, plan, standing, began, outlook
@@ -375,7 +380,7 @@ class Stances:
                 seat, plan, standing.settled_at, self._world.owner(need)
             )
             stance.holds = outlook.holds
-            self.urgent |= outlook.holds and stance.is_told and not outlook.asked.parked
+            self.urgent |= wants_prefix and stance.is_told
             if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
                 self._ask(stance)
             found.awaits_turn |= seat not in self._stances and asked.mood != "settled"
