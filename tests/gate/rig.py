@@ -59,9 +59,11 @@ def assert_view_is_true(gate):
     }
     recounted = Holdings(arbiter.outline, arbiter.targets, arbiter.state.silent_hosts, arbiter.commons.queues)
     assert view.budgets == {rack: uses for rack, uses in recounted.take_budget_uses().items() if uses}
+    rollbacks = arbiter.slots.open_rollbacks()
     for need in {*view.questions, *cases.by_need, *gate.shard.watches}:
         poll = gate.shard.poll(need)
-        question = Question(need, cases[need].slot is not None, poll.round, poll.mood, cases[need].parked)
+        is_open, is_parked = cases[need].slot is not None, cases[need].parked
+        question = Question(need, is_open, poll.round, poll.mood, is_parked, rollbacks.get(need))
         assert view.questions.get(need, Question(need)) == question
 
 

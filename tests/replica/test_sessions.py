@@ -1,4 +1,4 @@
-"""A worker goes on joining, whatever ended its last session, and reports in step with the rounds."""
+"""A worker goes on joining, whatever ended its last session, and paces its reports."""
 
 import asyncio
 from collections import deque
@@ -55,24 +55,26 @@ class Eager(Worker):
         self._name, self._session, self._unseen = "n1", Session("n1", "s"), deque()
 
     async def _append(self, _):
-        self.reported.append(self._stances.index)
-        await asyncio.sleep(0)
+        self.reported.append(self.rested_s)
+        if len(self.reported) == 3:
+            raise EOFError
         return SimpleNamespace(index=self._stances.index + 1)
 
+    async def rest(self, seconds):
+        self.rested_s += seconds
 
-def test_it_reports_once_in_each_round_however_much_is_urgent(monkeypatch):
-    monkeypatch.setattr(serving, "BEHIND_AFTER_S", 3600)
 
-    async def run(worker):
-        reporting = asyncio.create_task(worker._keep_reporting())
-        for worker._stances.index in 10, 20, 30:
-            for _ in range(20):
-                worker._bell.ring()
-                await asyncio.sleep(0)
-        reporting.cancel()
-
-    asyncio.run(run(worker := Eager()))
-    assert worker.reported == [10, 20, 30]
+@pytest.mark.parametrize(("round_trip_s", "gap_s"), [(0.03, 0.025), (0.4, 0.1), (2, 0.15)])
+def test_it_rests_between_reports_however_much_is_urgent_and_longer_behind_a_slow_gate(
+    round_trip_s, gap_s, monkeypatch
+):
+    worker = Eager()
+    worker._round_trip_s, worker.rested_s = round_trip_s, 0
+    monkeypatch.setattr(serving, "time", SimpleNamespace(monotonic=lambda: worker.rested_s))
+    monkeypatch.setattr(serving, "asyncio", SimpleNamespace(sleep=worker.rest))
+    with pytest.raises(EOFError):
+        asyncio.run(worker._keep_reporting())
+    assert worker.reported == pytest.approx([0, gap_s, 2 * gap_s])
 
 
 @pytest.mark.parametrize(("gate_is_ahead", "another_is_ahead"), [(True, True), (True, False), (False, True)])
