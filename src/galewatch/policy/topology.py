@@ -413,10 +413,18 @@ class Topology(Mapping[str, Service]):
     def instance(self, service: str, host: str | None, id_: str | None = None) -> int | None:
         """The one that an event with these names is about. None if there is none, or if several could be."""
         if id_ and (slot := self.targets["service"].get(service, BLANK)) in self.listed:
-            found = self.slots_by_id(slot).get(id_)
+            found = self._with_id(slot, id_)
             return found if found is None or not host or self._host_of(found) == host else None
         there = self._instances_at(service, host or "")
         return there[0] if len(there) == 1 else None
+
+    def _with_id(self, service: int, id_: str) -> int | None:
+        if service in self.id_indexes or len(slots := self.instances["service"].list_of(service)) > FEW:
+            return self.slots_by_id(service).get(id_)
+        for slot in slots:
+            if self.catalog.instance_ids[slot] == id_:
+                return slot
+        return None
 
     def ids_at(self, service: str, host: str) -> list[str]:
         """Of a service's listed instances on a host."""

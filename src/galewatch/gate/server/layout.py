@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Iterable
 
 from galewatch.cluster import sizing
-from galewatch.cluster.config import Port, Site
+from galewatch.cluster.config import Machine, Port, Site
 from galewatch.gate import api, records
 from galewatch.log.entries import Entry
 from galewatch.wire.fanout import Fanout
@@ -50,9 +50,8 @@ class Layout:
 
     def _by_the_clusters_file(self, fleet_series: int) -> int:
         """Until a gate is current, nothing else tells it whether its own machine reasons."""
-        here = self._site.machine
-        has_help = any(m.zone == here.zone and not m.holds_log for m in self._site.cluster.machines)
-        return sizing.processes(self._site, fleet_series, not has_help).shards
+        reasons = reasons_itself(self._site.machine, self._site.cluster.machines)
+        return sizing.processes(self._site, fleet_series, reasons).shards
 
     def stance(self, is_current: bool) -> api.Stance:
         return api.Stance(self._site.machine.zone, is_current, self._wished_at is not None, self._is_changing)
@@ -78,6 +77,11 @@ class Layout:
                 return False
         self.shards, self._wished_at, self._is_changing = wanted, None, True
         return True
+
+
+def reasons_itself(member: Machine, machines: Iterable[Machine]) -> bool:
+    """The groups that it holds would be a worse guide, since they come and go as workers start."""
+    return all(one.holds_log for one in machines if one.zone == member.zone)
 
 
 def is_its_turn(zone: int, others: Iterable[api.Stance]) -> bool:

@@ -33,7 +33,7 @@ from galewatch.gate.server.fold import Course, Failed, Fold
 from galewatch.gate.server.follower import Follower, LoneFollower, attest
 from galewatch.gate.server.foreman import Foreman, PartDown
 from galewatch.gate.server.handover import REASON_CHARACTERS_MAX, HandOver, load
-from galewatch.gate.server.layout import Layout
+from galewatch.gate.server.layout import Layout, reasons_itself
 from galewatch.gate.server.queries import HELD, UNHELD, Queries
 from galewatch.gate.server.suspects import Suspects
 from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
@@ -266,10 +266,8 @@ class GateProcess:
         view = follower.fold.view
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
-            held = sum(
-                len(one.groups) for one in view.roster.workers.values() if one.machine.name == self._name
-            )
-            fleet = await follower.desk.fleet_series(), held / max(1, len(view.groups))
+            reasons = reasons_itself(self._site.machine, view.roster.machines)
+            fleet = await follower.desk.fleet_series(), reasons
             if self._queries and await self._layout.review(*fleet, view.clock.steady):
                 raise Restart(f"the fleet calls for {self._layout.shards} shards")
 
