@@ -27,16 +27,12 @@ class Freed(msgspec.Struct, frozen=True, dict=True):
     packed: bytes
     """Names by subject and slot."""
     instances: bytes = b""
-    instance_ids: bytes = b""
+    instance_ids: list[str] = []
     """Instances are many, so they go in columns: slots in order, services' slots, hosts' slots, and ids."""
 
     @cached_property
     def _by_slot(self) -> _BySlot:
         return msgspec.msgpack.decode(zstandard.decompress(self.packed), type=_BySlot)
-
-    @cached_property
-    def _ids(self) -> list[str]:
-        return msgspec.msgpack.decode(self.instance_ids, type=list[str])
 
     def names_of(self, of: Subject, slot: int) -> Names | None:
         return self._by_slot.get(of, {}).get(slot)
@@ -44,7 +40,7 @@ class Freed(msgspec.Struct, frozen=True, dict=True):
     def instance(self, slot: int) -> tuple[int, int, str] | None:
         slots, services, hosts = np.frombuffer(self.instances, "<i4").reshape(3, -1)
         if (at := int(slots.searchsorted(np.int32(slot)))) < len(slots) and slots[at] == slot:
-            return services.item(at), hosts.item(at), self._ids[at]
+            return services.item(at), hosts.item(at), self.instance_ids[at]
         return None
 
 
@@ -63,7 +59,7 @@ class FormerNames(NamedTuple):
         }
         packed, slots = zstandard.compress(_encode(targets), 1), np.sort(freed.get("instance", np.arange(0)))
         numbers = np.array([slots, *(its.take(slots) for its in catalog.instances.values())], "<i4")
-        columns = numbers.tobytes(), _encode(list(map(catalog.instance_ids.__getitem__, slots.data)))
+        columns = numbers.tobytes(), list(map(catalog.instance_ids.__getitem__, slots.data))
         self.epochs.append(Freed(catalog.epoch_start, catalog.version, float(time), packed, *columns))
 
     def expire(self, time: float) -> None:

@@ -183,7 +183,8 @@ class Cutter:
 
     def _cut_shared(self, patch: Patch, touched: Touched, cuts: Cuts) -> None:
         catalog, readers = self.world.catalog, self._readers
-        freed = {of: np.array(slots) for of, slots in touched.numbering.freed.items()}
+        freed = {of: np.fromiter(slots, np.int64) for of, slots in touched.numbering.freed.items()}
+        had = {of: readers[of].take(slots) for of, slots in freed.items()}
         named = [naming for naming in touched.named if naming.of in SHARED]
         for consumer in consumers_in(self.audience.everyone):
             cut, bit = cuts[consumer], np.uint64(1 << consumer)
@@ -193,7 +194,7 @@ class Cutter:
             cut.patch.remove.tenants.extend(patch.remove.tenants)
             cut.upheaval = Upheaval(
                 {
-                    of: (slots if of in SHARED else slots[readers[of][slots] & bit != 0]).tolist()
+                    of: (slots if of in SHARED else slots.compress(had[of] & bit != 0)).tolist()
                     for of, slots in freed.items()
                 },
                 {of: catalog.subjects(of) for of in SUBJECTS} if touched.grew else {},

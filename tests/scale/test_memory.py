@@ -1,0 +1,45 @@
+"""What a process loads, and that it gives back what it has freed. Each needs a process of its own."""
+
+import ctypes
+import subprocess
+import sys
+
+import pytest
+
+from galewatch.node.children import MODULES
+
+FREES_MOST = """
+import threading, time, psutil
+from galewatch.node import memory
+
+blocks = [b"x" * 100_000 for _ in range(2000)]
+del blocks[:-1]  # The last one keeps the heap from shrinking.
+resident = lambda: psutil.Process().memory_info().rss >> 20
+assert resident() > 190
+memory.LOOK_EVERY_S, deadline = 0.01, time.monotonic() + 30
+threading.Thread(target=memory.keep_giving_back, daemon=True).start()
+while resident() > 100:
+    assert time.monotonic() < deadline
+    time.sleep(0.01)
+"""
+
+
+@pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="It needs a recent glibc.")
+def test_free_memory_in_the_middle_of_the_heap_is_given_back():
+    subprocess.run([sys.executable, "-c", FREES_MOST], check=True)
+
+
+@pytest.mark.parametrize(
+    ("role", "needless"),
+    [
+        ("machine", {"aiohttp", "numpy", "cryptography"}),
+        ("shard", {"aiohttp"}),
+        ("gate", {"aiohttp"}),
+        ("replicas", {"aiohttp"}),
+    ],
+)
+def test_a_process_loads_no_large_library_that_it_does_not_use(role, needless):
+    program = f"import sys, {MODULES[role]}; print(*sys.modules)"
+    assert not needless.intersection(
+        subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    )
