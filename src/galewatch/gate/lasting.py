@@ -87,10 +87,11 @@ class Table(dict[Any, Any], MutableMapping[Any, Any]):
         """The keys that are new, or were deleted and set again, in the order in which they now stand."""
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        if (old := self.get(key, _ABSENT)) is _ABSENT:
+        if key not in self:
             self.appended[key] = None
-        self.before.setdefault(key, old)
-        self._written.add(self._number)
+        if key not in self.before:
+            self.before[key] = self.get(key, _ABSENT)
+            self._written.add(self._number)
         dict.__setitem__(self, key, value)
 
     def __delitem__(self, key: Any) -> None:
@@ -111,7 +112,8 @@ class Table(dict[Any, Any], MutableMapping[Any, Any]):
 
 
 put_unwatched: Callable[[dict[Any, Any], Any, Any], None] = dict.__setitem__
-"""Replaces a row that is there already by one whose lasting part is the same."""
+drop_unwatched: Callable[[dict[Any, Any], Any, None], Any] = dict.pop
+"""These two are for a change that leaves the row's lasting part as it was, or absent."""
 
 
 def refill(table: dict[Any, Any], rows: Mapping[Any, Any]) -> None:

@@ -29,7 +29,7 @@ class Timers(Generic[K]):
 
     def changed(self, key: K, was: float) -> None:
         """Call it once the sleeper has been stored. Its earlier timer stays in the heap, and is ignored."""
-        if (wake_at := self._sleepers[key].wake_at) not in (was, NEVER):
+        if was != (wake_at := self._sleepers[key].wake_at) != NEVER:
             heapq.heappush(self._heap, (wake_at, key))
             if len(self._heap) > 4 * len(self._sleepers) + 1000:
                 self._rebuild()
@@ -48,5 +48,11 @@ class Timers(Generic[K]):
 
 def soonest(time: float, *times: float) -> float:
     """The first of `times`, as a whole millisecond after `time`. Rounding lets a recount keep its timer."""
-    first = min(times) if times else NEVER
-    return first if first == NEVER else (math.floor(1000 * max(first, time + 0.001)) + 1) / 1000
+    first = NEVER
+    for one in times:
+        if one < first:
+            first = one
+    if first == NEVER:
+        return NEVER
+    time += 0.001
+    return (math.floor(1000 * (first if first > time else time)) + 1) / 1000

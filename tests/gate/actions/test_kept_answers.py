@@ -1,6 +1,6 @@
 """The arbiter keeps a host's services and a need's plan. Neither may go stale, or grow without bound."""
 
-from galewatch.gate.arbiter import outline, plans
+from galewatch.gate.arbiter import plans
 from galewatch.gate.arbiter.commons.asks import Ask
 from galewatch.policy.world import Need
 from tests.gate.rig import Rig
@@ -22,17 +22,15 @@ def test_a_rule_sees_a_service_that_has_come_to_a_host_since_it_last_asked():
 def test_keeping_next_to_nothing_changes_no_byte(monkeypatch):
     def storm():
         rig = Rig()
-        hosts = list(rig.gate.world.targets["host"])[:6]
-        rig.fail(*hosts)
-        for host in hosts:
-            rig.vote("drain_host", host)
-        arbiter = rig.gate.arbiter
-        return rig, len(arbiter.outline.fleet._sorts["host"].reaches), len(arbiter.slots._plans._plans)
+        for service in list(rig.gate.world.targets["service"])[:4]:
+            rig.bad_deploy(service, "v2")
+        for service in list(rig.gate.world.targets["service"])[:4]:
+            rig.vote("rollback_deploy", service, params={"from": "v2", "to": "v1"})
+        return rig, len(rig.gate.arbiter.slots._plans._plans)
 
-    keeping, *kept = storm()
-    monkeypatch.setattr(outline, "REACHES_MAX", 2)
+    keeping, kept = storm()
     monkeypatch.setattr(plans, "NEEDS_MAX", 2)
-    forgetting, *few = storm()
-    assert max(few) <= 2 < min(kept)
+    forgetting, few = storm()
+    assert few <= 2 < kept
     assert keeping.decisions
     assert forgetting.gate.checkpoint() == keeping.gate.checkpoint()

@@ -11,6 +11,7 @@ from galewatch.gate.arbiter.outline import Fleet
 from galewatch.gate.dealer import outlining
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.state.clock import Clock
+from galewatch.native.reach import services_in
 from galewatch.policy import slots
 from galewatch.policy.world import World
 from tests.policy.test_slices import Editor
@@ -33,7 +34,8 @@ def assert_agrees(fleet, world):
         assert fleet.unlisted[of] == set(topology.unlisted[of])
         for name, slot in targets.items():
             served = topology.services_served_by(name) if of == "host" else ()
-            assert fleet.reach(of, name) == (tuple(topology.services_of(of, name)), tuple(served))
+            assert services_in(fleet.reach(of, name)) == list(topology.services_of(of, name))
+            assert services_in(fleet.reach(of, name), only_ready=True) == list(served)
             assert fleet.owner(of, name) == world.groups[topology.deciders(of)[0][slot]]
             assert fleet.labels_of(of, name) == topology.labels_of(of, name)
     for service in inventory.services:

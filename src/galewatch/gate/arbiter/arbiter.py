@@ -22,7 +22,7 @@ from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.requests import Requests
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.slots import Slots
-from galewatch.gate.arbiter.targets import Targets, TargetState
+from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.levels import Level
 from galewatch.gate.messages import OutlineChange
@@ -108,8 +108,8 @@ class Arbiter:
         """Brings everything up to the present, so that a record is judged by the evidence before it."""
         if news.position != self._clock.position:
             raise AssertionError(f"news of position {news.position} came at {self._clock.position}")
-        for need, level in news.levels.items():
-            self._hear_level(need, level)
+        if news.levels:
+            self._hear_levels(news.levels)
         if news.tallies:
             self.cases.hear_votes(news.tallies)
         if news.health:
@@ -130,15 +130,16 @@ class Arbiter:
                 del self.state.silent_hosts[host]
             self.commons.recount(target_key("host", host))
 
-    def _hear_level(self, need: Need, level: Level) -> None:
-        self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
-        if self._controls.holds:
-            self.vetoes.hear(need, level)
-        if (
-            need.kind in self.outline.policy.actions
-            and (key := self.outline.key_of(need)) in self.state.targets
-        ):
-            self._due.add(key)
+    def _hear_levels(self, levels: dict[Need, Level]) -> None:
+        actions, targets = self.outline.policy.actions, self.state.targets
+        for need, level in levels.items():
+            self.cases.hear(need, level := self._after_redeploys(level) if level.repeats else level)
+            if self._controls.holds:
+                self.vetoes.hear(need, level)
+            if (action := actions.get(need.kind)) and (
+                key := target_key(action.target, need.target)
+            ) in targets:
+                self._due.add(key)
 
     def _after_redeploys(self, level: Level) -> Level:
         """A rollback in shadow mode never ran, so no notice redeploys what it would have undone."""
@@ -296,23 +297,30 @@ class Arbiter:
 
     def _review(self, key: str, has_changed: bool) -> None:
         """Unless the target `has_changed`, only its levels, its action's progress or the time have."""
-        targets = self.targets
-        if has_changed and targets[key].vetoed:
+        targets, time = self.targets, self._clock.time
+        states, wake_at = targets.states, NEVER
+        causes: list[Cause] = []
+        if has_changed and states.get(key, UNTOUCHED).vetoed:
             self.vetoes.review(key)
-        causes, act_wakes_at = (
-            self._lifecycle.review(act) if (act := targets[key].unfinished) else ([], NEVER)
-        )
-        unhelped, judges_at = self._trials.review(key)
-        later_causes, wakes_at = self._aftercare.review(key)
-        excused_until = self.outages.review_target(key)
-        unexpired = targets[key]
-        returns, expires_at = self.expiry.review(key)
-        self.pages.give(f"target {key}", causes + unhelped + later_causes + returns)
-        if has_changed or targets[key] is not unexpired:
-            self.commons.recount(key)
-        targets.wake(
-            key, soonest(self._clock.time, act_wakes_at, judges_at, wakes_at, excused_until, expires_at)
-        )
+        if act := (state := states.get(key, UNTOUCHED)).unfinished:
+            causes, wake_at = self._lifecycle.review(act)
+            state = states[key]
+        if state.undone or state.has_aftermath:
+            unhelped, judges_at = self._trials.review(key)
+            later_causes, cares_at = self._aftercare.review(key)
+            causes, wake_at = causes + unhelped + later_causes, min(wake_at, judges_at, cares_at)
+        if state.excuse:
+            wake_at = min(wake_at, self.outages.review_target(key))
+        if has_changed or state.departures or time >= state.wake_at:
+            unexpired = states.get(key)
+            returns, expires_at = self.expiry.review(key)
+            causes, wake_at = causes + returns, soonest(time, wake_at, expires_at)
+            if has_changed or states.get(key) is not unexpired:
+                self.commons.recount(key)
+        else:  # Nothing expires before the timer that is set. Leaving that as it is also saves a row.
+            wake_at = min(soonest(time, wake_at), state.wake_at)
+        self.pages.give(f"target {key}", causes)
+        targets.wake(key, wake_at)
 
 
 def _progress(act: Act) -> tuple[object, ...]:

@@ -21,12 +21,13 @@ their slots *ahead* of their turns, side by side, and still commit in turn.
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import islice
+from typing import final
 
 import msgspec
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.commons.commons import Commons
-from galewatch.gate.lasting import put_unwatched
+from galewatch.gate.lasting import drop_unwatched, put_unwatched
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.state.sequence import Slot
 from galewatch.gate.support import Tally
@@ -35,17 +36,20 @@ from galewatch.policy.world import Need
 
 
 class _State(msgspec.Struct, frozen=True, omit_defaults=True, gc=False, tag=True):
-    pass
+    """Hot paths ask for a state's `type`. A struct has a metaclass, which makes `isinstance` slow to fail."""
 
 
+@final
 class Idle(_State, frozen=True):
     pass
 
 
+@final
 class LookAlike(_State, frozen=True):
     pass
 
 
+@final
 class Blocked(_State, frozen=True):
     rule: str = ""
     queue: str = ""
@@ -61,11 +65,13 @@ class Blocked(_State, frozen=True):
     """Its votes have been enough while it waited. They may have lapsed since."""
 
 
+@final
 class Dismissed(_State, frozen=True):
     since: float
     """It lasts through the reviews."""
 
 
+@final
 class Escalated(_State, frozen=True):
     count: int
     review_at: float
@@ -74,6 +80,7 @@ class Escalated(_State, frozen=True):
 Rest = LookAlike | Blocked | Dismissed | Escalated
 
 
+@final
 class Open(_State, frozen=True):
     slot: Slot
     after: Rest | None = None
@@ -84,6 +91,7 @@ class Open(_State, frozen=True):
     """If it has waited: the queue of each budget that it is to take, with its rule."""
 
 
+@final
 class Interrupted(_State, frozen=True):
     after: Rest | None = None
 
@@ -95,7 +103,7 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def slot(self) -> Slot | None:
-        return self.state.slot if isinstance(self.state, Open) else None
+        return self.state.slot if type(self.state) is Open else None
 
     @property
     def rests(self) -> bool:
@@ -103,32 +111,33 @@ class Case(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def parked(self) -> bool:
-        return isinstance(self.state, Blocked) and self.state.parked
+        return type(self.state) is Blocked and self.state.parked
 
     @property
     def blocker(self) -> str | None:
-        return self.state.rule if isinstance(self.state, Blocked) else None
+        return self.state.rule if type(self.state) is Blocked else None
 
     @property
     def rest(self) -> Rest | None:
         """The one that it is in, or that its slot came after."""
-        if isinstance(state := self.state, Idle):
+        state = self.state
+        if type(state) is Idle:
             return None
-        return state.after if isinstance(state, (Open, Interrupted)) else state
+        return state.after if type(state) is Open or type(state) is Interrupted else state
 
     @property
     def waiting(self) -> Blocked | None:
         """If it has a ticket, which it keeps until its slot closes. Before 0.7.0, tickets began at 0."""
-        return rest if isinstance(rest := self.rest, Blocked) and (rest.ticket or rest.queue) else None
+        rest = self.rest
+        return rest if type(rest) is Blocked and (rest.ticket or rest.queue) else None
 
     @property
     def heeds_votes(self) -> bool:
         """An idle one lacks grounds. One that is blocked and was backed waits only for its blocker."""
         state = self.state
-        return not (
-            isinstance(state, Idle)
-            or (isinstance(state, Blocked) and state.was_backed and not state.is_ahead)
-        )
+        if type(state) is Blocked:
+            return state.is_ahead or not state.was_backed
+        return type(state) is not Idle
 
     def with_votes_read(self) -> "Case":
         tally: object = self.level.tally
@@ -163,6 +172,8 @@ class Cases:
         """How many are."""
         self._blockers: dict[Need, str | None] = {}
         self.open = {need for need, case in cases.items() if case.slot}
+        self._tickets: dict[Need, int] = {}
+        """Of those that are `waiting`."""
         self._awaiting = defaultdict[str, dict[Need, int]](dict)
         for need, case in cases.items():
             self._follow(need, NO_CASE, case)
@@ -170,11 +181,12 @@ class Cases:
     def __getitem__(self, need: Need) -> Case:
         return self.by_need.get(need, NO_CASE)
 
+    def level(self, kind: str, target: str) -> Level:
+        return self.by_need.get((kind, target), NO_CASE).level  # type: ignore[call-overload, no-any-return]
+
     def hear(self, need: Need, level: Level) -> None:
-        case = self.by_need.get(need)
-        if case is None or (
-            isinstance(case.state, _OF_ONE_DEPLOY) and level.is_of_another_version(case.level)
-        ):
+        case = self.by_need.get(need, NO_CASE)
+        if type(case.state) in _OF_ONE_DEPLOY and level.is_of_another_version(case.level):
             self.by_need[need] = Case(level)
         else:
             put_unwatched(self.by_need, need, Case(level, case.state, case.wake_at))
@@ -200,21 +212,27 @@ class Cases:
 
     def put(self, need: Need, case: Case | None) -> None:
         """None forgets it."""
-        old, new = self.by_need.get(need, NO_CASE), case or NO_CASE
-        if new.state != old.state:
-            self._follow(need, old, new)
-            if (new.slot is None, new.parked) != (old.slot is None, old.parked):
-                self.asked[need] = new.slot is not None, new.parked
-                (self.open.add if new.slot else self.open.discard)(need)
-        elif case is not None and old is not NO_CASE:
-            put_unwatched(self.by_need, need, case)
-            if case.wake_at != old.wake_at:
-                self.timers.changed(need, old.wake_at)
-            return
+        by_need = self.by_need
+        old, new = by_need.get(need, NO_CASE), case or NO_CASE
+        was, now, has_rested = old.state, new.state, False
+        if now is not was and now != was:
+            if has_rested := bool(old.rest or new.rest):
+                self._follow(need, old, new)
+            else:
+                self._follow_awaits(need, was, now)
+            is_open = type(now) is Open
+            if is_open != (type(was) is Open) or (has_rested and new.parked != old.parked):
+                self.asked[need] = is_open, has_rested and new.parked
+                (self.open.add if is_open else self.open.discard)(need)
+        # Only a rest lasts, so the life of most cases leaves nothing for the marks.
         if case is None:
-            self.by_need.pop(need, None)
+            by_need.pop(need, None) if has_rested else drop_unwatched(by_need, need, None)
+            return
+        if has_rested:
+            by_need[need] = case
         else:
-            self.by_need[need] = new
+            put_unwatched(by_need, need, case)
+        if case.wake_at != old.wake_at:
             self.timers.changed(need, old.wake_at)
 
     def take_blockers(self) -> dict[Need, str | None]:
@@ -227,11 +245,11 @@ class Cases:
         if (rule := new.blocker) != (earlier := old.blocker):
             self.blocked += (rule is not None) - (earlier is not None)
             self._blockers[need] = rule
-        for worker in old.state.awaits if isinstance(old.state, Open) else ():
-            del self._awaiting[worker][need]
-        for worker, prefix in new.state.awaits.items() if isinstance(new.state, Open) else ():
-            self._awaiting[worker][need] = prefix
-        waiting = new.waiting
+        self._follow_awaits(need, old.state, new.state)
+        if waiting := new.waiting:
+            self._tickets[need] = waiting.ticket
+        else:
+            self._tickets.pop(need, None)
         # Once the replicas have had a slot's time for one that went ahead, nobody waits for it any longer.
         if waiting and (waiting.was_backed or not waiting.is_ahead):
             rules = {waiting.queue: waiting.rule} if waiting.queue else {}
@@ -239,6 +257,14 @@ class Cases:
             self._commons.queues.place(need, waiting.ticket, rules)
         elif old.waiting:
             self._commons.queues.place(need, 0, {})
+
+    def _follow_awaits(self, need: Need, was: _State, now: _State) -> None:
+        if type(was) is Open:
+            for worker in was.awaits:
+                del self._awaiting[worker][need]
+        if type(now) is Open:
+            for worker, prefix in now.awaits.items():
+                self._awaiting[worker][need] = prefix
 
     def awaiting(self, worker: str, prefix: int) -> list[Need]:
         return [need for need, least in self._awaiting[worker].items() if least <= prefix]
@@ -260,6 +286,7 @@ class Cases:
             self.due.update(self._commons.take_called(self.open))
         if not self.due:
             return []
-        waits = [(case.waiting, need) for need in self.due if (case := self.by_need.get(need))]
+        due, tickets = self.by_need.keys() & self.due, self._tickets
         self.due.clear()
-        return [need for _, need in sorted([(its.ticket if its else NEVER, need) for its, need in waits])]
+        waiting = tickets.keys() & due
+        return sorted(sorted(waiting), key=tickets.__getitem__) + sorted(due - waiting)

@@ -96,17 +96,17 @@ class Lifecycle:
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
             waiting_since=clock.time,
         )
-        state = self._targets[act.key]
+        state = self._targets[key := act.key]
         if state.unfinished:
             raise AssertionError(f"{act.id} would start while {state.unfinished.id} is unfinished")
         past = [*state.past, Past(act.kind, act.params, is_shadow, clock.now, item=act.item)]
-        if len(alike := [one for one in past if one.kind == act.kind]) > COUNT_MAX:
+        if len(past) > COUNT_MAX and len(alike := [one for one in past if one.kind == act.kind]) > COUNT_MAX:
             past.remove(alike[0])  # No rule counts further.
-        self._targets.put(act.key, replace(state, past=tuple(past)))
         if is_shadow:
+            self._targets.put(key, replace(state, past=tuple(past)))
             self.end(act, "shadow", "all")
         else:
-            self._targets.put_act(self._with_approval(act))
+            self._targets.begin(key, self._with_approval(act), tuple(past))
         return Ordered(act.id, act.kind, act.target, act.params)
 
     def _templates(self, need: Need) -> dict[str, str]:
@@ -122,7 +122,7 @@ class Lifecycle:
         refused: bool = False,
         overruled: bool = False,
     ) -> None:
-        clock, state, is_shadow = self._clock, self._targets[act.key], ending == "shadow"
+        clock, state, is_shadow = self._clock, self._targets[key := act.key], ending == "shadow"
         *past, own = state.past
         if effect == "none":
             kept = (one for one in state.departures if not (one.is_tentative and one.action == act.id))
@@ -139,26 +139,33 @@ class Lifecycle:
             elif effect == "some" and (undone := in_force.get(name)):
                 in_force[name] = replace(undone, half_undone=act.id)
         elif effect != "none" and not (is_shadow and name in in_force and not in_force[name].shadow):
-            force = Force(act.by, act.id, clock.time, is_shadow, effect == "some", params=act.params)
-            force = replace(force, actuator=address_of(act.actuator), item=act.item)
+            began = act.by, act.id, clock.time, is_shadow, effect == "some"
+            force = Force(*began, params=act.params, actuator=address_of(act.actuator), item=act.item)
             if act.reverts is None and (last := in_force.get(name)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
                 if force.half_done and not last.shadow and act.kind in self._outline.undos:
                     force = replace(force, over=last.over or last)
             in_force[name] = replace(force, rollback=rollback) if force.half_done else force
-        if declared and effect == "all" and not is_shadow:
+        if declared and effect == "all" and not is_shadow and len(self._outline.drains) > 1:
             in_force |= self._other_drains(in_force, declared.undoes or act.kind, bool(declared.undoes))
         if rollback and effect == "all":
             state = state.rolled_back(rollback, act.kind if is_shadow else None)
-        ended = replace(state, unfinished=None, past=tuple(past), in_force=in_force)
-        spent = tuple(
-            replace(one, dated=clock.now, is_unfinished=False) if one.is_unfinished else one
-            for one in state.spent
-            if not (one.is_unfinished and ending == "cancelled")
+        if spent := state.spent:
+            spent = tuple(
+                replace(one, dated=clock.now, is_unfinished=False) if one.is_unfinished else one
+                for one in spent
+                if not (one.is_unfinished and ending == "cancelled")
+            )
+        ended = replace(
+            state,
+            unfinished=None,
+            past=tuple(past),
+            in_force=in_force,
+            spent=spent,
+            has_left=False,
+            trials=state.trials + self._trial_of(act, ending, overruled or state.has_left),
         )
-        trials = state.trials + self._trial_of(act, ending, overruled or state.has_left)
-        ended = replace(ended, spent=spent, has_left=False, trials=trials)
-        self._targets.put(act.key, ended.settled(clock.position, is_shadow))
+        self._targets.put(key, ended.settled(clock.position, is_shadow))
         self._targets.live.pop(act.id, None)
         self._targets.acts.append(
             replace(
@@ -214,8 +221,8 @@ class Lifecycle:
 
     def review(self, act: Act) -> tuple[list[Cause], float]:
         """Cancels or aborts it if need be. Returns what a person should hear, and when to look again."""
-        time, timeout_s = self._clock.time, self._timeout_s(act)
         if act.state == "pending":
+            time, timeout_s = self._clock.time, self._timeout_s(act)
             # The agent commits last in a step, so what it has just checked still holds.
             is_checked = act.by == AGENT and act.position == self._clock.position
             if not is_checked and (reason := self._why_not(act)):
@@ -224,7 +231,7 @@ class Lifecycle:
                 self.decline(act, AGENT, UNAPPROVED)
             elif act.approve_by is None and time >= act.waiting_since + max(timeout_s, 2 * UNCLAIMED_PAGE_S):
                 self.end(act, "cancelled", "none", "no executor could start it in time")
-            elif (changed := self._with_approval(act)) != act:
+            elif (changed := self._with_approval(act)) is not act:
                 self._targets.put_act(changed)
         elif act.off_limits:
             if (adopted := self._adopted(act)) != act:
@@ -237,13 +244,16 @@ class Lifecycle:
         if left is None:
             return [], NEVER
         causes, wake_at = self._outlook(left)
-        if left.state == "pending" and left.by == AGENT and (planned := self._plan(left)):
+        can_expire = left.state == "pending" and left.by == AGENT and left.reverts is not None
+        if can_expire and (planned := self._plan(left)):
             wake_at = min(wake_at, planned.expires)
         return causes, wake_at
 
     def _outlook(self, act: Act) -> tuple[list[Cause], float]:
-        time, what, details = self._clock.time, f"{act.kind} of {act.target}", {"action": act.id}
-        deadline = self._deadline(act)
+        time, unclaimed_at = self._clock.time, act.waiting_since + UNCLAIMED_PAGE_S
+        if act.state == "pending" and act.approve_by is None and time < unclaimed_at:
+            return [], unclaimed_at
+        deadline, what, details = self._deadline(act), f"{act.kind} of {act.target}", {"action": act.id}
         if act.state == "unknown":
             summary = f"Find out whether {what} ran, and resolve it" + _quoted(act.note)
             return [Cause(f"unknown {act.id}", summary, details)], NEVER
@@ -259,8 +269,8 @@ class Lifecycle:
             if time < deadline:
                 return [], deadline
             return [Cause(f"overdue {act.id}", f"{what} has not ended" + _quoted(act.note), details)], NEVER
-        if time < act.waiting_since + UNCLAIMED_PAGE_S:
-            return [], act.waiting_since + UNCLAIMED_PAGE_S
+        if time < unclaimed_at:
+            return [], unclaimed_at
         cause = Cause("unstarted", f"No executor has been able to start {what}" + _quoted(act.note), details)
         is_pending = act.state == "pending"
         return [cause], max(deadline, act.waiting_since + 2 * UNCLAIMED_PAGE_S) if is_pending else deadline
@@ -292,15 +302,15 @@ class Lifecycle:
             return reason
         if act.attempt > ATTEMPTS_MAX:
             return f"none of its {ATTEMPTS_MAX} attempts ran"
-        level, within_s = (
-            self._cases[act.need].level,
-            self._outline.policy.actions[act.kind].reverts_deploy_within_s,
-        )
+        level, declared = self._cases.level(act.kind, act.target), self._outline.policy.actions[act.kind]
+        within_s = declared.reverts_deploy_within_s
         if self._controls.mode(act.kind) == "shadow":
             return f"{act.kind} is now in shadow mode"
         if (act.reverts is None) != (within_s is None):
             return "the policy now declares it otherwise"
-        if within_s and level.notices:
+        planned = self._plan(act) if act.by == AGENT and level.of(act.item).symptoms else None
+        is_as_planned = planned and planned.deploy == act.reverts and planned.params == act.params
+        if within_s and level.notices and not is_as_planned:
             rollbacks = self._targets.standing(act.key).rollbacks
             release = self._plans.release(
                 act.need, level.notices, rollbacks, self._targets.unheeded(act.kind)
@@ -313,9 +323,9 @@ class Lifecycle:
             return None
         if level.of(act.item).symptoms is None:
             return "its premises no longer hold"
-        if (planned := self._plan(act)) is None:
+        if planned is None:
             return "the time for a rollback has passed" if within_s else "its premises no longer hold"
-        if not self._outline.policy.actions[act.kind].is_alike(planned.params, act.params):
+        if not declared.is_alike(planned.params, act.params):
             return "the policy now gives it other parameters"
         return level.look_alike or planned.look_alike
 
@@ -324,7 +334,7 @@ class Lifecycle:
         unheeded = self._targets.unheeded(act.kind)
         standing = replace(self._targets.standing(act.key), unfinished=None, unheeded=unheeded)
         standing = self._targets.with_turn(standing, act.need, act.item) if act.item else standing
-        return self._plans.plan(need := act.need, standing, self._cases[need].level.notices)
+        return self._plans.plan(act.need, standing, self._cases.level(act.kind, act.target).notices)
 
     def _why_abort(self, act: Act) -> str | None:
         """A rollback or a reboot is meant to end its symptom. Only a kind with an undo stops for that."""
@@ -333,7 +343,7 @@ class Lifecycle:
         if self._clock.time >= self._deadline(act):
             return OVERDUE
         if act.by == AGENT and act.kind in self._outline.undos:
-            level = self._cases[act.need].level
+            level = self._cases.level(act.kind, act.target)
             return SYMPTOM_GONE if level.of(act.item).has_gone else level.look_alike
         return None
 
@@ -396,11 +406,17 @@ class Lifecycle:
                 self.end(act, "cancelled", "none", reason)
             else:
                 is_first = act.attempt == 1 and not act.releases
-                since = self._clock.time if is_first else act.waiting_since
-                claimed = replace(act, state="claimed", claimant=claim.incarnation, actuator=claim.actuator)
-                fence = self._fences.take(act) if act.attempt == 1 else act.fence
-                dated = replace(claimed, claimed_at=self._clock.time, claimed_position=self._clock.position)
-                self._targets.put_act(replace(dated, fence=fence, waiting_since=since))
+                claimed = replace(
+                    act,
+                    state="claimed",
+                    claimant=claim.incarnation,
+                    actuator=claim.actuator,
+                    fence=self._fences.take(act) if act.attempt == 1 else act.fence,
+                    waiting_since=self._clock.time if is_first else act.waiting_since,
+                    claimed_at=self._clock.time,
+                    claimed_position=self._clock.position,
+                )
+                self._targets.put_act(claimed)
 
     def result(self, act: Act, result: Result) -> None:
         if act.ends_generation is not None or act.may_run_despite(result.outcome, result.attempt):

@@ -10,20 +10,19 @@ import sys
 from array import array
 from collections import Counter
 from collections.abc import Iterable
-from typing import NamedTuple, get_args
+from typing import get_args
 
 import msgspec
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
 from galewatch.gate.messages import OutlineChange, Trait
+from galewatch.native.reach import NO_REACH, Reach, reach_of, reach_of_service, services_in
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
 DEPENDENCY_DEPTH_MAX = 3
-REACHES_MAX = 8192
-"""Finding a host's services costs more than all the rules that ask for them, so this many are kept."""
 
 
 class Details(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -33,14 +32,6 @@ class Details(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, 
     tenant: str = ""
     depends_on: tuple[str, ...] = ()
     templates: dict[str, str] = {}
-
-
-class Reach(NamedTuple):
-    """The services that an action on one target bears on, by slot and in order."""
-
-    touched: tuple[int, ...]
-    served: tuple[int, ...]
-    """Those that have a ready instance on it, if it is a host."""
 
 
 class _Sort:
@@ -53,6 +44,7 @@ class _Sort:
         self.details: list[bytes] = []
         self.serving_hosts = array("i")
         self.services: dict[int, bytes] = {}
+        """As in `Outlined`. Each moves to `reaches` when it is first asked for."""
         self.reaches: dict[int, Reach] = {}
         self.traits: dict[str, tuple[Trait, ...]] = {}
         self.having: dict[Trait, set[str]] = {trait: set() for trait in get_args(Trait)}
@@ -93,23 +85,28 @@ class Fleet:
             self.follow(piece)
 
     def follow(self, change: OutlineChange) -> None:
+        sorts, rack_of = self._sorts, self.rack_of
         for one in change.targets:
-            sort, name, slot = self._sorts[one.of], one.name, one.slot
-            if one.of == "host":
+            of, name, slot = one.of, one.name, one.slot
+            sort = sorts[of]
+            has_traits = one.traits or name in sort.traits
+            if of == "host" and (has_traits or rack_of.get(name) != one.rack):
                 self._place(name, one.rack, slot is not None and "unready" not in one.traits)
-            if one.traits or name in sort.traits:
+            if has_traits:
                 sort.set_traits(name, one.traits)
             if slot is None:
-                sort.services.pop(sort.slots.pop(name, -1), None)
+                sort.services.pop(slot := sort.slots.pop(name, -1), None)
+                sort.reaches.pop(slot, None)
                 continue
             if name not in sort.slots:
                 if slot >= len(sort.names):
                     sort.make_room(slot)
                 sort.slots[name], sort.names[slot] = slot, name
-            sort.owners[slot], sort.serving_hosts[slot] = sys.intern(one.owner), one.serving_hosts
-            if one.of != "service":
+            sort.owners[slot] = sys.intern(one.owner)
+            if of == "service":
+                sort.serving_hosts[slot] = one.serving_hosts
+            else:
                 sort.services[slot] = one.services
-                sort.reaches.pop(slot, None)
         for of, slot, details in change.details:
             self._sorts[of].details[slot] = details
 
@@ -156,17 +153,12 @@ class Fleet:
     def reach(self, of: Target, target: str) -> Reach:
         sort = self._sorts[of]
         if (slot := sort.slots.get(target)) is None:
-            return Reach((), ())
+            return NO_REACH
         if of == "service":
-            return Reach((slot,), ())
-        if (reach := sort.reaches.get(slot)) is None:
-            if len(sort.reaches) >= REACHES_MAX:
-                sort.reaches.clear()
-            numbers = sorted(set(memoryview(sort.services[slot]).cast("i").tolist()))
-            served = tuple([number >> 1 for number in numbers if number & 1])
-            touched = served if len(served) == len(numbers) else tuple({n >> 1: None for n in numbers})
-            reach = sort.reaches[slot] = Reach(touched, served)
-        return reach
+            return reach_of_service(slot)
+        if slot in sort.services:
+            sort.reaches[slot] = reach_of(sort.services.pop(slot))
+        return sort.reaches[slot]
 
     def touches(self, culprit: Culprit, service: str) -> bool:
         """Whether the service is the culprit, depends on it, or runs there."""
@@ -175,7 +167,7 @@ class Fleet:
         if culprit.kind != "dependency":
             hosts = [culprit.name] if culprit.kind == "host" else self._hosts_in.get(culprit.name, ())
             slot = self.targets["service"].get(service)
-            return any(slot in self.reach("host", host).touched for host in hosts)
+            return any(slot in services_in(self.reach("host", host)) for host in hosts)
         reached = {service}
         for _ in range(DEPENDENCY_DEPTH_MAX):
             reached = reached.union(*[self.details("service", name).depends_on for name in reached])

@@ -21,15 +21,16 @@ T = TypeVar("T")
 class Plans:
     def __init__(self, outline: Outline, clock: Clock) -> None:
         self._actions, self._clock = outline.policy.actions, clock
-        self._plans: dict[Need, tuple[object, Plan | None]] = {}
-        self._releases: dict[Need, tuple[object, Release]] = {}
+        self._plans: dict[Need | str, tuple[object, Plan | None]] = {}
+        self._releases: dict[Need | str, tuple[object, Release]] = {}
 
     def plan(self, need: Need, standing: Standing, notices: History) -> Plan | None:
         """The action as it would be taken now. Time can only end a plan, so what is kept ignores it."""
-        kept = self._plans.get(need)
+        key = need if notices else need.kind  # Targets with no deploys mostly have the same standing.
+        kept = self._plans.get(key)
         if kept is None or kept[0] != (standing, notices):
             planned = plan(need.kind, self._actions[need.kind], standing, notices, -math.inf)
-            _keep(self._plans, need, kept := ((standing, notices), planned))
+            _keep(self._plans, key, kept := ((standing, notices), planned))
         return None if kept[1] is None or self._clock.time > kept[1].expires else kept[1]
 
     def release(
@@ -48,7 +49,7 @@ class Plans:
         return kept[1]
 
 
-def _keep(table: dict[Need, T], need: Need, value: T) -> None:
+def _keep(table: dict[Need | str, T], key: Need | str, value: T) -> None:
     if len(table) >= NEEDS_MAX:
         table.clear()
-    table[need] = value
+    table[key] = value

@@ -68,7 +68,8 @@ class Rules:
         """`ticket` is as in `Ask`."""
         if block := self.objection(need, by_person, item):
             return block
-        if not by_person and (block := self._closed_window(need)):  # First, since it pages nobody.
+        # A closed window goes first, since it pages nobody.
+        if self._windows and not by_person and (block := self._closed_window(need)):
             return block
         state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need, item)
         if act := state.unfinished:
@@ -90,13 +91,16 @@ class Rules:
 
     def at_claim(self, act: Act) -> Block | None:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
-        if act.by == AGENT and (block := self._closed_window(act.need) or self._other_cause(act.need, False)):
+        need, by_person = act.need, act.by != AGENT
+        if not by_person and (
+            block := self._closed_window(need) or self._other_cause(need, False) or self._brakes.check(need)
+        ):
             return block
-        if act.by == AGENT and (block := self._brakes.check(act.need)):
-            return block
-        taken = [past for past in self._targets[act.key].past[:-1] if not past.shadow]
-        block = self._on_target(act.need, act.params, taken, by_person := act.by != AGENT)
-        return block or self._commons.ask(Ask(act.need, by_person=by_person))
+        if earlier := self._targets[act.key].past[:-1]:
+            taken = [past for past in earlier if not past.shadow]
+            if block := self._on_target(need, act.params, taken, by_person):
+                return block
+        return self._commons.ask(Ask(need, by_person=by_person))
 
     def _closed_window(self, need: Need) -> Block | None:
         time = self._clock.time

@@ -9,12 +9,13 @@ replicas whose prefixes are fresh and include the last change to its premises.
 """
 
 from collections.abc import Sequence
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
-from galewatch.gate.arbiter.cases import Blocked, Case, Cases, Dismissed, Escalated, LookAlike, Open
+from galewatch.gate.arbiter.cases import NO_CASE, Blocked, Case, Cases, Dismissed, Escalated, LookAlike, Open
 from galewatch.gate.arbiter.commons.asks import LAST, Block
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle
@@ -23,7 +24,7 @@ from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.unremedied import Unremedied
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.turns import Turns
 from galewatch.gate.decisions import Ordered, Outcome, Voter
 from galewatch.gate.levels import Level
@@ -33,9 +34,7 @@ from galewatch.gate.state.roster import Roster
 from galewatch.gate.state.sequence import DecisionSequence
 from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, soonest
-from galewatch.policy.items import (
-    WHOLE,
-)
+from galewatch.policy.items import WHOLE, Item
 from galewatch.policy.world import Need
 
 CAUSE = "cause"
@@ -52,6 +51,9 @@ CALLED_AHEAD = 64
 PREFIX_PREFERRED_S = 0.2
 PREFIX_PATIENCE_S = 0.25
 """An open slot makes every worker report at once, so for this long only a recent prefix is taken."""
+
+
+_WORKER, _REPLICA = attrgetter("worker"), attrgetter("replica")
 
 
 class Grounds(msgspec.Struct, frozen=True, gc=False):
@@ -84,7 +86,7 @@ class Slots:
         self._targets, self._rules, self._lifecycle = targets, rules, lifecycle
         self._sequence, self._pages, self._unremedied = sequence, pages, unremedied
         self._plans, self._commons, self._outages = plans, commons, outages
-        self._turns = Turns(outline, targets, plans, rules)
+        self._turns, self._actions = Turns(outline, targets, plans, rules), outline.policy.actions
         self.planned: dict[Need, Plan] = {}
         """The rollbacks whose open slots it has considered, until the replicas hear of them."""
 
@@ -94,13 +96,14 @@ class Slots:
         return {grounds.need: grounds.plan for grounds in found if grounds}
 
     def consider(self, need: Need) -> None:
-        case = self._cases[need]
-        grounds = self._grounds(need, case.level)
+        case = self._cases.by_need.get(need, NO_CASE)
+        level = case.level
+        grounds = self._grounds(need, level) if level.symptoms or need.kind in self._outline.sources else None
         causes: list[Cause] = []
-        if grounds or case.slot:
+        if level.tally is not None and (grounds or case.slot):
             case = case.with_votes_read()
         if grounds is None:
-            if case.slot:
+            if type(case.state) is Open:
                 self._close(need, case, "no_action", "its premises no longer hold")
             case = Case(case.level)
         elif because := case.level.look_alike or grounds.plan.look_alike:
@@ -115,13 +118,14 @@ class Slots:
             case = self._count(case, grounds)
             if case.level.notices and case.slot:
                 self.planned[need] = grounds.plan
-            if isinstance(rest := case.rest, Escalated):
+            rest = case.rest
+            if type(rest) is Escalated:
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
-            elif isinstance(rest, Dismissed) and not case.level.notices:  # A rollback has its deploy's page.
+            elif type(rest) is Dismissed and not level.notices:  # A rollback has its deploy's page.
                 case, causes = self._tell_of_dismissal(need, case, rest.since)
-        if case.level.notices or (case.level.items and self._outline.knows(need)):
-            if case.level.notices:
+        if level.notices or (level.items and self._outline.knows(need)):
+            if level.notices:
                 more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
             else:
                 more, wake_at = self._turns.unnamed(need, case.level, self._clock.time)
@@ -152,12 +156,12 @@ class Slots:
     def _is_worth_keeping(self, need: Need, level: Level) -> bool:
         """An undo's premises hold on every healthy target. They matter where there is, or may soon be,
         something to undo."""
-        if level.is_quiet or not self._outline.knows(need):
+        if (level.symptoms is None and level.is_quiet) or not self._outline.knows(need):
             return False
-        if (undoes := self._outline.policy.actions[need.kind].undoes) is None:
+        if (undoes := self._actions[need.kind].undoes) is None:
             return True
         state = self._targets[self._outline.key_of(need)]
-        may_be_done = state.unfinished or self._cases[Need(undoes, need.target)].level.symptoms
+        may_be_done = state.unfinished or self._cases.level(undoes, need.target).symptoms
         return may_be_done is not None or state.is_under(undoes)
 
     def confirm(self, worker: str, prefix: int) -> None:
@@ -172,31 +176,47 @@ class Slots:
                     self._cases.due.add(need)
 
     def _is_recent(self, prefix: int) -> bool:
+        """Such a prefix is also fresh."""
         return self._clock.age_s(prefix) <= PREFIX_PREFERRED_S
 
     def _grounds(self, need: Need, level: Level) -> Grounds | None:
-        item = WHOLE
-        if need.kind in self._outline.sources and self._outline.knows(need):
+        outline, kind, item = self._outline, need.kind, WHOLE
+        if not outline.knows(need):
+            return None
+        if kind in outline.sources:
             if not (item := self._turns.choose(need, level)):
                 return None
             level = level.of(item)
-        if level.symptoms is None or not self._outline.knows(need):
+        if (symptoms := level.symptoms) is None:
+            return None
+        state = self._targets.states.get(outline.key_of(need), UNTOUCHED)
+        if (undoes := self._actions[kind].undoes) and undoes + item not in state.in_force:
+            return None
+        if state is not UNTOUCHED and self._has_been_taken(kind, item, state, symptoms):
             return None
         # The unfinished rollback of one deploy does not answer the next, which is blocked by it.
-        act = (state := self._targets[self._outline.key_of(need)]).unfinished
-        reverting = act.reverts if act else None
-        if act and act.kind == need.kind and reverting is None:
-            return None
-        if (undoes := self._outline.policy.actions[need.kind].undoes) and undoes + item not in state.in_force:
-            return None  # The plan would say so too, at far more cost.
+        reverting = act.reverts if (act := state.unfinished) else None
         standing = self._targets.standing_for(need)
         standing = standing if reverting is None else replace(standing, unfinished=None)
         planned = self._plans.plan(need, standing, level.notices)
-        if planned is None or not planned.is_shown_by(level.symptoms):
+        if planned is None or not planned.is_shown_by(symptoms):
             return None
-        if act and act.kind == need.kind and planned.deploy == reverting:
+        if act and act.kind == kind and planned.deploy == reverting:
             return None
-        return Grounds(need, planned, level.symptoms, standing.settled_at)
+        return Grounds(need, planned, symptoms, standing.settled_at)
+
+    def _has_been_taken(self, kind: str, item: Item, state: TargetState, symptoms: Symptoms) -> bool:
+        """Whether the action is under way, awaits its undo, or ended after these symptoms' samples.
+
+        Most symptoms outlast their action for a while. A plan would rule it out too, at far more cost.
+        """
+        if act := state.unfinished:
+            return act.kind == kind and act.reverts is None
+        if kind in self._outline.undos and (force := state.in_force.get(kind + item)):
+            return not (force.shadow or force.half_undone)
+        if not state.past or (last := state.past[-1]).shadow or last.finished is None:
+            return False
+        return last.kind == kind and last.item == item and symptoms.dated < last.finished.time
 
     def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[Cause]]:
         need, time = grounds.need, self._clock.time
@@ -224,28 +244,25 @@ class Slots:
         return Case(case.level, blocked, wake_at), causes
 
     def _count(self, case: Case, grounds: Grounds) -> Case:
-        need, time, tally = grounds.need, self._clock.time, case.level.tally
-        state, rest, slot = case.state, case.rest, case.slot
-        open_s = time - slot.opened if slot else 0.0
-        ayes = self._ayes(tally, grounds) if tally else []
-        is_enough = tally is not None and tally.carries(ayes)
-        backers = self._current(ayes, case, grounds, open_s) if is_enough else []
-        if tally and is_enough and tally.carries(backers):
-            action = self._lifecycle.commit(need, grounds.plan, AGENT)
-            reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
-            self._close(need, case, "act", reason, grounds, backers, action)
-            return Case(case.level)
-        blaming = tally.noes if tally and tally.culprit and tally.noes[0].after == grounds.settled_at else ()
-        if (
-            tally
-            and tally.culprit
-            and tally.upholds_culprit(current := self._current(blaming, case, grounds))
-        ):
-            reason = f"the replicas blame {tally.culprit}, {len(current)} to {len(tally.ayes)}"
-            self._close(need, case, "no_action", reason, grounds, current, rule=CAUSE)
-            since = max(case.level.failing_since, grounds.plan.deployed)
-            self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
-            return Case(case.level)
+        need, time, tally, state = grounds.need, self._clock.time, case.level.tally, case.state
+        slot, is_enough = state.slot if type(state) is Open else None, False
+        awaited: Sequence[Vote] = ()
+        if tally and (is_enough := tally.carries(ayes := self._ayes(tally, grounds))):
+            backers = self._current(awaited := ayes, case, grounds, time - slot.opened if slot else 0.0)
+            if len(backers) == len(ayes) or tally.carries(backers):
+                action = self._lifecycle.commit(need, grounds.plan, AGENT)
+                reason = f"the replicas are for it, {len(backers)} to {len(tally.noes)}"
+                self._close(need, case, "act", reason, grounds, backers, action)
+                return Case(case.level)
+        if tally and tally.culprit and tally.noes[0].after == grounds.settled_at:
+            if tally.upholds_culprit(current := self._current(tally.noes, case, grounds)):
+                reason = f"the replicas blame {tally.culprit}, {len(current)} to {len(tally.ayes)}"
+                self._close(need, case, "no_action", reason, grounds, current, rule=CAUSE)
+                since = max(case.level.failing_since, grounds.plan.deployed)
+                self._outages.excuse(need, tally.culprit, grounds.plan.deploy, since)
+                return Case(case.level)
+            awaited = awaited or tally.noes
+        rest = case.rest
         if tally and tally.is_dismissed:
             if not isinstance(state, Dismissed):
                 reason = f"the replicas are against it, {len(tally.noes)} to {len(tally.ayes)}"
@@ -253,16 +270,15 @@ class Slots:
                     need, case, "no_action", reason, grounds, self._current(tally.noes, case, grounds)
                 )
             return Case(case.level, Dismissed(min(rest.since, time) if isinstance(rest, Dismissed) else time))
-        if isinstance(state, Open) and time >= self._escalates_at(state.slot.opened):
+        if type(state) is Open and time >= self._escalates_at(state.slot.opened):
             state = rest = self._escalate(case, state, grounds)
             slot = None
-        if isinstance(state, Escalated) and time < state.review_at and not (is_enough or blaming):
+        if type(state) is Escalated and time < state.review_at and not awaited:
             return Case(case.level, state, soonest(time, state.review_at))
         slot = slot or self._sequence.open_slot(self._outline.owner(need))
-        awaited = [vote.worker for vote in (ayes if is_enough else blaming)]
-        awaits = dict.fromkeys(awaited, _changed_at(case, grounds)) if awaited else {}
+        awaits = dict.fromkeys(map(_WORKER, awaited), _changed_at(case, grounds)) if awaited else {}
         wants = {}
-        if isinstance(rest, Blocked) and case.waiting:
+        if type(rest) is Blocked and case.waiting:
             wants = self._commons.wants(need, self._targets.is_shadow(need))
             rest = replace(rest, was_backed=True) if is_enough else rest
         return Case(
@@ -304,8 +320,7 @@ class Slots:
             if (
                 prefix >= changed_at
                 and prefix >= vote.reasoned_at
-                and clock.is_fresh(prefix)
-                and (open_s >= PREFIX_PATIENCE_S or self._is_recent(prefix))
+                and (clock.is_fresh(prefix) if open_s >= PREFIX_PATIENCE_S else self._is_recent(prefix))
             ):
                 current.append(vote)
         return current
@@ -333,13 +348,13 @@ class Slots:
             premises=self._cited(grounds) if grounds else (),
             rules_passed=list(self._outline.rules) if action else (),
             supporters=self._voters(supporters),
-            others=self._voters(others),
+            others=self._voters(others) if others else (),
             cause=tally.culprit if tally and rule == CAUSE else None,
         )
 
     def _voters(self, votes: Sequence[Vote]) -> list[Voter]:
         voters = []
-        for vote in sorted(votes, key=lambda vote: vote.replica):
+        for vote in sorted(votes, key=_REPLICA):
             worker = self._roster.in_session(vote.worker, vote.session)
             prefix = worker.prefix if worker else vote.reasoned_at
             voters.append(

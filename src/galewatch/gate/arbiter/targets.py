@@ -255,7 +255,7 @@ class Standings:
         key = self._kinds.key_of(need)
         standing = self.standing(key, self.is_shadow(need, item)) if key in self.states else _NO_STANDING
         standing = self.with_turn(standing, need, item) if item else standing
-        unheeded = self.unheeded(need.kind)
+        unheeded = self.unheeded(need.kind) if len(self._rollback_kinds) > 1 else ()
         return msgspec.structs.replace(standing, unheeded=unheeded) if unheeded else standing
 
     def with_turn(self, standing: Standing, need: Need, item: Item) -> Standing:
@@ -364,7 +364,13 @@ class Targets(Standings):
 
     def put_act(self, act: Act) -> None:
         """For a change within an unfinished action, which leaves its target's standing as it was."""
-        self.states[act.key] = msgspec.structs.replace(self[act.key], unfinished=act)
+        key = act.key
+        self.states[key] = msgspec.structs.replace(self.states.get(key, UNTOUCHED), unfinished=act)
+        self.live[act.id] = act
+        self.acts.append(act)
+
+    def begin(self, key: str, act: Act, past: tuple[Past, ...]) -> None:
+        self.put(key, msgspec.structs.replace(self[key], unfinished=act, past=past))
         self.live[act.id] = act
         self.acts.append(act)
 
@@ -407,8 +413,8 @@ class Targets(Standings):
         return False
 
     def wake(self, key: str, wake_at: float) -> None:
-        state = self[key]
-        if state.is_blank:
+        state = self.states.get(key, UNTOUCHED)
+        if not state.past and state.is_blank:
             if self.states.pop(key, None):
                 self.changed.add(key)
         elif wake_at != state.wake_at:

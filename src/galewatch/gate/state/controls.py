@@ -108,7 +108,8 @@ class Controls(msgspec.Struct):
         return self.named_actuators.get(kind, "actuator")
 
     def actuator_for(self, kind: str) -> str | None:
-        return self.setting(self.actuator_setting(kind))
+        setting = self.settings.get(self.actuator_setting(kind) if self.named_actuators else "actuator")
+        return setting.value if setting else None
 
     @property
     def following(self) -> str | None:

@@ -43,21 +43,22 @@ class Aftercare:
         if not (state.has_aftermath or state.undone):
             return [], NEVER
         target = split_key(key)[1]
-        in_force = {
-            k: force
-            for k, force in state.in_force.items()
-            if not self._is_spent(Need(force.kind(k), target), force)
-        }
-        lefts_s = [
-            self._clock.left_s(p.finished, self._remembered_s) if p.finished else NEVER for p in state.past
-        ]
-        if len(in_force) < len(state.in_force) or min(lefts_s, default=0) < 0:
-            past = tuple(one for one, left_s in zip(state.past, lefts_s, strict=True) if left_s >= 0)
-            self._targets.put(key, replace(state, in_force=in_force, past=past))
-        time, (causes, wake_at) = self._clock.time, self._unknowns(target, in_force)
-        wake_at = min([wake_at, *(time + left_s for left_s in lefts_s if left_s >= 0)])
-        causes += self._bypassed(target, in_force)
-        if undone := self._still_undone(key):
+        time, wake_at, in_force, past = self._clock.time, NEVER, {}, []
+        for name, held in state.in_force.items():
+            if not self._is_spent(held.kind(name), target, held):
+                in_force[name] = held
+        for one in state.past:
+            left_s = self._clock.left_s(one.finished, self._remembered_s) if one.finished else NEVER
+            if left_s >= 0:
+                past.append(one)
+                wake_at = min(wake_at, time + left_s)
+        if len(in_force) < len(state.in_force) or len(past) < len(state.past):
+            self._targets.put(key, replace(state, in_force=in_force, past=tuple(past)))
+        causes: list[Cause] = []
+        if in_force:
+            causes, page_at = self._unknowns(target, in_force)
+            causes, wake_at = causes + self._bypassed(target, in_force), min(wake_at, page_at)
+        if state.undone and (undone := self._still_undone(key)):
             # A person who has repaired the target may undo the action before the samples show it.
             if time < undone.time + SHOULD_HELP_IN_S:
                 wake_at = min(wake_at, undone.time + SHOULD_HELP_IN_S)
@@ -67,7 +68,7 @@ class Aftercare:
         for name, (finished, until) in self._remedies(target, state, in_force).items():
             force = in_force.get(name)
             kind, item = (force.kind(name), force.item) if force else (name, WHOLE)
-            level = self._cases[Need(kind, target)].level.of(item)
+            level = self._cases.level(kind, target).of(item)
             if not (level.persists if level.notices else level.symptoms):
                 continue
             if kind in self._outline.closely_judged and (force is None or force.by == AGENT):
@@ -110,13 +111,19 @@ class Aftercare:
             for name, force in in_force.items()
             if not (force.shadow or force.half_done or force.kind(name) in self._outline.undos)
         }
-        rollbacks = tuple(one for one, pretended in state.rollbacks if not pretended)
-        taken = (past.kind for past in state.past if not past.shadow)
-        for kind in dict.fromkeys([*found, *taken]) if rollbacks else ():
+        if not (rollbacks := tuple([one for one, pretended in state.rollbacks if not pretended])):
+            return found
+        for kind in dict.fromkeys([*found, *[past.kind for past in state.past if not past.shadow]]):
             action, rollback = self._outline.policy.actions.get(kind), rollbacks[-1]
-            notices = self._cases[need := Need(kind, target)].level.notices
-            if action and action.reverts_deploy_within_s and notices:
-                if self._plans.release(need, notices, rollbacks).position != rollback.position:
+            level = self._cases.level(kind, target)
+            if action and action.reverts_deploy_within_s and level.notices and level.persists:
+                # While it settles, only a timer depends on whose errors they are.
+                finished = found[kind][0] if kind in found else rollback.time
+                has_settled, need = self._clock.time >= finished + action.settling_s, Need(kind, target)
+                if (
+                    has_settled
+                    and self._plans.release(need, level.notices, rollbacks).position != rollback.position
+                ):
                     found.pop(kind, None)  # The errors are the next deploy's.
                 elif self._clock.time < rollback.time + WATCHED_S:
                     # A notice of the restored version resets the errors, and so may hide them a while.
@@ -130,13 +137,15 @@ class Aftercare:
             if force.by != AGENT or force.shadow:
                 continue
             kind = force.kind(name)
-            levels = [
-                self._cases[Need(one, target)].level.of(force.item)
-                for one in (kind, self._outline.undos.get(kind, kind))
-            ]
-            page_at = min(level.unsettled_since for level in levels) + SHOULD_SETTLE_IN_S
+            own = self._cases.level(kind, target).of(force.item)
+            undos = self._cases.level(self._outline.undos.get(kind, kind), target).of(force.item)
+            page_at = min(own.unsettled_since, undos.unsettled_since) + SHOULD_SETTLE_IN_S
             details = {"action": force.action, "target": target}
-            if any(level.is_blind for level in levels) or self._is_stranded(Need(kind, target), force):
+            if (
+                own.is_blind
+                or undos.is_blind
+                or (force.item and self._is_stranded(Need(kind, target), force))
+            ):
                 summary = (
                     f"{target} has stopped reporting since its {kind}, so the agent cannot tell if it is well"
                 )
@@ -154,14 +163,14 @@ class Aftercare:
     def _is_stranded(self, need: Need, force: Force) -> bool:
         """Whether it awaits an undo for an item that has no series left."""
         undo = self._outline.undos.get(need.kind)
-        if not (force.item and undo and self._outline.knows(need)):
+        if not (undo and self._outline.knows(need)):
             return False
         return force.item not in self._cases[Need(undo, need.target)].level.items
 
-    def _is_spent(self, need: Need, force: Force) -> bool:
+    def _is_spent(self, kind: str, target: str, force: Force) -> bool:
         """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""
         return (
-            need.kind not in self._outline.undos
+            kind not in self._outline.undos
             and not force.half_done
-            and self._cases[need].level.of(force.item).has_gone
+            and self._cases.level(kind, target).of(force.item).has_gone
         )

@@ -49,12 +49,14 @@ class Expiry:
             return [], NEVER
         lefts_s: list[float] = []
         windows, spent = self._open_windows(of, state, lefts_s)
-        is_back = target in self._outline.targets[of]
-        departures = tuple([aged for one in state.departures if (aged := self._age(one, is_back, lefts_s))])
+        departures, causes = state.departures, []
+        if departures:
+            is_back = target in self._outline.targets[of]
+            departures = tuple([aged for one in departures if (aged := self._age(one, is_back, lefts_s))])
+            causes = [_return_of(target, one) for one in departures if one.returned and one.needs_undoing]
         if (windows, spent, departures) != (state.windows, state.spent, state.departures):
             self._targets.states[key] = replace(state, windows=windows, spent=spent, departures=departures)
-        causes = [_return_of(target, one) for one in departures if one.returned and one.needs_undoing]
-        return causes, self._clock.time + min(lefts_s, default=NEVER)
+        return causes, self._clock.time + min(lefts_s) if lefts_s else NEVER
 
     def spent(self, key: str, rack: str | None, kinds: Container[str]) -> tuple[Spent, ...]:
         """What a target is to go on taking of the timed budgets, once its past of these kinds is lost."""
@@ -85,7 +87,9 @@ class Expiry:
         """With what is spent and still counts."""
         windows: dict[Window, None] = {}
         counting: set[Spent] = set()
-        for name, _, kinds, within_s in [timed for timed in self._timed if timed.of == of]:
+        for name, counted, kinds, within_s in self._timed:
+            if counted != of:
+                continue
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
                 if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:

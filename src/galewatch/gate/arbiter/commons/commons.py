@@ -12,8 +12,8 @@ from itertools import islice
 from msgspec.structs import replace
 
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
-from galewatch.gate.arbiter.commons.holdings import Holdings, is_budget_queue, keep_queue, service_queue
-from galewatch.gate.arbiter.commons.queues import Queues
+from galewatch.gate.arbiter.commons.holdings import Holdings, keep_queue, service_queue
+from galewatch.gate.arbiter.commons.queues import Queues, is_budget_queue
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.messages import OutlineChange
@@ -55,19 +55,21 @@ class Commons:
 
     def ask(self, ask: Ask) -> Block | None:
         """None if the action may be taken."""
-        need = ask.need
-        if self.holdings.takes_out(need.kind) and (block := self._unread_source()):
+        need, holdings = ask.need, self.holdings
+        if holdings.takes_out(need.kind) and (block := self._unread_source()):
             return block
         for name, rule in self._rules[need.kind]:
-            if isinstance(rule, Exclusive):
+            block = None
+            if type(rule) is Budget:
+                if not holdings.has_ample_room(name, rule, need.target):
+                    block = self._budget(name, rule, need, ask.is_shadow)
+            elif type(rule) is Exclusive:
                 block = self._exclusive(name, rule, need)
-            elif isinstance(rule, Budget):
-                block = self._budget(name, rule, need, ask.is_shadow)
-            else:
+            elif type(rule) is Keep:
                 block = self._keep(name, rule, need, ask.is_shadow, ask.by_person)
             if block:
                 return block
-        if ask.ticket is None or not self.queues:
+        if ask.ticket is None or not self.queues.budgets:
             return None
         return self._out_of_turn(need, ask.is_shadow, ask.ticket)
 
@@ -83,7 +85,8 @@ class Commons:
 
     def recount(self, key: str) -> None:
         """Call it when a target's state has changed, before anything more is asked."""
-        self.queues.wake(self.holdings.update(key))
+        if queues := self.holdings.update(key):
+            self.queues.wake(queues)
 
     def follow(self, change: OutlineChange) -> None:
         self.queues.wake(self.holdings.follow(change))
@@ -104,7 +107,7 @@ class Commons:
     def _out_of_turn(self, need: Need, is_shadow: bool, ticket: float) -> Block | None:
         """If those before it in a budget's queue are enough to take all the room."""
         for name, rule in self._rules[need.kind]:
-            if not isinstance(rule, Budget):
+            if name.partition(" ")[0] not in self.queues.budgets or not isinstance(rule, Budget):
                 continue
             queue = self.holdings.budget_queue(name, need.target, is_shadow)
             if (older := self.queues.older_in(queue, ticket, need)) and older >= self._room(
@@ -134,9 +137,10 @@ class Commons:
 
     def _unread_source(self) -> Block | None:
         """The follower says when it has read the source, so this also holds if it hangs or dies."""
+        if not self._controls.setting("inventory"):
+            return None
         clock, read = self._clock, self._controls.source_read
-        unread_s = max(clock.time - read.time, clock.steady - read.steady)
-        if unread_s <= SOURCE_UNREAD_S_MAX or not self._controls.setting("inventory"):
+        if max(clock.time - read.time, clock.steady - read.steady) <= SOURCE_UNREAD_S_MAX:
             return None
         reason = "the inventory's source has not been read for a minute, so nobody knows what runs there"
         return Block("inventory_source", reason, SOURCE_QUEUE, math.inf, "inventory_source", PAGE_AFTER_S)

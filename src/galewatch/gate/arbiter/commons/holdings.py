@@ -7,11 +7,10 @@ Each count is kept twice, with shadows and without, because a real action never 
 """
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterable
 from functools import lru_cache
 from itertools import product
-from operator import itemgetter, sub
-from typing import Literal, TypeVar
+from typing import Literal
 
 import msgspec
 
@@ -20,12 +19,12 @@ from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.output import BudgetUse
+from galewatch.native import reach as reaches
+from galewatch.native.reach import NO_REACH, Reach, services_in
 from galewatch.policy.schema import Budget, Exclusive, Target, counted_kinds, share_of
 from galewatch.policy.world import Needs, split_key, target_key
 
 FLEET = "the fleet"
-
-T = TypeVar("T")
 
 Sort = Literal["budget", "unfinished", "out", "unlisted", "unready"]
 
@@ -49,10 +48,7 @@ class Share(msgspec.Struct, frozen=True, gc=False):
 
     pools: frozenset[Pool] = frozenset()
     rack: str = ""
-    services: tuple[int, ...] = ()
-    """Those that it touches."""
-    served: tuple[int, ...] = ()
-    """Those that have a ready instance on it."""
+    reach: Reach = NO_REACH
 
 
 _NO_SHARE = Share()
@@ -69,10 +65,6 @@ def _budget_queues(rule: str, scope: str) -> tuple[str, ...]:
     """All in one queue have the same room. A host that is not ready widens the budget that it would take,
     a target that is counted already takes no more of it, and only a shadow counts shadows."""
     return tuple(f"budget {rule} {scope}{sort}" for sort in _QUEUE_SORTS)
-
-
-def is_budget_queue(queue: str) -> bool:
-    return queue.startswith("budget ")
 
 
 def _scope(rule: Budget, rack: str) -> str:
@@ -107,11 +99,6 @@ def kinds_that_count(kinds: Needs) -> set[str]:
     rules = kinds.rules.values()
     budgets = [rule for rule in rules if isinstance(rule, Budget) and not rule.within_s]
     return _taking_out(kinds).union(*(counted_kinds(rule, rules) for rule in budgets))
-
-
-def _picked(table: Sequence[T], services: tuple[int, ...]) -> Sequence[T]:
-    """In one C loop, whose reads of a large fleet's tables overlap."""
-    return itemgetter(*services)(table) if len(services) > 1 else [table[one] for one in services]
 
 
 class Holdings:
@@ -151,13 +138,16 @@ class Holdings:
             self._shares[key] = now
         if now == before:
             return []
-        if (now.rack, now.services, now.served) == (before.rack, before.services, before.served):
+        if now.rack == before.rack and now.reach == before.reach:
             gained, lost = now.pools - before.pools, before.pools - now.pools
         else:
             gained, lost = now.pools, before.pools
-        self._count(now, gained, 1)
+        if gained:
+            self._count(now, gained, 1)
+        if not lost:
+            return []
         self._count(before, lost, -1)
-        return self._queues_behind(before, lost) if lost else []
+        return self._queues_behind(before, lost)
 
     def _share(self, key: str) -> Share:
         (of, target), fleet, state = split_key(key), self._fleet, self._targets[key]
@@ -168,13 +158,10 @@ class Holdings:
         pools += self._pools(of, target, rack, state)
         if not pools:
             return _NO_SHARE
-        sorts = {pool.sort for pool in pools}
-        return Share(
-            frozenset(pools),
-            rack,
-            self._fleet.reach(of, target).touched if "unfinished" in sorts else (),
-            self._fleet.reach(of, target).served if "out" in sorts else (),
-        )
+        for pool in pools:
+            if pool.sort in ("unfinished", "out"):
+                return Share(frozenset(pools), rack, fleet.reach(of, target))
+        return Share(frozenset(pools), rack)
 
     def _make_room(self) -> None:
         for counts in *self._out, *self._unfinished.values():
@@ -183,29 +170,24 @@ class Holdings:
     def _count(self, share: Share, pools: frozenset[Pool], change: int) -> None:
         for pool in pools:
             if pool.sort == "out":
-                counts, services = self._out[pool.with_shadows], share.served
+                reaches.add(share.reach, self._out[pool.with_shadows], change, only_ready=True)
             elif pool.sort == "unfinished":
-                counts, services = self._unfinished[pool.name], share.services
+                reaches.add(share.reach, self._unfinished[pool.name], change)
             else:
                 self._stirred_racks.add(pool.rack)
                 if used := self._used.pop(pool, 0) + change:
                     self._used[pool] = used
-                continue
-            for service in services:
-                counts[service] += change
 
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
         queues: list[str] = []
-        waited_for = self._waited_for.keys()
-        names, sorts = self._fleet.service_names, {pool.sort for pool in pools}
         for pool in pools:
             if pool.sort == "budget":
                 queues += _budget_queues(pool.name, _scope(self._budgets[pool.name], pool.rack))
-        if "out" in sorts and waited_for:
-            queues += map(keep_queue, waited_for & _picked(names, share.served))
-        if "unfinished" in sorts and waited_for:
-            queues += map(service_queue, waited_for & _picked(names, share.services))
+            elif pool.sort in ("out", "unfinished") and self._waited_for:
+                is_out = pool.sort == "out"
+                names = map(self._fleet.service_names.__getitem__, services_in(share.reach, is_out))
+                queues += map(keep_queue if is_out else service_queue, self._waited_for.keys() & names)
         return queues
 
     def follow(self, change: OutlineChange) -> list[str]:
@@ -220,7 +202,8 @@ class Holdings:
                 if of == "host":
                     self._silent_hosts.pop(name, None)
             key = target_key(of, name)
-            if key in self._shares or key in self._targets.states or self._is_absent(of, name):
+            # One that is unready or unlisted counts with no action on it.
+            if target.traits or key in self._shares or key in self._targets.states:
                 queues += self.update(key)
             if of == "service" and name in self._waited_for:
                 queues.append(keep_queue(name))
@@ -303,19 +286,27 @@ class Holdings:
         """
         return self._use(Pool("budget", name, with_shadows, self._rack(self._budgets[name], target)), target)
 
+    def has_ample_room(self, name: str, rule: Budget, target: str) -> bool:
+        """Whether `budget` would show room for any target in this one's scope. Most budgets mostly have."""
+        rack = self._fleet.rack_of[target] if rule.per == "rack" else ""
+        used = self._used.get(Pool("budget", name, True, rack), 0)
+        return used < rule.at_least or used < share_of(rule.share, self._present(self._sorts[name], rack))
+
+    def _present(self, of: Target, rack: str) -> int:
+        """How many targets of a rack, or else of the fleet, are listed and ready."""
+        fleet = self._fleet
+        if of != "host":
+            return len(fleet.targets[of]) - len(fleet.unlisted[of])
+        ready = fleet.ready_in_rack[rack] if rack else len(fleet.targets[of]) - len(fleet.unready_hosts)
+        return ready - self._used.get(Pool("unlisted", "", False, rack), 0) if fleet.unlisted[of] else ready
+
     def _use(self, budget: Pool, target: str) -> tuple[int, int]:
-        rule, of, fleet = self._budgets[budget.name], self._sorts[budget.name], self._fleet
+        rule, of = self._budgets[budget.name], self._sorts[budget.name]
         used, own = self._used, self._own_pools(of, target)
-        size = len(fleet.targets[of])
+        size = self._present(of, budget.rack) + self._is_absent(of, target)
         if of == "host":
-            in_fleet = size - len(fleet.unready_hosts)
-            size = fleet.ready_in_rack[budget.rack] if rule.per == "rack" else in_fleet
             unready = Pool("unready", "", budget.with_shadows, budget.rack)
             size += used.get(unready, 0) - (unready in own)
-            size -= used.get(Pool("unlisted", "", False, budget.rack), 0)
-        else:
-            size -= len(fleet.unlisted[of])
-        size += self._is_absent(of, target)
         return used.get(budget, 0) - (budget in own), max(rule.at_least, share_of(rule.share, size))
 
     def _own_pools(self, of: Target, target: str) -> frozenset[Pool]:
@@ -328,11 +319,10 @@ class Holdings:
         return _budget_queues(name, _scope(rule, rack))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
-        counts, services = self._unfinished[kind], self._fleet.reach(of, target).touched
-        if not any(_picked(counts, services)):
-            return None
+        counts, reach = self._unfinished[kind], self._fleet.reach(of, target)
         own = Pool("unfinished", kind, False) in self._own_pools(of, target)
-        return next((self._fleet.service_names[one] for one in services if counts[one] > own), None)
+        service = reaches.first_above(reach, counts, own)
+        return None if service == reaches.NONE else self._fleet.service_names[service]
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
         """One that has a ready instance there, and would have too few other hosts with one in service."""
@@ -340,24 +330,23 @@ class Holdings:
         if host in fleet.unready_hosts:
             return None
         least = hosts_min + (_OUT[with_shadows] not in self._own_pools("host", host))
-        served = fleet.reach("host", host).served
-        left = list(map(sub, _picked(fleet.serving_hosts, served), _picked(self._out[with_shadows], served)))
-        if not left or min(left) >= least:
-            return None
-        return self._first_kept([one for one, hosts in zip(served, left, strict=True) if hosts < least])
+        reach, out = fleet.reach("host", host), self._out[with_shadows]
+        return self._first_kept(reaches.short_of(reach, fleet.serving_hosts, out, least))
 
     def unconfirmed_service(self, host: str) -> str | None:
         """One that may have its last live instance there."""
         fleet = self._fleet
         if not fleet.unconfirmed or host in fleet.unready_hosts:
             return None
-        services = fleet.reach("host", host).touched
+        services = services_in(fleet.reach("host", host))
         return self._first_kept([one for one in services if fleet.service_names[one] in fleet.unconfirmed])
 
-    def _first_kept(self, services: list[int]) -> str | None:
+    def _first_kept(self, services: Iterable[int]) -> str | None:
         """The first that a `keep` rule guards."""
-        names, redundant = self._fleet.service_names, self._fleet.redundant
-        return next((names[one] for one in services if names[one] not in redundant), None)
+        for service in services:
+            if (name := self._fleet.service_names[service]) not in self._fleet.redundant:
+                return name
+        return None
 
     def take_budget_uses(self) -> dict[str, list[BudgetUse]]:
         """Of each rack where they may have changed since the last call. The fleet has the empty name."""

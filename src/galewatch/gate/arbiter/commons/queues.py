@@ -12,6 +12,10 @@ from collections.abc import Iterable, Iterator
 from galewatch.policy.world import Need
 
 
+def is_budget_queue(queue: str) -> bool:
+    return queue.startswith("budget ")
+
+
 class Queues:
     def __init__(self) -> None:
         self._queues: dict[str, list[tuple[int, Need]]] = {}
@@ -19,9 +23,8 @@ class Queues:
         self._woken: set[str] = set()
         self.subjects: dict[str, int] = {}
         """How many queues each is waited for in. A queue's subject is its name without the first word."""
-
-    def __bool__(self) -> bool:
-        return bool(self._queues)
+        self.budgets: dict[str, int] = {}
+        """How many queues the budgets have, by the first word of their names."""
 
     def place(self, need: Need, ticket: int, rules: dict[str, str]) -> None:
         """Puts it in just these queues, each given with the rule that it waits for there."""
@@ -44,6 +47,8 @@ class Queues:
     def _count_subject(self, queue: str, change: int) -> None:
         if count := self.subjects.pop(subject := queue.partition(" ")[2], 0) + change:
             self.subjects[subject] = count
+        if is_budget_queue(queue) and (count := self.budgets.pop(rule := queue.split(" ")[1], 0) + change):
+            self.budgets[rule] = count
 
     def needs_in(self, name: str) -> Iterator[Need]:
         """The oldest first."""
