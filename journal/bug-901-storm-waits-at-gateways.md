@@ -2,7 +2,7 @@
 
 **Found** by a model-run [storm on fifteen machines](ten-times-live.md): acknowledgements took 36 s at p99.
 
-**Cause.** A window of 1.5 million unfolded events was divided among all 30 gateways, and senders used six. It grew only with the last second's throughput, which it had itself limited.
+**Cause.** A window of 1.5 million unfolded events was divided among all 30 gateways, and senders used 20, unevenly. It grew only with the last second's throughput, which it had itself limited.
 Each quarter of it was also watched with ten calls, so a million events cost 800 calls to gates and feeders.
 
 **Fix.** Each gateway may have 300,000 events unfolded for each shard. Only when its frames take over 0.45 s to be folded, or it fills that window, does it scale its backlog by 0.45 s over the measured delay.

@@ -152,9 +152,9 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
     while True:
         with contextlib.suppress(Unavailable):
             in_zone = sum(machine.zone == site.machine.zone for machine in backend.settings.machines)
-            intake.gateways, intake.pace.window.shards = sizes(
+            intake.pace.gateways, intake.pace.window.shards = sizes(
                 backend.names.index.catalog.size, max(1, in_zone)
             )
             if not site.number:
-                await backend.siblings.keep(intake.gateways)
+                await backend.siblings.keep(intake.pace.gateways)
         await next_beat(REPORT_EVERY_S)

@@ -40,6 +40,8 @@ from galewatch.policy.schema import Policy, Signal
 PLACED_BYTES_MAX = 160 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
+SERVICES_PER_ROOM = 200_000
+"""A larger fleet's gateways have the room for placed series, and for their labels, once more for so many."""
 PACKED_BYTES_MAX = 64 << 20
 """Room for placed series' labels. One that finds none is read afresh for each bad sample."""
 SERIES_BYTES = 470
@@ -494,9 +496,11 @@ class SeriesReader:
 
     def _keep(self, kept: _Kept, keys: Integers, fresh: list[Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
+        rooms = 1 + len(self._directory.services) // SERVICES_PER_ROOM
+        placed_room, packed_room = rooms * PLACED_BYTES_MAX, rooms * PACKED_BYTES_MAX
         kept_before = stale["version"] != _NEVER
         self._packed_bytes -= sum(map(Series.packed_bytes, kept.drop(keys)))
-        for placed, room in (PLACED, PLACED_BYTES_MAX), (0, UNPLACED_BYTES_MAX):
+        for placed, room in (PLACED, placed_room), (0, UNPLACED_BYTES_MAX):
             self._bytes[placed] -= int(
                 _bytes_of(stale)[kept_before & (stale["flags"] & PLACED == placed)].sum()
             )
@@ -505,14 +509,14 @@ class SeriesReader:
             fits = is_wanted & (self._bytes[placed] + sizes.cumsum() <= room)
             stand_ins = []
             for one in (fitting := list(compress(fresh, fits.tolist()))):
-                stand_ins.append(its := one.for_keeping(with_labels=self._packed_bytes < PACKED_BYTES_MAX))
+                stand_ins.append(its := one.for_keeping(with_labels=self._packed_bytes < packed_room))
                 self._packed_bytes += its.packed_bytes()
             if fitting:
                 kept.put(keys[fits], fitting, stand_ins, traits[fits])
             self._bytes[placed] += int(sizes[fits].sum())
             self._turned_away += int((is_wanted & ~fits).sum())
         # Many of those that it has may have ended.
-        if self._turned_away > 20 * max(len(kept), 1) or len(kept) > 2 * PLACED_BYTES_MAX // SERIES_BYTES:
+        if self._turned_away > 20 * max(len(kept), 1) or len(kept) > 2 * placed_room // SERIES_BYTES:
             self._forget()
 
     def _forget(self) -> None:

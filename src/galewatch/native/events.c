@@ -130,10 +130,10 @@ Found find_loosely(const Finder *finder, const Signal *signal, const uint64_t *g
 }
 
 int64_t events_find_exactly(const Finder *finder, const uint64_t (*names)[NAMES], int64_t count, int64_t *series) {
-    for (int64_t row = 0; row < count; row++) series[row] = (int64_t)announce(finder, names[row]);
-    for (int64_t row = 0; row < count; row++) {
-        const Signal *signal = signal_called(finder, names[row][SIGNAL]);
-        series[row] = find_exactly(finder, signal, names[row], (uint64_t)series[row]);
+    for (int64_t row = -AHEAD; row < count; row++) {
+        if (row + AHEAD < count) series[row + AHEAD] = (int64_t)announce(finder, names[row + AHEAD]);
+        if (row < 0) continue;
+        series[row] = look_up(finder, signal_called(finder, names[row][SIGNAL]), names[row], (uint64_t)series[row]);
     }
     return 0;
 }
@@ -143,10 +143,10 @@ int64_t events_find_exactly(const Finder *finder, const uint64_t (*names)[NAMES]
 int64_t events_find(const Finder *finder, const uint64_t (*names)[NAMES], int64_t count, int64_t keyed_flags,
                     int64_t *series) {
     int64_t *pods = series + count, *marks = pods + count;
-    for (int64_t row = 0; row < count; row++) series[row] = (int64_t)announce(finder, names[row]);
+    events_find_exactly(finder, names, count, series);
     for (int64_t row = 0; row < count; row++) {
         const Signal *signal = signal_called(finder, names[row][SIGNAL]);
-        Found found = find(finder, signal, names[row], (uint64_t)series[row]);
+        Found found = find(finder, signal, names[row], series[row]);
         if (found.series < 0) return found.series;
         series[row] = found.series, pods[row] = found.pod;
         marks[row] = found.is_keyed || signal->flags & keyed_flags ? KEYED : 0;

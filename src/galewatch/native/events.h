@@ -148,7 +148,14 @@ typedef struct {
 
 Found find_loosely(const Finder *finder, const Signal *signal, const uint64_t *names);
 
-static inline Found find(const Finder *finder, const Signal *signal, const uint64_t *names, uint64_t key) {
+// The step after `announce`, for a few dozen events at a time.
+static inline int64_t look_up(const Finder *finder, const Signal *signal, const uint64_t *names, uint64_t key) {
     int64_t series = find_exactly(finder, signal, names, key);
+    __builtin_prefetch(&finder->is_absent[series]);
+    return series;
+}
+
+// The last step, with what `look_up` gave.
+static inline Found find(const Finder *finder, const Signal *signal, const uint64_t *names, int64_t series) {
     return finder->is_absent[series] ? find_loosely(finder, signal, names) : (Found){series, 0, 0};
 }

@@ -20,6 +20,8 @@ enum { DIGITS_MAX = 19, NAME_BYTES_MAX = 320, LINES_AT_ONCE = 64 };
 typedef struct {
     Text texts[TEXT + 1];
     uint64_t names[NAMES], key;
+    const Signal *signal;
+    int64_t series;
     double ts, value;
     const char *start, *stop;  // With its break.
     int is_plain;
@@ -244,7 +246,7 @@ static int describe(const Finder *finder, const Signal *signal, const Line *line
 // Makes a line into a row of one signal. Returns 0 to leave it to Python, or less for a table that is lacking.
 static inline int64_t put_row(const Finder *finder, const Signal *signal, const Line *line, int64_t row,
                               int is_unread, Output *out) {
-    Found found = find(finder, signal, line->names, line->key);
+    Found found = find(finder, signal, line->names, line->series);
     if (found.series < 0) return found.series;
     if (signal->flags & INTRICATE || (signal->flags & RATE && !found.series)) return 0;
     found.is_keyed |= is_unread || out->spells_out;
@@ -263,6 +265,7 @@ static int64_t put_routed(const Finder *finder, const Signal *signal, Line *line
     for (int64_t at = signal->copies_start; result > 0 && at < signal->copies_stop; at++) {
         const Signal *reader = &finder->signals[finder->copies[at]];
         line->texts[SIGNAL] = (Text){reader->name, reader->name_size};
+        line->series = find_exactly(finder, reader, line->names, line->key);
         result = out->rows < out->room ? put_row(finder, reader, line, out->rows++, 0, out) : 0;
     }
     // Pods' names are listed in the order of their rows, which copies would upset.
@@ -279,8 +282,12 @@ int64_t lines_read(const Finder *finder, const char *body, int64_t size, double 
         if (row == LINES_AT_ONCE && out->others > LINES_AT_ONCE * 7 / 8) return 0;
         Line lines[LINES_AT_ONCE], *last = lines + (count - row < LINES_AT_ONCE ? count - row : LINES_AT_ONCE);
         for (Line *line = lines; line < last; line++) at = read_line(finder, at, end, ts_below, line);
+        for (Line *line = lines; line < last; line++) {
+            line->signal = signal_called(finder, line->names[SIGNAL]);
+            line->series = look_up(finder, line->signal, line->names, line->key);
+        }
         for (Line *line = lines; line < last; line++, row++) {
-            const Signal *signal = signal_called(finder, line->names[SIGNAL]);
+            const Signal *signal = line->signal;
             int64_t result = !line->is_plain          ? 0
                              : signal->flags & ROUTED ? put_routed(finder, signal, line, row, out)
                                                       : put_row(finder, signal, line, row, 0, out);

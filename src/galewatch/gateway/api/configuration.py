@@ -196,12 +196,15 @@ async def _order_change(
     backend, resend = request.app[BACKEND], bool(change.producer or change.key)
     intake, sender = request.app[INTAKE], (change.author, request.remote, change.producer)
     with intake.haste.request(sender) as is_hurried:
+        basis = backend.tokens.basis
+        if not is_hurried:
+            await intake.pace.departure()
         return await backend.order(
             refused(change, fault) if fault else change,
             resend=resend,
             patience_s=patience_s,
             is_hurried=is_hurried,
-            basis=backend.tokens.basis,
+            basis=basis,
         )
 
 

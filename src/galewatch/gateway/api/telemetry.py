@@ -170,7 +170,7 @@ async def _take(
         except TooLarge as error:
             raise web.HTTPRequestEntityTooLarge(limit, len(body), text=str(error)) from None
     del body
-    if intake.gateways > 1:
+    if intake.pace.gateways > 1:
         backend.siblings.ups.hear(_ups_in(collected), backend.site.number)
     await store(backend, intake, sender, collected)
     return collected

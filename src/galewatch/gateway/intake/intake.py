@@ -103,8 +103,6 @@ class Intake:
         self._statements = Statements(backend)
         self.crowding, self.haste = Crowding(), Haste(time.monotonic)
         self.events_stored = 0
-        self.gateways = 1
-        """On this machine."""
 
     def admit(self, sender: int, size: int = 0) -> None:
         """Raises if there is no room now. Asking before a body is read saves reading it in vain."""
@@ -211,11 +209,11 @@ class Intake:
                 continue
             if (early_s := not_before - time.monotonic()) > 0:
                 await asyncio.sleep(early_s)
+            await pace.departure()
             queues = [lane.modest, lane.others] if pace.has_room else [lane.modest]
             if frame := _take_frame(queues):
                 events = sum(waiting.weight for waiting in frame)
-                gap_s = max(FRAME_GAP_S * (events < SMALL_FRAME_EVENTS), pace.frame_gap_s)
-                not_before = time.monotonic() + gap_s
+                not_before = time.monotonic() + FRAME_GAP_S * (events < SMALL_FRAME_EVENTS)
                 lane.flights += 1
                 pace.window.sending(events)
                 tasks.create_task(self._send(frame, events, lane))

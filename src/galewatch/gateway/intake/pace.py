@@ -33,8 +33,8 @@ CALM_S = 2.0
 """An overload is over when the window has been neither full nor late for so long."""
 WATCH_EVERY_S = 0.1
 """At most, since each watch is a call to every gate and every feeder."""
-FRAME_GAP_S = 0.0015
-"""For each machine beyond five, so that the leader sees under 700 frames a second however many there are."""
+FRAME_GAP_S = 0.001
+"""For each gateway beyond five, so that the leader sees about 1,000 frames a second at most."""
 LAG_PROBE_EVERY_S = 0.25
 
 
@@ -103,6 +103,9 @@ class Pace:
         self._backend = backend
         self._bell = bell
         self.window = Window()
+        self.gateways = 1
+        """On this machine."""
+        self._departure: asyncio.Event | None = None
         self.gate_lags = False
         """Whether this machine's gate is more than a second behind."""
 
@@ -110,9 +113,13 @@ class Pace:
     def machines(self) -> int:
         return len(self._backend.settings.machines) if self._backend.configured else ZONES
 
-    @property
-    def frame_gap_s(self) -> float:
-        return FRAME_GAP_S * (self.machines - ZONES)
+    async def departure(self) -> None:
+        """In a large cluster, frames and patches leave together, so that the leader wakes once for all."""
+        if (gap_s := FRAME_GAP_S * (self.machines * self.gateways - ZONES)) > 0:
+            if self._departure is None or self._departure.is_set():
+                self._departure, loop = asyncio.Event(), asyncio.get_running_loop()
+                loop.call_later(gap_s - loop.time() % gap_s, self._departure.set)
+            await self._departure.wait()
 
     @property
     def has_room(self) -> bool:
