@@ -197,8 +197,10 @@ class Observations(Readings):
                     self._changes.keep_labels(samples, at)
                 if why & CHANGED or (why & KEEP_LABELS and self.fires(numbers.item(at))):
                     self._changes.note(numbers.item(at), positions.item(at))
-                if why & (CHANGED | REVISED) and not self._awaits_its_turn(numbers.item(at)):
-                    self.deploys.changed(numbers.item(at), samples.ts.item(at))
+                if why & (CHANGED | REVISED) and (
+                    deploys := self.deploys.questioned_by(numbers.item(at), samples.ts.item(at))
+                ):
+                    backlog.judge_again(deploys, self)
                 if why & LATECOMER:
                     self._hear_latecomer(samples, at, samples.spans[cursor.span][1])
                 if why & STATEMENT:
@@ -229,10 +231,6 @@ class Observations(Readings):
                 with contextlib.suppress(Exception):
                     self._statements.doubt(samples, at, time)
         return bool(rows)
-
-    def _awaits_its_turn(self, series: int) -> bool:
-        """Whether the verdict that its samples bear on is put off, and so will take them in anyway."""
-        return backlog.awaits_its_turn(self.world.deploy_series_of(series), self)
 
     def _hear_latecomer(self, samples: Samples, at: int, time: float) -> None:
         position, series = samples.positions.item(at), samples.series.item(at)
@@ -312,14 +310,14 @@ class Observations(Readings):
 
     def _forget(self, signal: str, slots: list[int], position: int) -> None:
         """Whatever leaves the inventory is new if it comes back."""
-        numbers = self.world.series[signal][slots]
+        numbers = map(self.world.series[signal].item, slots)
         if signal in self.tables.by_signal:
             self.tables.leave(signal, slots)
-            self.changed[numbers] = 0
-            for series in numbers.tolist() if self._changes.labels else ():
-                self._changes.labels.pop(series, None)
+            for series in numbers:
+                self.changed[series] = 0
+                self.labels.pop(series, None)
             return
-        for series in numbers.tolist():
+        for series in numbers:
             if self.facts.pop(series, None) or self.histories.forget(series):
                 self._changes.note(series, position)
 

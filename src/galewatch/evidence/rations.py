@@ -34,6 +34,8 @@ RATIONS = {
     "failing": Ration(1500, 250.0),
     # Rollbacks of which only the deploys have changed. Each is likely to take one reading.
     "deployed": Ration(2000, 1000.0),
+    # Readings of failing rollbacks that only a repeat of the version calls for, as from a scraper.
+    "repeats": Ration(500, 200.0),
     # Turns at judging a version that a deploy has replaced.
     "verdicts": Ration(1500, 200.0),
     # Services whose verdicts are taken in one round.
@@ -50,7 +52,7 @@ RATIONS = {
     # Of one table, in the whole fleet: the rows that are not the first of their series.
     "variants": Ration(1 << 20),
 }
-OF_LINES = "failing", "deployed"
+OF_LINES = "failing", "deployed", "repeats"
 """These are spent on working out levels, and the others on folding evidence."""
 
 

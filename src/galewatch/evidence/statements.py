@@ -43,6 +43,10 @@ class Statements:
     ) -> None:
         self._seen, self._changes, self._book, self._deploys = seen, changes, book, deploys
         self._world, self._waiting, self._absent = seen.world, waiting, absent
+        self._subjects_of_facts: set[Subject] = {"host"}  # A host that is renamed takes its instances' along.
+        self._subjects_of_facts.update(
+            one.of for one in seen.world.policy.signals.values() if one.role == "fact"
+        )
 
     def set_facts(self, series: int, new: Facts, position: int) -> None:
         if self._book.put(series, new):
@@ -130,7 +134,7 @@ class Statements:
     def follow_departures(self, touched: Touched, position: int, time: float) -> None:
         """Call it before the subjects that left are forgotten."""
         world, book = self._world, self._book
-        if not book.facts:
+        if not (book.facts and (touched.realiased or any(map(touched.left.get, self._subjects_of_facts)))):
             return
         renamed = dict(renames.series_of_facts(touched, world))
         for old, new in renamed.items():

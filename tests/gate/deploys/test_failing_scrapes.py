@@ -6,7 +6,9 @@ import pytest
 
 from galewatch.evidence.deploys.deploys import Deploys
 from galewatch.evidence.deploys.unanimous import Review
-from tests.gate.pods import Web
+from galewatch.gate.shard.watches import Watch
+from tests.evidence.rationing import limit
+from tests.gate.pods import ROLLBACK, Web
 from tests.gate.rig import Rig
 
 
@@ -32,6 +34,29 @@ def test_a_repeat_of_a_service_that_is_still_failing_is_only_noted(monkeypatch):
 
 def test_a_repeat_of_a_service_whose_errors_come_and_go_takes_at_most_one_verdict(monkeypatch):
     assert 0 < calls_for_ten_repeats(monkeypatch, Review, "verdict", (0.5, 0)) <= 10
+
+
+def test_repeats_of_a_failing_service_have_its_need_read_only_as_often_as_their_ration_allows(monkeypatch):
+    limit(monkeypatch, "repeats", 1, per_s=1 / 50)
+    assert 0 < calls_for_ten_repeats(monkeypatch, Watch, "read") <= 8
+
+
+def test_a_repeat_that_waits_for_its_turn_is_still_a_deploy_if_it_follows_a_rollback(monkeypatch):
+    limit(monkeypatch, "repeats", 1, per_s=1 / 50)
+    web = Web(3)
+
+    def scrape(times):
+        for _ in range(times):
+            web.deploy("v2")
+            web.scrape(bad=range(3))
+
+    web.scrape(range(3))
+    scrape(5)
+    web.roll_back(("v2", "v1"))
+    scrape(1)
+    assert web.outcomes(*ROLLBACK)[-1] == "act"
+    web.scrape(bad=range(3), times=30)
+    assert web.outcomes(*ROLLBACK)[-2:] == ["act", "unless"]  # Since v1 was failing too.
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -84,7 +84,7 @@ def shrink_limits(monkeypatch):
         monkeypatch.setattr(owner, method, watched)
 
     watch(rations.Rations, "take", lambda granted, _, __, name, wanted, *___: granted < wanted and name)
-    watch(rations.Rations, "book", lambda wait_s, *_: wait_s and "verdicts")
+    watch(rations.Rations, "book", lambda wait_s, _, __, name, *___: wait_s and name)
     watch(Histories, "take_due", lambda _, histories, *__: histories._overdue and "reviews")
     watch(WaitingRoom, "_put", lambda gone, *_: gone and gone.key[1] and "awaited")
     watch(Absentees, "trim", lambda gone, *_: gone and gone[0].key[1] and "absent")
@@ -275,10 +275,13 @@ class WideWalk(Walk):
         return [(Event(self.rig.time, self.world.deploy_signal, name, text=version), 0) for name in services]
 
     def deploy(self):
-        self.send(self.notices(services := self.some_services()))
+        self.send(notices := self.notices(services := self.some_services()))
         errors = {("error_rate", name) for name in services}
         self.ailing = self.ailing | errors if self.rng.random() < 0.5 else self.ailing - errors
         self.scrapes()
+        for _ in range(6 if errors <= self.ailing else 0):  # A scraper repeats the versions.
+            self.rig.wait(0.02)
+            self.send((msgspec.structs.replace(one, ts=self.rig.time), 0) for one, _ in notices)
 
     def strangers(self):
         """Notices and facts of subjects that may join later."""

@@ -51,11 +51,13 @@ def is_put_off(series: int, seen: Readings) -> bool:
     return seen.histories.ledgers.get(series, BLANK).review_at > seen.time
 
 
-def awaits_its_turn(series: int, seen: Readings) -> bool:
-    """As `is_put_off`, and not merely because a wide service rests between verdicts."""
-    if not is_put_off(series, seen):
-        return False
-    return not seen.histories.rations.is_untouched(seen.histories.partition_of(series), "verdicts", seen.time)
+def judge_again(series: int, seen: Readings) -> None:
+    """At once, unless its verdict waits for a turn, and so will take in the new samples anyway."""
+    histories = seen.histories
+    if not is_put_off(series, seen) or histories.rations.is_untouched(
+        histories.partition_of(series), "verdicts", seen.time
+    ):
+        histories.put(series, histories.ledgers.get(series, BLANK).due_by(URGENTLY))
 
 
 def hurry(series: int, seen: Readings) -> None:

@@ -51,6 +51,8 @@ class Deploys:
         policy = seen.world.policy
         self.is_unseen: Callable[[int], bool] = lambda series: False
         """Whether this fold gets no samples of a service, by its series of deploys. That is never judged."""
+        self.is_noting_a_repeat = False
+        """True while the watcher is told of a notice that can matter only if it follows a rollback."""
         self.shares = rollback_symptoms(policy)
         self.pasts = Pasts(seen, self.shares)
         self._symptom_signals = {policy.conditions[name].signal for name in self.shares}
@@ -82,7 +84,11 @@ class Deploys:
         shares = None if self.is_unseen(series) else self.shares
         if history := repeats.with_idle_repeat(series, new, self._seen, shares):
             self._histories.by_series[series] = history
-            self._changes.note(series, position)
+            self.is_noting_a_repeat = True
+            try:
+                self._changes.note(series, position)
+            finally:
+                self.is_noting_a_repeat = False
         return bool(history)
 
     def hole(self, series: int, new: Hole, position: int) -> None:
@@ -163,16 +169,14 @@ class Deploys:
 
     # What can change a verdict
 
-    def changed(self, series: int, ts: float) -> None:
-        """A sample with this `ts` has changed how a series stands, or stood."""
-        if not self._histories.by_series or self._world.signal_of(series) not in self._symptom_signals:
-            return
-        history = self._histories.by_series.get(deploys := self._world.deploy_series_of(series), ())
-        if any(
-            ts < one.ts or not (one.before and one.before.heard) or one.before.settles_at > -math.inf
-            for one in history[1:]
-        ):
-            self._histories.put(deploys, self._histories.ledgers.get(deploys, BLANK).due_by(URGENTLY))
+    def questioned_by(self, series: int, ts: float) -> int | None:
+        """A sample with this `ts` has changed how a series stands, or stood. If that may change a verdict,
+        this is its service's series of deploys."""
+        if self._world.signal_of(series) in self._symptom_signals:
+            for one in self._histories.by_series.get(deploys := self._world.deploy_series_of(series), ())[1:]:
+                if ts < one.ts or not (one.before and one.before.heard) or one.before.settles_at > -math.inf:
+                    return deploys
+        return None
 
     def latecomer(
         self, series: int, variant: int, ts: float, value: float, position: int, time: float

@@ -25,7 +25,7 @@ class Repeat(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_a_deploy(self, rollbacks: Sequence[Rollback]) -> bool:
         *before, notice = self.notices
         earlier = [rollback for rollback in rollbacks if rollback.time < notice.ts]
-        return current_release(before, earlier, 0).version != notice.version
+        return bool(earlier) and current_release(before, earlier, 0).version != notice.version
 
 
 def repeats(premises: Premises) -> Iterator[Repeat]:

@@ -36,7 +36,7 @@ def with_idle_repeat(series: int, new: Notice, seen: Readings, shares: Shares | 
         crashed_at=last.crashed_at,
         counts_from=last.counts_from,
     )
-    return timeline.arranged((*history, repeat), ledger)[0]
+    return timeline.with_fewer_repeats([*history, repeat])
 
 
 def _follows_a_repeat(history: History, new: Notice) -> bool:

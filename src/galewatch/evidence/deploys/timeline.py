@@ -84,9 +84,7 @@ def arranged(history: History, ledger: Ledger) -> tuple[History, Ledger]:
         kept = {one.position for one in found[1:]}
         places = (dated[explained[at]] if at in explained else one for at, one in enumerate(shown))
         shown = [one for one, its in zip(shown, places, strict=True) if its.position in kept]
-    return _with_fewer_repeats(found), replace(
-        ledger, shown=tuple(shown[-2 * STINTS_MAX :]), holes=open_holes
-    )
+    return with_fewer_repeats(found), replace(ledger, shown=tuple(shown[-2 * STINTS_MAX :]), holes=open_holes)
 
 
 def _with_final_verdict(notice: Notice, verdict: Verdict | None) -> Notice:
@@ -123,17 +121,18 @@ def _explanations(dated: Sequence[Notice], shown: Sequence[Shown]) -> dict[int, 
     return explained
 
 
-def _with_fewer_repeats(notices: list[Notice]) -> History:
+def with_fewer_repeats(notices: list[Notice]) -> History:
     """A redeploy follows a pause, so short pauses go first, and those of long ago."""
-    repeats = {at for at in range(1, len(notices)) if notices[at].version == notices[at - 1].version}
-    pairs = [at for at in repeats if at + 1 in repeats and notices[at].sent_ts and notices[at + 1].sent_ts]
-    if len(repeats) > REPEATS_MAX and pairs:
-
-        def worth(at: int) -> tuple[float, int]:
-            later = notices[at + 1].ts
-            return (later - notices[at].last_ts) / (notices[-1].ts - later + INVENTORY_LAG_S_MAX), at
-
-        first, second = notices[(at := min(pairs, key=worth)) : at + 2]
+    repeats, at, least, newest = 0, 0, math.inf, notices[-1].ts
+    for place in range(1, len(notices)) if len(notices) > REPEATS_MAX else ():
+        if (later := notices[place]).version == (one := notices[place - 1]).version:
+            repeats += 1
+            if place > 1 and notices[place - 2].version == one.version and one.sent_ts and later.sent_ts:
+                pause_s = later.ts - (one.until if one.until > one.ts else one.ts)
+                if (worth := pause_s / (newest - later.ts + INVENTORY_LAG_S_MAX)) < least:
+                    at, least = place - 1, worth
+    if repeats > REPEATS_MAX and at:
+        first, second = notices[at : at + 2]
         notices[at : at + 2] = [
             replace(
                 first,

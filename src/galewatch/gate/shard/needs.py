@@ -10,6 +10,7 @@ The exception is a need with items, whose watch stays to remember those that hav
 """
 
 from functools import partial
+from itertools import filterfalse
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -20,9 +21,10 @@ from galewatch.evidence.premises import Premises
 from galewatch.gate.levels import QUIET, Level, Persistence
 from galewatch.gate.shard.item_levels import NOTHING, Recalled
 from galewatch.gate.shard.polls import Dismissal, Electorate, Poll
-from galewatch.gate.shard.watches import Watch, is_recovery
+from galewatch.gate.shard.watches import Watch, is_recovery, lacks_a_run
 from galewatch.gate.support import Tally, Vote
 from galewatch.gate.timers import NEVER, Timers, soonest
+from galewatch.policy.partitions import partition_of
 from galewatch.policy.world import Need
 
 PROOF_EVERY_S = 60.0
@@ -34,10 +36,17 @@ BLIND_EVERY_S = 30.0
 """For a silent target. It may report again with values between the thresholds, which change no state."""
 VANISHED_EVERY_S_MAX = 300.0
 """For an item that has gone silent. If it comes back healthy beside others, that changes no state."""
+TURN_WITHIN_S = 300.0
+"""For the reading that a repeated notice calls for."""
 TIMELY_S = 1.0
 """A sample that is no older than this when it comes speaks of the present."""
 
 _PRESENT = Level(has_gone=False)
+
+
+def _next_look_for_a_run(watch: Watch, time: float) -> float:
+    """A bad run takes as long as a healthy one, so this misses none."""
+    return time + min(max(RUN_EVERY_S, (time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
 
 
 class Surroundings(Protocol):
@@ -86,6 +95,24 @@ class Needs:
                 watch.went_at, watch.went_ts = position, NEVER
             else:
                 watch.went_at, watch.went_ts, watch.absent_since = position, ts, shard.time
+
+    def repeated(self, need: Need) -> None:
+        """A notice has only repeated the version of a rollback's service.
+
+        After a rollback that is a deploy, and may allow another. It never rules one out, so it can wait.
+        """
+        watch, time = self.watches.get(need), self._shard.time
+        if watch and self._turn(need, watch, time) > time:
+            self._wake(need, watch, time, watch.turn_at)
+        else:
+            self.due.add(need)
+
+    def _turn(self, need: Need, watch: Watch, earliest: float) -> float:
+        if watch.turn_at == NEVER:
+            time, partition = self._shard.time, partition_of("service", need.target)
+            wait_s = self._shard.seen.rations.book(partition, "repeats", time, TURN_WITHIN_S)
+            watch.turn_at = max(earliest, time + wait_s)
+        return watch.turn_at
 
     def recovered(self, need: Need, position: int) -> None:
         watch = self._watch(need)
@@ -150,7 +177,7 @@ class Needs:
         """The levels and tallies that the arbiter should hear of, as in `News`."""
         due, voted = self.due, self._voted
         if self.timers.next_at <= self._shard.time:
-            due.update(self.timers.due(self._shard.time))
+            due.update(filterfalse(self._sleeps_on, list(self.timers.due(self._shard.time))))
         if not (due or voted):
             return {}, {}
         undos = self._shard.seen.world.undos
@@ -175,6 +202,18 @@ class Needs:
         self._retold.clear()
         return levels, tallies
 
+    def _sleeps_on(self, need: Need) -> bool:
+        """If its timer was only to look for a healthy run, and that has not come: sets the next."""
+        watch, shard = self.watches[need], self._shard
+        time, told = shard.time, watch.told
+        if watch.absent_since == NEVER or not told.is_quiet or watch.looks_at <= time or watch.poll.votes:
+            return False
+        if need in shard.dismissals or watch.recalled.traces or watch.turn_at < NEVER:
+            return False
+        if sleeps := lacks_a_run(need, shard.seen, watch.absent_since):
+            self._wake(need, watch, time, min(watch.looks_at, _next_look_for_a_run(watch, time)))
+        return sleeps
+
     def _review(self, need: Need, position: int, time: float, reads: bool) -> Level | None:
         shard = self._shard
         if not shard.seen.world.knows(need):
@@ -184,6 +223,7 @@ class Needs:
         told, poll = watch.told, watch.poll
         found = Premises(need, shard.seen, time) if reads else None
         if found and found.notices:
+            watch.turn_at = watch.turn_at if watch.turn_at > time else NEVER
             backlog.hurry_if_failing(need, shard.seen)
         level = watch.read(found, position, self._recalled(found)) if found else told
         if need in shard.dismissals and (
@@ -195,6 +235,9 @@ class Needs:
             level = replace(level, tally=tally)
         watch.told = QUIET if (is_quiet := level.is_quiet) else level
         reads_at = min(watch.looks_at, self._next_reading(found, watch) if found else NEVER)
+        if is_quiet:
+            watch.turn_at = NEVER
+        reads_at = min(reads_at, watch.turn_at)
         if found and level.items:
             reads_at = min(reads_at, self._next_search(level, watch))
         is_usual = not level.has_gone if need.kind in shard.usually_holding else is_quiet
@@ -214,7 +257,7 @@ class Needs:
     def _recount(self, need: Need, watch: Watch, time: float) -> bool:
         """For premises that hold, when only the votes have changed. Returns whether the tally has."""
         tally, counts_at = self._count(need, watch.poll, told := watch.told, time, False)
-        self._wake(need, watch, time, min(counts_at, watch.looks_at))
+        self._wake(need, watch, time, min(counts_at, watch.looks_at, watch.turn_at))
         if has_changed := tally != told.tally:
             watch.told = replace(told, tally=tally)
         return has_changed
@@ -248,12 +291,13 @@ class Needs:
         """When the level could change with no word from the evidence."""
         level = watch.told
         if level.repeats:
-            return found.time + RUN_EVERY_S
+            soon = found.time + RUN_EVERY_S
+            return self._turn(found.need, watch, soon) if found.notices else soon
         if level.may_be_old:  # A newcomer's first samples change no state.
             waited_s = found.time - min(found.time, level.failing_since)
             return found.time + min(max(RUN_EVERY_S, waited_s / 30), RUN_EVERY_S_MAX)
-        if watch.absent_since < NEVER:  # A bad run takes as long as a healthy one, so this misses none.
-            return found.time + min(max(RUN_EVERY_S, (found.time - watch.absent_since) / 2), RUN_EVERY_S_MAX)
+        if watch.absent_since < NEVER:
+            return _next_look_for_a_run(watch, found.time)
         is_unproven = level.other_causes and any(
             cause.persistence is Persistence.UNPROVEN for cause in level.other_causes
         )

@@ -206,6 +206,8 @@ class Shard:
                 and backlog.follows_a_deploy(need, seen)
             ):
                 self._lines.add(Place(position, need, is_failing=bool(tables)))
+            elif action.reverts_deploy_within_s and seen.deploys.is_noting_a_repeat:
+                needs.repeated(need)
             elif tables and (state != awaited or (state == "firing" and len(tables) > 1)):
                 # `state` is of all the signal's conditions, so one may have cleared while another fires.
                 needs.may_have_gone(need, series, position)

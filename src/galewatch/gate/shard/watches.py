@@ -21,12 +21,14 @@ from galewatch.evidence.deploys import newcomers, redeploys, scrapes
 from galewatch.evidence.deploys.census import NARROW_SERIES_MAX, Census
 from galewatch.evidence.deploys.releases import without_proofs
 from galewatch.evidence.items import Items
+from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, explaining_fact
 from galewatch.gate.levels import QUIET, Level
 from galewatch.gate.shard import ailments, item_levels
 from galewatch.gate.shard.drain_causes import other_causes
 from galewatch.gate.shard.polls import Poll
 from galewatch.gate.timers import NEVER
+from galewatch.policy.world import Need
 
 
 def is_recovery(found: Premises, since: float | None = None) -> bool:
@@ -56,6 +58,21 @@ def _is_plainly_present(found: Premises) -> bool:
         )
         for premise in found.action.when
     )
+
+
+def lacks_a_run(need: Need, seen: Observations, since: float) -> bool:
+    """Whether each premise has an instance with no whole run from then on, so that `is_recovery` cannot be
+    true. It asks only one series of each."""
+    policy = seen.world.policy
+    action = policy.actions[need.kind]
+    for premise in action.when:
+        series = seen.world.series_about(
+            policy.conditions[premise.condition].signal, action.target, need.target
+        )
+        pods = seen.pods(series[-1], premise.condition) if series else ()
+        if not [pod for pod in pods if pod.counts and pod.dated < since]:
+            return False
+    return True
 
 
 def _is_only_unsettled(found: Premises) -> bool:
@@ -103,6 +120,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
     """When it is next read for the sake of an outcome. It is kept until then."""
     recalled: item_levels.Recalled = item_levels.NOTHING
     """For a kind with items. The watch is kept while it has any."""
+    turn_at: float = NEVER
+    """For a rollback: when it is next read for the sake of repeated notices."""
 
     def read(self, found: Premises, position: int, recalled: item_levels.Recalled) -> Level:
         """The level, less the votes. `recalled` is its own, or for an undo that of its action's watch."""

@@ -58,6 +58,8 @@ class Beliefs:
         """Needs whose beliefs have changed, until the stances have been rechecked."""
         self.nearer: set[Need] = set()
         """The same, for those on which samples may have done no more than was foreseen."""
+        self.repeated: set[Need] = set()
+        """Rollbacks whose services have only repeated their versions."""
         self.revised: set[int] = set()
         """Series whose lasting beliefs have changed, until their fingerprints have been taken."""
 
@@ -196,7 +198,8 @@ class Beliefs:
 
     def moved(self, series: int, position: int) -> None:
         role = self.world.policy.signals[self.world.signal_of(series) or ""].role
-        (self.nearer if role == "sample" else self.stirred).update(self.world.needs_reading(series))
+        stated = self.repeated if self.seen.deploys.is_noting_a_repeat else self.stirred
+        (self.nearer if role == "sample" else stated).update(self.world.needs_reading(series))
         if role != "sample":
             self.revised.add(series)
         if role == "deploy":

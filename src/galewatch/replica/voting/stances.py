@@ -281,6 +281,9 @@ class Stances:
         """Takes up every need that is due, or whose evidence has changed."""
         beliefs, prospects = self.beliefs, self._prospects
         world, changed = beliefs.world, beliefs.stirred
+        while beliefs.repeated:  # A repeat is a deploy only after a rollback.
+            if world.knows(need := beliefs.repeated.pop()) and self._standing(need).rollbacks:
+                changed.add(need)
         for need in beliefs.nearer - changed:
             if not (world.knows(need) and prospects.foresees(need, beliefs.foresight)):
                 changed.add(need)
