@@ -1,9 +1,17 @@
-"""Puts Python's small objects on huge pages, through `arenas.c`."""
+"""Where memory comes from: Python's small objects, through `arenas.c`, and large arrays."""
 
+import contextlib
 import ctypes
+import mmap
 from ctypes import c_void_p
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from galewatch.native.library import kernel
+
+_MAPPED_BYTES_MIN, _HUGE_BYTES_MIN = 1 << 18, 1 << 22
 
 
 def use_huge_pages() -> None:
@@ -18,3 +26,18 @@ def keep_freed_blocks() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(mmap_threshold, 32 << 20)
         mallopt(trim_threshold, 64 << 20)
+
+
+def reserved(count: int, dtype: np.dtype[Any], on_huge_pages: bool = False) -> NDArray[Any]:
+    """Zeros, of which only the pages that are written take memory.
+
+    `malloc` may clear a large block by hand, or fill a huge page just to write its header.
+    """
+    if (size := count * dtype.itemsize) < _MAPPED_BYTES_MIN:
+        return np.zeros(count, dtype)
+    pages = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with contextlib.suppress(AttributeError, OSError):  # Not every kernel has huge pages.
+        pages.madvise(
+            mmap.MADV_HUGEPAGE if on_huge_pages and size >= _HUGE_BYTES_MIN else mmap.MADV_NOHUGEPAGE
+        )
+    return np.frombuffer(pages, dtype)

@@ -10,11 +10,12 @@ The kernels that touch the table hold the interpreter's lock, as the fold's do. 
 import ctypes
 import weakref
 from ctypes import c_int64, c_void_p
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from galewatch.native.arenas import reserved
 from galewatch.native.layouts import SERIES, Records
 from galewatch.native.library import Integers, address, kernel
 from galewatch.native.packing import SPOILT_BYTES, compiled, packed_bytes_max, plan_for_rows
@@ -41,9 +42,20 @@ class Taken(NamedTuple):
     """Packed by the table's `plan`."""
     row_count: int
     records: Records
-    """Those that are not blank."""
+    """Those that are not blank. These and their owners last until the scratch is used again."""
     owners: Integers
-    """Of the records."""
+
+
+class Scratch:
+    """Where `take` writes. Its room is for the worst case, so fresh room for each call would be dear."""
+
+    def __init__(self) -> None:
+        self._by_type: dict[np.dtype[Any], NDArray[Any]] = {}
+
+    def room_for(self, count: int, dtype: np.dtype[Any]) -> NDArray[Any]:
+        if dtype not in self._by_type or len(self._by_type[dtype]) < count:
+            self._by_type[dtype] = reserved(2 * count, dtype)
+        return self._by_type[dtype]
 
 
 class FrozenTable:
@@ -51,24 +63,22 @@ class FrozenTable:
         """Of all its slots, or only the `wanted` ones. `names` renumbers the slots."""
         self._table, slots = table, len(table.first)
         self.row_type, self.plan = table.row_type, plan_for_rows(table.row_type, table.rule.samples)
-        places = np.zeros(slots, np.int64) if wanted is None else wanted.astype(np.int64) - 1
+        places = reserved(slots, np.dtype(np.int64)) if wanted is None else wanted.astype(np.int64) - 1
         most = table.native.used * packed_bytes_max(self.plan) + table.native.records_used * SERIES.itemsize
-        copies = np.empty(most + slots * _HEADER_BYTES, np.uint8)  # Pages that are never written take none.
+        copies = reserved(most + slots * _HEADER_BYTES, np.dtype(np.uint8))
         self._kept_alive = (plan := compiled(self.plan)), names, places, copies
         by_slot = (address(its, np.int64, slots) for its in (names, places))
         self._native = _Frozen(0, plan.ctypes.data, slots, *by_slot, copies.ctypes.data, _HEADER_BYTES)
-        self._out = np.empty(0, np.uint8)
         both = ctypes.byref(table.native), ctypes.byref(self._native)
         _freeze(*both)
         weakref.finalize(self, _thaw, *both)
 
-    def take(self, slots: Integers) -> Taken:
+    def take(self, slots: Integers, scratch: Scratch) -> Taken:
         on = self._table.address, ctypes.addressof(self._native), address(slots, np.int64, 0), len(slots)
         if (count := _count(*on)) < 0:
             raise IndexError("a capture was asked for a series that it lacks, or has given already")
-        if len(self._out) < (most := count * packed_bytes_max(self.plan) + SPOILT_BYTES):
-            self._out = np.empty(2 * most, np.uint8)
-        records, owners = np.empty(len(slots), SERIES), np.empty(len(slots), np.int64)
-        size = _take(*on, *(its.ctypes.data for its in (self._out, records, owners)))
+        rows = scratch.room_for(count * packed_bytes_max(self.plan) + SPOILT_BYTES, np.dtype(np.uint8))
+        records, owners = scratch.room_for(len(slots), SERIES), scratch.room_for(len(slots), slots.dtype)
+        size = _take(*on, rows.ctypes.data, records.ctypes.data, owners.ctypes.data)
         found = self._native.records_taken
-        return Taken(self._out[:size].tobytes(), count, records[:found], owners[:found])
+        return Taken(rows[:size].tobytes(), count, records[:found], owners[:found])

@@ -127,6 +127,8 @@ def packed_bytes_max(plan: Plan) -> int:
 
 
 def pack(plan: Plan, records: Records) -> bytes:
+    if not len(records):
+        return b""
     native, words = compiled(plan), records.view(np.uint64).reshape(len(records), len(plan))
     out = np.empty(len(records) * packed_bytes_max(plan) + SPOILT_BYTES, np.uint8)
     return out[: _pack(native.ctypes.data, words.ctypes.data, len(records), out.ctypes.data)].tobytes()

@@ -1,5 +1,7 @@
 // Reading a condition's table, and changing it other than by samples. Python checks every slot's bounds.
 
+#include <stddef.h>
+
 #include "msgpack.h"
 #include "table.h"
 
@@ -449,6 +451,29 @@ int64_t add_reset(
         if (settle_series(t, slots[at], position)) out[changed++] = slots[at];
     }
     return changed;
+}
+
+// Gives some empty slots rows, which may lie unaligned. False, with nothing changed, unless the rows are in order
+// of slot, and those slots are there and empty. The caller has made room.
+int64_t load_rows(struct table *t, const char *rows, int64_t count) {
+    uint32_t slot = 0;
+    for (int64_t at = 0; at < count; at++) {
+        const uint32_t before = slot;
+        memcpy(&slot, rows + at * t->stride + offsetof(struct row, slot), sizeof slot);
+        if (slot < before || slot >= t->slots || t->first[slot]) return false;
+    }
+    for (int64_t at = 0; at < count; at++) {
+        const uint32_t number = t->used++;
+        struct row *row = memcpy(row_at(t, number), rows + at * t->stride, t->stride);
+        slot = row->slot, row->next = 0;
+        if (t->first[slot]) row_at(t, number - 1)->next = number, t->further++;
+        else t->first[slot] = number;
+        if (t->overrides) *choice_of(t, row) = t->choices[slot];
+        t->firing[slot] += row->flags & FIRES, t->owing[slot] += !!(row->flags & OWES);
+        t->doubled[FAMILY(row->variant)] += !!(row->flags & DOUBLED);
+        t->due[slot] = t->blocks_due[slot / SLOTS_PER_BLOCK] = 0;
+    }
+    return true;
 }
 
 int64_t set_records(struct table *t, const int64_t *slots, int64_t count, const char *records) {

@@ -15,12 +15,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from galewatch.errors import Malformed
+from galewatch.native.arenas import reserved
 from galewatch.native.layouts import (
     ALWAYS,
     CLEAR,
-    DOUBLED,
     FAMILIES,
-    FIRES,
     MACHINE,
     NO_METER,
     OWES,
@@ -166,13 +165,14 @@ _read_dates = _of_slots("read_dates", c_void_p, c_double, c_void_p)
 _copy_rows = _of_slots("copy_rows", c_void_p)
 _refresh = _of_slots("refresh", c_int64, c_void_p)
 _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
+_load_rows = _of_table("load_rows", c_void_p, c_int64)
 _forget = _of_slots("forget")
 _set_records = _of_slots("set_records", c_void_p)
 _keep_for_captures = _of_slots("frozen_keep")
 
 
-def _with_room(records: Records, capacity: int) -> Records:
-    larger = np.zeros(capacity, records.dtype)
+def _with_room(records: Records, capacity: int, on_huge_pages: bool = False) -> Records:
+    larger = reserved(capacity, records.dtype, on_huge_pages)
     larger[: len(records)].view(np.uint8)[:] = records.view(np.uint8)
     return larger
 
@@ -306,7 +306,7 @@ class Table:
     def grow(self, slots: int) -> None:
         more, native = (0, slots - len(self.first)), self.native
         # A capture reads these three on another thread, so each old one is kept until C has the new.
-        first, record_of = np.pad(self.first, more), np.pad(self._record_of, more)
+        first, record_of = np.pad(self.first, more), self._lengthened(self._record_of, slots)
         records = self._records
         if len(records) <= slots:
             records = _with_room(records[: native.records_used], 2 * slots)
@@ -314,10 +314,10 @@ class Table:
             its.ctypes.data for its in (first, record_of, records)
         )
         self.first, self._record_of, self._records, native.slots = first, record_of, records, slots
-        self.firing, self.owing = np.pad(self.firing, more), np.pad(self.owing, more)
+        self.firing, self.owing = self._lengthened(self.firing, slots), self._lengthened(self.owing, slots)
         self._due = np.pad(self._due, more, constant_values=math.inf)
         self._blocks_due = np.zeros(slots // _SLOTS_PER_BLOCK + 1)
-        self.changed = np.empty(slots, np.int64)
+        self.changed: Integers = reserved(slots, np.dtype(np.int64))
         """Where kernels write the slots that they have changed."""
         self._changed_at = native.changed = self.changed.ctypes.data
         native.firing, native.due = self.firing.ctypes.data, self._due.ctypes.data
@@ -331,13 +331,19 @@ class Table:
             self._hints, self._hinted = np.pad(self._hints, more), np.pad(self._hinted, more)
             native.hints, native.hinted = self._hints.ctypes.data, self._hinted.ctypes.data
 
+    def _lengthened(self, by_slot: NDArray[Any], slots: int) -> NDArray[Any]:
+        """A signal that is never sent takes no memory for it."""
+        return (
+            reserved(slots, by_slot.dtype) if self.is_unused else np.pad(by_slot, (0, slots - len(by_slot)))
+        )
+
     def make_room(self) -> None:
         """For one more row."""
         if not self.native.free and self.native.used == self.native.capacity:
             self._hold(2 * max(self.native.capacity, len(self.first)))
 
     def _hold(self, capacity: int) -> None:
-        rows = _with_room(self.rows[: self.native.used], capacity)
+        rows = _with_room(self.rows[: self.native.used], capacity, on_huge_pages=True)
         self.native.rows, self.native.capacity = rows.ctypes.data, capacity
         self.rows = rows  # Only now may the old ones go: a capture reads them on another thread.
 
@@ -576,23 +582,13 @@ class Table:
 
     def load(self, rows: Records, slots: Integers, series: Records) -> None:
         """Fills some empty slots with rows, which are in order of slot, and gives some their records."""
-        count, owners, start = len(rows), rows["slot"].astype(np.int64), self.native.used
-        highest = max(owners.max(initial=-1), slots.max(initial=-1))
-        if (np.diff(owners) < 0).any() or highest >= len(self.first) or self.first[owners].any():
+        rows = np.ascontiguousarray(converted(rows, self.row_type))
+        self.announce(rows["slot"])
+        if (used := self.native.used + len(rows)) > self.native.capacity:
+            self._hold(2 * max(used, len(self.first)))
+        is_beyond = len(slots) and slots.max() >= len(self.first)
+        if is_beyond or not _load_rows(self.address, rows.ctypes.data, len(rows)):
             raise Malformed("a stored table's rows are out of order, repeated, or beyond the catalog")
-        self.announce(filled := np.append(owners, slots))
-        if start + count > self.native.capacity:
-            self._hold(2 * max(start + count, len(self.first)))
-        loaded, numbers = self.rows[start : start + count], np.arange(start, start + count)
-        loaded.view(np.uint8)[:] = np.ascontiguousarray(converted(rows, self.row_type)).view(np.uint8)
-        if len(self.rules) > 1:
-            loaded["choice"] = self.choices[owners]
-        is_first, is_last = np.diff(owners, prepend=-1) != 0, np.diff(owners, append=-1) != 0
-        loaded["next"], self.first[owners[is_first]] = np.where(is_last, 0, numbers + 1), numbers[is_first]
-        self.native.used += count
-        self.native.further += count - int(is_first.sum())
-        for counts, flag in (self.firing, FIRES), (self.owing, OWES):
-            np.add.at(counts, owners[loaded["flags"] & flag != 0], 1)
-        np.add.at(self._doubled, (loaded["variant"][loaded["flags"] & DOUBLED != 0] >> 48) % FAMILIES, 1)
-        self.set_records(slots, converted(series, SERIES))
-        self._due[filled] = self._blocks_due[filled // _SLOTS_PER_BLOCK] = 0
+        if len(slots):
+            self.set_records(slots, converted(series, SERIES))
+            self._due[slots] = self._blocks_due[slots // _SLOTS_PER_BLOCK] = 0

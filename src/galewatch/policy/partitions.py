@@ -1,7 +1,6 @@
 """Targets fall into partitions by name alone, so one that leaves and returns is in the same one."""
 
 from collections.abc import Iterable
-from itertools import repeat
 
 import numpy as np
 import xxhash
@@ -18,4 +17,6 @@ def partition_of(of: Target, name: str) -> int:
 
 
 def partitions_of(of: Target, names: Iterable[str]) -> NDArray[np.uint8]:
-    return np.fromiter(map(partition_of, repeat(of), names), np.uint8)
+    """`partition_of` each, with no step of Python for a name."""
+    hashes = map(xxhash.xxh3_64_intdigest, map(f"{of}:".encode().__add__, map(str.encode, names)))
+    return (np.fromiter(hashes, np.uint64) % PARTITIONS).astype(np.uint8)

@@ -214,7 +214,8 @@ class Tables:
     def leave(self, signal: str, slots: list[int]) -> None:
         self._targets[self.world.series[signal].take(slots)] = self._absent(signal)
         for table in self.by_signal[signal].values():
-            table.forget(slots)
+            if not table.is_unused:
+                table.forget(slots)
 
     def expire(self, time: float) -> Iterator[int]:
         """Moves every table's time on. Yields the series that may now read otherwise, some more than once."""

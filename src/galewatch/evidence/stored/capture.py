@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from galewatch.evidence.conditions.tables import SLOT, StoredRecords, StoredTable, Tables
 from galewatch.evidence.stored.numbers import FleetNumbers
 from galewatch.evidence.stored.observed import Observed
-from galewatch.native.frozen import FrozenTable
+from galewatch.native.frozen import FrozenTable, Scratch
 from galewatch.native.layouts import SERIES
 from galewatch.native.packing import SERIES_PLAN, Plan, pack
 from galewatch.policy.catalog import SUBJECTS, Numbers
@@ -48,10 +48,11 @@ class Capture:
                 wanted = None if only is None else only[world.series[signal]]
                 frozen = FrozenTable(table, self._fleet_slots[self._signals[signal].of], wanted)
                 self._tables.setdefault(signal, {})[name] = frozen
+        self._scratch = Scratch()
         self._keys: dict[int, NDArray[np.bool_]] = {}
 
     def close(self) -> None:
-        del self._tables
+        del self._tables, self._scratch
 
     def part(self, series: Numbers, partitions: Collection[int] = ()) -> Observed:
         """No series may be asked for twice. `partitions` says whose rations and waiting rooms go along."""
@@ -96,7 +97,7 @@ class Capture:
             slots = self._slot_of[its].astype(np.int64)
             slots = slots[self._fleet_slots[self._signals[signal].of][slots].argsort(kind="stable")]
             for name, table in frozen.items():
-                rows, count, records, owners = table.take(slots)
+                rows, count, records, owners = table.take(slots, self._scratch)
                 if count or len(records):
                     stored = (
                         out.add(rows, count, table.row_type, table.plan),

@@ -7,7 +7,7 @@ import numpy as np
 
 from galewatch.evidence.stored.observed import COMMON
 from galewatch.policy.catalog import SUBJECTS, Numbers
-from galewatch.policy.partitions import PARTITIONS, partition_of
+from galewatch.policy.partitions import PARTITIONS, partitions_of
 from galewatch.policy.schema import Policy, Subject, Target
 from galewatch.policy.slices.audience import unread_by_workers
 from galewatch.policy.topology import TARGETS
@@ -35,7 +35,7 @@ def _split(
     policy: Policy, series: dict[str, Numbers], size: int, names: dict[Target, list[str]], services: Numbers
 ) -> dict[int, Numbers]:
     by_slot: dict[Subject, Numbers] = {
-        of: np.fromiter((partition_of(of, name) if name else _UNNAMED for name in its), np.int64)
+        of: np.where(np.fromiter(map(bool, its), np.bool_), partitions_of(of, its).astype(np.int64), _UNNAMED)
         for of, its in names.items()
     }
     by_slot["instance"] = np.append(by_slot["service"], _UNNAMED)[services]  # A blank one's service is -1.

@@ -32,7 +32,8 @@ INLINE_BYTES_MAX = 128 << 10
 FILE_BYTES_MAX = 32 << 20
 """Before compression. A larger part takes several files."""
 
-_LEVEL = 1
+_LEVEL = -3
+"""Rows come packed. Level 1 would save a tenth of the disk, and take nearly twice as long."""
 _MANIFEST = b"galewatch manifest 1\n"
 _HISTORY = "history"
 
