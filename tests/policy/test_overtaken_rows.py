@@ -1,0 +1,87 @@
+"""Rows that a patch has overtaken cost Python for each name, and no result depends on what is remembered."""
+
+import random
+
+import msgspec
+import pytest
+
+from galewatch.errors import Malformed
+from galewatch.evidence.event import Event
+from galewatch.evidence.frames.dealing import Dealing
+from galewatch.evidence.frames.frame import Detail
+from galewatch.evidence.frames.resolver import Resolver, resolved
+from galewatch.evidence.frames.samples import Samples
+from galewatch.native import forward
+from galewatch.policy.inventory import Instance, Patch
+from galewatch.policy.partitions import PARTITIONS
+from galewatch.policy.slices.audience import ByPartition
+from galewatch.policy.slices.cutter import Cutter
+from tests.policy.test_instances import bare_world, listing
+from tests.policy.test_naming import counted, entry_of, index_of
+
+
+def of_pod(name, signal="error_rate"):
+    return Event(1.0, signal, "a", "h1", None, 1, None, None, name)
+
+
+def with_pods(world, *names):
+    world.apply(Patch(services=[listing("a", *(Instance(name, "h1") for name in names))]))
+    return world
+
+
+@pytest.fixture
+def asked(monkeypatch):
+    calls, answer = [], Resolver._answer
+    monkeypatch.setattr(Resolver, "_answer", lambda *arguments: calls.append(None) or answer(*arguments))
+    return calls
+
+
+def test_a_name_is_worked_out_again_only_after_a_patch_to_its_service(asked):
+    world = with_pods(bare_world(), "old")
+    entry = entry_of(index_of(world).rows([of_pod("old"), of_pod("new"), of_pod("never")] * 500))
+    with_pods(world, "new")
+    for turn in range(3):
+        assert counted(Samples.read([entry]), world) == [None, (("a", "h1", None, "new"), 0), None] * 500
+        world.apply(Patch(services=[listing("b", Instance(f"other-{turn}", "h1"))]))
+    assert len(asked) == 3
+    with_pods(world, "never")
+    assert counted(Samples.read([entry]), world) == [None, None, (("a", "h1", None, "never"), 0)] * 500
+    assert len(asked) == 6
+
+
+def test_the_names_of_undeclared_signals_are_not_read(asked):
+    world = with_pods(bare_world(), "old")
+    entry = entry_of(index_of(world).rows([of_pod(f"p{n}", f"metric_{n}") for n in range(500)]))
+    assert not resolved(Samples.read([entry]), with_pods(world, "p1")).series.any()
+    assert len(asked) == 1
+
+
+@pytest.mark.parametrize("answers_max", [2, 8, 64])
+def test_rows_keep_their_names_when_answers_are_forgotten_or_too_long_to_keep(answers_max, monkeypatch):
+    monkeypatch.setattr(forward, "ANSWERS_MAX", answers_max)
+    world = with_pods(bare_world(), "old")
+    names = random.Random(0).choices([*(f"p{n}" for n in range(20)), "x" * 5000, "y" * 5000], k=400)
+    entry = entry_of(index_of(world).rows(list(map(of_pod, names))))
+    cutter = Cutter(with_pods(world, "p1", "p2"), ByPartition({0: range(PARTITIONS)}))
+    for _ in range(2):
+        run = Samples.unpack(Dealing(Samples.read([entry]), cutter).finish()[0])
+        found = [
+            world.names_at(series, 0, False)[3] if series else f"stray {run.stray_instances[position]}"
+            for position, series in zip(run.positions.tolist(), run.series.tolist(), strict=True)
+        ]
+        assert found == [name if name in ("p1", "p2") else f"stray {name}" for name in names]
+
+
+def test_details_of_any_size_are_located_and_cut_ones_are_refused():
+    sizes = 0, 15, 16, 31, 32, 255, 256, 70_000
+    details = [
+        Detail(size, "t" * size, {str(n): "" for n in range(size)}, ("s", None, "h", None), is_unread=True)
+        for size in sizes
+    ]
+    encoded = msgspec.msgpack.encode([[Detail(1, "skipped")], details])
+    places = memoryview(forward.locate_details(encoded, [-1, 0], 70_001)).cast("I")
+    found = [encoded[start:end] for start, end in zip(places[::2], places[1::2], strict=True) if end]
+    assert found == list(map(msgspec.msgpack.encode, details))
+    for size in [*range(3000), len(encoded) - 1]:
+        with pytest.raises(Malformed, match="details"):
+            forward.locate_details(encoded[:size], [-1, 0], 300)
