@@ -43,6 +43,11 @@ class _Memo(Answers):
         self.ages, self._ages_of = np.zeros(0, np.uint32), (0, 0)
 
     def follow(self, touched: Touched) -> None:
+        if touched.grew:  # A dropped signal's numbers may have gone to another.
+            self.is_known.fill(False)
+            self._by_name.clear()
+        if not self._by_name:
+            return
         catalog, names = self._catalog, list[str]()
         for changed in touched.joined, touched.left:
             for of, slots in changed.items():

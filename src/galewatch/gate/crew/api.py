@@ -49,8 +49,6 @@ class Run(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """One pass."""
 
     entries: list[Entry]
-    is_alone: bool
-    """Nothing of it may be touched before its turn, since it is a suspect."""
     is_set_aside: bool
 
 

@@ -68,7 +68,7 @@ class Foreman(Follower):
         room = 1 if fold.is_alone(first) or fold.is_alone(first - 1) else PASSES_UNDER_WAY_MAX
         while not await self.bell.wait(lambda: len(under_way) < room, api.WAIT_S):
             pass
-        self._crew.deal(Run(one.entries, fold.is_alone(first), fold.is_set_aside(first)))
+        self._crew.deal(Run(one.entries, fold.is_set_aside(first)))
         under_way.append(_UnderWay(one, time.monotonic(), []))
         if one.period:
             await self._seal_if_due(one.period, one.entries[-1].index)
