@@ -62,7 +62,7 @@ class Seat(msgspec.Struct, frozen=True, array_like=True):
     groups: list[str]
 
 
-class Question(msgspec.Struct, frozen=True, array_like=True):
+class Question(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What replicas hear of a case: whether its slot is open, and what answers it still wants."""
 
     need: Need

@@ -79,12 +79,19 @@ class Revision(NamedTuple):
     """None for a policy."""
 
 
+class Heading(msgspec.Struct, frozen=True, gc=False):
+    """All that the history reads of a new decision."""
+
+    number: int
+    time: float
+
+
 @dataclass
 class Output:
     """What applying some entries changed."""
 
-    decisions: list[tuple[Decision, bytes, int]] = field(default_factory=list)
-    """Each with its JSON, and the index of the entry at which it was made."""
+    decided: list[tuple[Heading, bytes, int]] = field(default_factory=list)
+    """Each decision's heading and JSON, and the index of the entry at which it was made."""
     acts: dict[str, Act] = field(default_factory=dict)
     judged: list[tuple[int, str]] = field(default_factory=list)
     """As in `lasting.Rows`."""
@@ -102,3 +109,8 @@ class Output:
     samples: list[Samples] = field(default_factory=list)
     revisions: list[Revision] = field(default_factory=list)
     """These two never leave the dealer's process."""
+
+    @property
+    def decisions(self) -> list[tuple[Decision, bytes, int]]:
+        """As `decided`, but read in full."""
+        return [(msgspec.json.decode(line, type=Decision), line, index) for _, line, index in self.decided]

@@ -7,9 +7,11 @@ target refuses that, which is the only way for the log to learn that it has forg
 cluster or generation starts its ranks from the clock, and so above all that a target has had from before.
 """
 
+from itertools import islice
+
 from galewatch.actuators.fence import RANK_MIN, fence_of, given_at, rank_of
 from galewatch.gate.state.actions import Act
-from galewatch.gate.state.memory import Memory, remember
+from galewatch.gate.state.memory import Memory
 
 RANKS_SINCE = 1_700_000_000
 """Counted from here, a Unix second is a rank that fits a signed 64-bit fence."""
@@ -46,8 +48,10 @@ class Fences:
             fence = self.next_for(act.target)
         totals.ranks.pop(act.target, None)
         if len(totals.ranks) >= TARGETS_MAX:
-            totals.fence = max(totals.fence, fence_of(next(iter(totals.ranks.values())), 0))
-        remember(totals.ranks, act.target, rank_of(fence), TARGETS_MAX)
+            # Several go at a time, since a dictionary takes ever longer to find its oldest key.
+            for idle in list(islice(totals.ranks, 1 + TARGETS_MAX // 1000)):
+                totals.fence = max(totals.fence, fence_of(totals.ranks.pop(idle), 0))
+        totals.ranks[act.target] = rank_of(fence)
         return fence
 
     def give_back(self, act: Act) -> None:

@@ -3,6 +3,7 @@
 Invariant: a target has at most one unfinished action, and `unknown` is unfinished.
 """
 
+from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -25,6 +26,7 @@ from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, Needs, split_key
 
 ROLLBACKS_KEPT = 8
+_SHADOW, _PRETENDED = attrgetter("shadow"), itemgetter(1)
 
 
 class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -216,9 +218,9 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return bool(
             self.pretended_at
             or self.excuse
-            or any(past.shadow for past in self.past)
-            or any(force.shadow for force in self.in_force.values())
-            or any(pretended for _, pretended in self.rollbacks)
+            or any(map(_SHADOW, self.past))
+            or any(map(_SHADOW, self.in_force.values()))
+            or any(map(_PRETENDED, self.rollbacks))
         )
 
 

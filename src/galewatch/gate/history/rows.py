@@ -99,7 +99,7 @@ class History(msgspec.Struct):
         return History(*(rows.copy() for rows in self.sequences))
 
     def record(self, output: Output) -> None:
-        self.decisions.recent += [Row(made[0].number, made[0].time, made[1]) for made in output.decisions]
+        self.decisions.recent += [Row(made[0].number, made[0].time, made[1]) for made in output.decided]
         ended = [act for act in output.acts.values() if act.finished is not None]
         ended.sort(key=attrgetter("finished_position", "number"))
         self.actions.recent += [Row(act.number, act.finished or 0, msgspec.json.encode(act)) for act in ended]

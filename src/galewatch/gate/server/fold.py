@@ -135,7 +135,7 @@ class Course:
             self.history.record(output := fold())
         except Exception as error:
             raise Failed(one.indexes, f"{type(error).__name__}: {error}", has_waiting) from error
-        self._unreleased += [index for _, _, index in output.decisions]
+        self._unreleased += [index for _, _, index in output.decided]
         self.confirmer.folded(view.round_index, output.steps)
         # A patch's answer waits for marks. Only one gate is asked for it, and it may not be one that marks.
         self._has_patch |= any(type_of(entry) == b"change" for entry in one.entries)

@@ -6,14 +6,14 @@ Decisions, actions, pages and controls come from the very rows that the marks vo
 Nothing here is stored. A gate that starts takes it from its arbiter's first outcome.
 """
 
+from collections import OrderedDict
+
 import msgspec
-from msgspec.structs import replace
 
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate.api import Question
 from galewatch.gate.arbiter.targets import Standings, TargetState
-from galewatch.gate.decisions import Decision
-from galewatch.gate.output import BudgetUse, Outcome, Output, Step
+from galewatch.gate.output import BudgetUse, Heading, Outcome, Output, Step
 from galewatch.gate.state.answers import ANSWERS_MAX
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
@@ -24,7 +24,8 @@ from galewatch.gate.view.mirror import Mirror, decode_rows
 from galewatch.policy.topology import TARGETS
 from galewatch.policy.world import Need, Needs
 
-_decode_decision = msgspec.json.Decoder(Decision).decode
+_decode_heading = msgspec.json.Decoder(Heading).decode
+_UNASKED = Question(Need("", ""))
 
 
 class _Memory(msgspec.Struct):
@@ -56,7 +57,7 @@ class View:
         """Those that say anything."""
         self.blockers: dict[Need, str] = {}
         """The rule that now blocks each blocked need."""
-        self.answers: dict[int, Answer] = {}
+        self.answers: dict[int, Answer] = OrderedDict()  # A plain one is slow to find its oldest.
         """The latest, by position, for the gateways that are waiting."""
         self.budgets: dict[str, list[BudgetUse]] = {}
         """By rack, or under the empty name for the fleet."""
@@ -118,7 +119,7 @@ class View:
             self.live.pop(act.id, None)
             output.acts[act.id] = act
         output.judged += rows.judged
-        output.decisions += [(_decode_decision(line), line, step.index) for line in rows.decisions]
+        output.decided += [(_decode_heading(line), line, step.index) for line in rows.decisions]
 
     def _replanned(self, outcome: Outcome) -> list[Need]:
         asked = self.questions
@@ -127,12 +128,9 @@ class View:
         ]
 
     def _pose(self, need: Need, outcome: Outcome) -> None:
-        question = self.questions.pop(need, blank := Question(need))
-        if slot := outcome.slots.get(need):
-            question = replace(question, open=slot[0], parked=slot[1])
-        if poll := outcome.polls.get(need):
-            question = replace(question, round=poll[0], mood=poll[1])
-        if rollback := outcome.rollbacks.get(need, question.rollback):
-            question = replace(question, rollback=rollback if question.open else None)
-        if question != blank:
-            self.questions[need] = question
+        old = self.questions.pop(need, _UNASKED)
+        is_open, parked = outcome.slots.get(need) or (old.open, old.parked)
+        poll = outcome.polls.get(need) or (old.round, old.mood)
+        if is_open or parked or poll != (_UNASKED.round, _UNASKED.mood):
+            rollback = outcome.rollbacks.get(need, old.rollback) if is_open else None
+            self.questions[need] = Question(need, is_open, *poll, parked, rollback)
