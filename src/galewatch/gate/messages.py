@@ -305,6 +305,12 @@ class OutlineChange(Cue, frozen=True):
     position: int = 0
     now: Moment = Moment(0.0, 0.0)
     """The patch's own, since the arbiter may hear of it only at the round's end."""
+    packed: list[bytes] = []
+    """A large change has its targets and details here, in encoded pieces. Opened all at once, they would
+    leave the little that an outline keeps scattered over twice as much memory."""
+
+
+open_piece = msgspec.msgpack.Decoder(OutlineChange).decode
 
 
 class Judge(Cue, frozen=True):
@@ -437,7 +443,8 @@ class Agenda(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 class OpenArbiter(msgspec.Struct, frozen=True, array_like=True, tag=True):
     policy: Policy
-    pieces: list[OutlineChange]
+    pieces: list[bytes]
+    """Each is an encoded `OutlineChange`."""
 
 
 ToArbiter = Agenda | OpenArbiter

@@ -86,7 +86,8 @@ class ArbiterPart:
 
     def follow(self, message: cues.ToArbiter) -> None:
         if isinstance(message, cues.OpenArbiter):
-            outline, saved, self._saved = Outline(message.policy, Fleet(message.pieces)), self._saved, None
+            outline = Outline(message.policy, Fleet(map(cues.open_piece, message.pieces)))
+            saved, self._saved = self._saved, None
             self.end = ArbiterEnd(
                 outline,
                 *checkpoint.arbiters_state(saved),

@@ -16,6 +16,7 @@ from galewatch.evidence.frames.frame import pack_frame
 from galewatch.evidence.frames.variants import ENDED, Origin, variant
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import records
+from galewatch.gate.dealer import outlining
 from galewatch.log.entries import Kind
 from galewatch.native.table import Table
 from galewatch.policy import slots
@@ -71,6 +72,7 @@ def shrink_limits(monkeypatch):
         small = ration._replace(burst=bursts.get(name, 3), per_s=ration.per_s and 2.0)
         monkeypatch.setitem(rations.RATIONS, name, small)
     monkeypatch.setattr(rations, "SERVICES_PER_LIMIT", 20)
+    monkeypatch.setattr(outlining, "TARGETS_PER_PIECE", 5)
     for of in slots.SPARE_MIN:
         monkeypatch.setitem(slots.SPARE_MIN, of, 3)
     short = Counter()

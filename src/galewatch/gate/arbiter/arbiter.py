@@ -25,7 +25,7 @@ from galewatch.gate.arbiter.slots import Slots
 from galewatch.gate.arbiter.targets import UNTOUCHED, Targets, TargetState
 from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.levels import Level
-from galewatch.gate.messages import OutlineChange
+from galewatch.gate.messages import OutlineChange, open_piece
 from galewatch.gate.news import News, Silence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.memory import Memory
@@ -201,24 +201,31 @@ class Arbiter:
         self.review_targets()
 
     def follow(self, change: OutlineChange) -> None:
+        self.outline.fleet.follow(change)
+        for piece in change.packed:
+            self._follow_targets(open_piece(piece))
+        self._follow_targets(change)
+
+    def _follow_targets(self, change: OutlineChange) -> None:
         """A target that leaves takes its past with it, so one that returns is a new target."""
-        targets, cases, outline = self.targets, self.cases, self.outline
-        outline.fleet.follow(change)
-        for one in change.targets if targets.states else ():
-            if (key := target_key(one.of, one.name)) in targets.states:
-                self._due.add(key)
-                if one.slot is None:
-                    spent = self.expiry.spent(key, self.commons.holdings.rack_of(key), outline.policy.actions)
-                    targets.leave(key, change.now, spent)
-                else:
-                    self.retitled.add(key)  # It may be back, or have other replicas.
-        self.commons.follow(change)
-        self.vetoes.follow(change)
-        self.holds.follow(change)
+        targets, kinds_on = self.targets, self.outline.kinds_on
         for one in change.targets:
-            cases.stir(outline.kinds_on[one.of], one.name)
-            for kind in outline.kinds_on[one.of] if one.slot is None else ():
-                self.state.bad_deploys.pop(Need(kind, one.name), None)
+            self.cases.stir(kinds_on[one.of], one.name)
+            if one.slot is None:
+                for kind in kinds_on[one.of]:
+                    self.state.bad_deploys.pop(Need(kind, one.name), None)
+            if (key := target_key(one.of, one.name)) not in targets.states:
+                continue
+            self._due.add(key)
+            if one.slot is None:
+                rack = self.commons.holdings.rack_of(key)
+                targets.leave(key, change.now, self.expiry.spent(key, rack, self.outline.policy.actions))
+            else:
+                self.retitled.add(key)  # It may be back, or have other replicas.
+        self.commons.follow(change)
+        if self._controls.holds:
+            self.vetoes.follow(change)
+            self.holds.follow(change)
 
     def needs_in_play(self, policy: Policy) -> list[Need]:
         """Those whose levels it must have under a policy: its cases, and all on targets that have a past."""

@@ -16,7 +16,7 @@ import msgspec
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.causes import Culprit
-from galewatch.gate.messages import OutlineChange, Trait
+from galewatch.gate.messages import OutlineChange, Trait, open_piece
 from galewatch.native.reach import NO_REACH, Reach, reach_of, reach_of_service, services_in
 from galewatch.policy.schema import Policy, Target
 from galewatch.policy.topology import TARGETS
@@ -85,6 +85,8 @@ class Fleet:
             self.follow(piece)
 
     def follow(self, change: OutlineChange) -> None:
+        for piece in change.packed:
+            self.follow(open_piece(piece))
         sorts, rack_of = self._sorts, self.rack_of
         for one in change.targets:
             of, name, slot = one.of, one.name, one.slot

@@ -45,14 +45,16 @@ def change(world: World, patch: Patch, touched: Touched, clock: Clock) -> Outlin
             details.append(_details(topology, "service", update.service))
     if patch.tenants:  # A tenant's `by_label` bears on no action, so a change of it alone touches nothing.
         targets = targets | {("tenant", tenant.id): None for tenant in patch.tenants}
-    return OutlineChange(
-        [_outlined(topology, of, name) for of, name in targets],
-        details,
-        list(touched.racks),
-        [of for of in TARGETS if touched.joined[of] or of in touched.relisted],
-        clock.position,
-        clock.now,
-    )
+    resized = [of for of in TARGETS if touched.joined[of] or of in touched.relisted]
+    racks, when = list(touched.racks), (clock.position, clock.now)
+    if len(targets) <= TARGETS_PER_PIECE:
+        return OutlineChange([_outlined(topology, *one) for one in targets], details, racks, resized, *when)
+    outlined, left, packed = (_outlined(topology, *one) for one in targets), iter(details), []
+    while some := list(islice(outlined, TARGETS_PER_PIECE)):
+        packed.append(_encode(OutlineChange(some, [], [], resized, *when)))
+    while more := list(islice(left, TARGETS_PER_PIECE)):
+        packed.append(_encode(OutlineChange([], more)))
+    return OutlineChange([], [], racks, resized, *when, packed)
 
 
 def _outlined(topology: Topology, of: Target, name: str) -> Outlined:

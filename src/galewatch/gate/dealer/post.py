@@ -64,7 +64,7 @@ class Post:
         """The cues that still hold and are in no seal, for a shard that is opened again."""
         self._has_new_policy = False
         self._open_shards(None)
-        arbiter.send(_encode(cues.OpenArbiter(world.policy, list(outlining.pieces(world)))))
+        arbiter.send(_encode(cues.OpenArbiter(world.policy, [*map(_encode, outlining.pieces(world))])))
 
     # Hands
 
