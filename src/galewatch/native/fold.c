@@ -14,7 +14,7 @@ enum { IGNORED = -1, STATED = -2, DEPARTED = -3 };
 enum { MARK_SHIFT = 61, MARK_ENDED = 1, MARK_GAP = 2, MARK_EARLY = 3, UNLABELLED = 1 << 2, EARLY = 2 << 2 };
 
 // See `prefetch`.
-enum { BATCH = 32, ROWS_AHEAD = 6 };
+enum { BATCH = 32, ROWS_AHEAD = 6, TABLES_AHEAD = 3 };
 
 // Above a row's kinship: how often Prometheus scrapes its job, in milliseconds. See evidence/frames/provenance.py.
 enum { SCRAPE_SHIFT = 16, SCRAPE_MS_MAX = (1 << 24) - 1, METERED_SHIFT = 61, LABELLED_SHIFT = 62 };
@@ -52,15 +52,18 @@ static inline bool is_its_row(const struct row *row, const struct sample *s) {
     return has_its_labels && is_alert(row->variant) == is_alert(s->variant) && (row->pod == s->pod || is_old);
 }
 
-static inline struct row *find(struct table *t, int64_t slot, const struct sample *s) {
-    struct row *row = row_at(t, t->first[slot]);
-    if (!row || is_its_row(row, s)) return row;
+static struct row *find_after(struct table *t, const struct row *row, const struct sample *s) {
     // A scrape has a series' variants in the same order each time, so most long chains need no walk.
     uint32_t number = t->last_found ? row_at(t, t->last_found)->next : 0;
     const struct row *guess = row_at(t, number);
-    if (!guess || guess->slot != slot || guess->variant != s->variant || guess->pod != s->pod)
+    if (!guess || guess->slot != row->slot || guess->variant != s->variant || guess->pod != s->pod)
         for (number = row->next; number && !is_its_row(row_at(t, number), s);) number = row_at(t, number)->next;
     return row_at(t, t->last_found = number);
+}
+
+__attribute__((always_inline)) static inline struct row *find(struct table *t, int64_t slot, const struct sample *s) {
+    struct row *row = row_at(t, t->first[slot]);
+    return !row || is_its_row(row, s) ? row : find_after(t, row, s);
 }
 
 static inline bool has_one_sample(const struct table *t, const struct row *row) {
@@ -759,6 +762,15 @@ static inline const struct route *route_of(const struct cursor *c, int64_t at) {
         if ((route = route_of(c, one)) && route->table >= 0)        \
             for (struct table *const *t = &c->tables[route->table]; *t; t++)
 
+// Fetches what a sample needs of a slot's first row in so many tables. Returns the table after those.
+static inline struct table *const *prefetch_rows(struct table *const *t, int64_t slot, int tables) {
+    for (; *t && tables--; t++) {
+        const int64_t through_newest_stretch = (*t)->trace_at + sizeof(struct stretch);  // Few samples reach beyond it.
+        prefetch_row(*t, slot, (*t)->trace_at && !(*t)->overrides ? through_newest_stretch : (*t)->stride);
+    }
+    return t;
+}
+
 // In a big fleet a sample's route, its row's number and its row each miss the cache, and the TLB too. A prefetch
 // waits for its page to be looked up, and those waits overlap only in a tight loop. So each of the three is begun
 // for a whole batch, one batch before the next is. The rest of a row is fetched just in time.
@@ -775,9 +787,7 @@ static inline void prefetch(const struct cursor *c, int64_t at) {
         FOR_TABLES(c, at + 2 * ahead, BATCH + 2 * more) __builtin_prefetch(&(*t)->first[route->slot]);
         FOR_TABLES(c, at + ahead, BATCH + more) prefetch_row(*t, route->slot, 1);
     }
-    // Few samples reach beyond the newest stretch of a trace.
-    FOR_TABLES(c, at + ROWS_AHEAD, 1)
-        prefetch_row(*t, route->slot, (*t)->trace_at && !(*t)->overrides ? (*t)->trace_at + (int64_t)sizeof(struct stretch) : (*t)->stride);
+    if ((route = route_of(c, at + ROWS_AHEAD)) && route->table >= 0) prefetch_rows(&c->tables[route->table], route->slot, TABLES_AHEAD);
 }
 
 // Returns why it stopped, with `next` at the sample in question.
@@ -803,15 +813,17 @@ int64_t fold(struct cursor *c) {
         };
         int news = END;
         struct table *const *tables = &c->tables[route->table];
-        for (struct table *const *t = tables; *t; t++) {
-            if (!has_room(*t)) return NO_ROOM;
-            before_write(*t, route->slot);
+        struct table *const *end = tables;
+        for (; *end; end++) {
+            if (!has_room(*end)) return NO_ROOM;
+            before_write(*end, route->slot);
         }
         // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
         const bool is_metered = (*tables)->rule.meter;
         if (is_metered != (known >> METERED_SHIFT & 1)) continue;
         const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
         for (struct table *const *t = tables + is_metered; counts && *t; t++) {
+            if (end - t > TABLES_AHEAD) prefetch_rows(t + TABLES_AHEAD, route->slot, 1);
             if ((*t)->rule.silent_for_s) {
                 news |= take_sign_of_life(*t, route->slot, &sample, mark);
                 continue;

@@ -238,6 +238,13 @@ int64_t read_near(const struct table *t, const int64_t *slots, int64_t count, in
     return count;
 }
 
+// Whether a series has no row that fires, owes, is turning or is an alert's, and has never lacked room for one.
+int64_t is_calm(const struct table *t, int64_t slot) {
+    FOR_ROWS(row, t, slot)
+        if (row->flags & (FIRES | OWES) || row->run || ORIGIN(row->variant) == ALERT) return false;
+    return !series_of(t, slot)->overflowed;
+}
+
 int64_t read_dates(const struct table *t, const int64_t *slots, int64_t count, const int64_t *pods, double time, double *out) {
     for (int64_t at = 0; at < count; at++) out[at] = combine(t, &(struct question){slots[at], time, false, NULL}, pods[at]).dated;
     return count;
@@ -363,6 +370,7 @@ static int64_t expire(struct table *t, double time, int64_t *out) {
     const double was = t->time;
     int64_t changed = 0;
     t->time = time;
+    if (t->used == 1 && t->records_used == 1) return 0;
     for (int64_t start = 0; start < t->slots; start += SLOTS_PER_BLOCK) {
         double *block_due = &t->blocks_due[start / SLOTS_PER_BLOCK];
         if (*block_due >= time) continue;

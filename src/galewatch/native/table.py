@@ -166,6 +166,7 @@ _copy_rows = _of_slots("copy_rows", c_void_p)
 _refresh = _of_slots("refresh", c_int64, c_void_p)
 _add_reset = _of_slots("add_reset", c_double, c_int64, c_int64, c_int64, c_void_p)
 _load_rows = _of_table("load_rows", c_void_p, c_int64)
+_is_calm = _of_table("is_calm", c_int64)
 _forget = _of_slots("forget")
 _set_records = _of_slots("set_records", c_void_p)
 _keep_for_captures = _of_slots("frozen_keep")
@@ -403,6 +404,10 @@ class Table:
     def read_variants(self, slot: int, time: float) -> bytes:
         """In the order of `copy_rows`."""
         return self._written(_read_variants, self._checked(slot), time)
+
+    def is_calm(self, slot: int) -> bool:
+        """Whether it surely neither fires, nor may soon, nor has a recovery still to prove."""
+        return bool(_is_calm(self.address, self._checked(slot)))
 
     def next_change(self, slot: int, time: float) -> float:
         _read_next_change(self.address, self._checked(slot), time, ctypes.byref(out := c_double()))

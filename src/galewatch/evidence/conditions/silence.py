@@ -35,7 +35,7 @@ def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray
     ]
     for of, slots in tries:
         for signal in tables.by_signal:
-            if world.policy.signals[signal].of == of:
+            if world.policy.signals[signal].of == of and not tables.any_of(signal).is_unused:
                 is_unheard = newest + unknown_after_s < time
                 slots = slots.compress(is_unheard.take(hosts.take(slots) if of == "instance" else slots))
                 sampled = tables.any_of(signal).sampled(slots, LONG_AGO)
@@ -69,6 +69,8 @@ def lost_firing(tables: Tables, time: float) -> list[int]:
 def crowded(tables: Tables, time: float) -> list[int]:
     unknown_after_s, found = tables.world.policy.unknown_after_s, set[int]()
     for signal, _, table in tables:
+        if table.is_unused:
+            continue
         slots = table.recorded_at_least("strangers", STRANGERS_MIN)
         full = table.recorded_at_least("overflowed", time - unknown_after_s)
         if not len(slots) and not len(full):
@@ -109,6 +111,7 @@ def _signs(tables: Tables, of: Subject, slots: Integers) -> Floats:
     """As `signs_of_life`, by the subjects' own series alone."""
     policy, signs = tables.world.policy, np.full(len(slots), -math.inf)
     its = [tables.any_of(signal) for signal in tables.by_signal if policy.signals[signal].of == of]
+    its = [table for table in its if not table.is_unused]
     for table in its:
         np.maximum(signs, table.sampled(slots, LONG_AGO, policy.resolved_for_s), out=signs)
     for table in its:

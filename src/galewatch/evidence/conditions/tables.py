@@ -22,7 +22,7 @@ from galewatch.native.packing import Plan, unpack
 from galewatch.native.table import Rule, Table
 from galewatch.policy.catalog import BLANK
 from galewatch.policy.schema import Policy
-from galewatch.policy.world import World
+from galewatch.policy.world import Need, World
 
 NO_CONDITION, METER = "", "\0meter"
 """In place of the name of a table's condition."""
@@ -150,7 +150,18 @@ class Tables:
         }
         for signal, _, table in self:
             table.native.names_all = signal in world.always_labelled
+        self._own_symptoms = {kind: list(self._own_symptoms_of(kind)) for kind in world.policy.actions}
         self.route()
+
+    def _own_symptoms_of(self, kind: str) -> Iterator[list[Table]]:
+        """The tables of each `firing` premise that reads the target's own series, and not its instances'."""
+        policy = self.world.policy
+        for premise in (action := policy.actions[kind]).when:
+            members = [policy.conditions[name] for name in policy.members(premise.condition)]
+            if premise.state == "firing" and policy.signals[members[0].signal].of == action.target:
+                # A table that reads silence keeps no alerts, so the signal's first table speaks for those.
+                firsts = [self.any_of(one.signal) for one in members if one.silent_for_s]
+                yield self.of_members(premise.condition) + firsts
 
     def __iter__(self) -> Iterator[tuple[str, str, Table]]:
         return (
@@ -201,18 +212,31 @@ class Tables:
         """As `Table.near`, of all its members' rows."""
         return reduce(add, (table.near(slots, state, run_min) for table in self.of_members(condition)))
 
+    def plainly_lacks_symptom(self, need: Need) -> bool:
+        """Whether some `firing` premise is calm. It takes no census, so it may be asked of many kinds."""
+        world = self.world
+        if not (premises := self._own_symptoms[need.kind]):
+            return False
+        slot = world.targets[world.policy.actions[need.kind].target][need.target]
+        return any(all(table.is_calm(slot) for table in tables) for tables in premises)
+
     def any_of(self, signal: str) -> Table:
         """For what all of a signal's tables have in common: when its series were heard."""
         return next(iter(self.by_signal[signal].values()))
 
+    def _redirect(self, signal: str, slots: list[int], target: int) -> None:
+        """A patch brings few slots, for which a loop is quicker than NumPy."""
+        for series in map(self.world.series[signal].item, slots):
+            self._targets[series] = target
+
     def join(self, signal: str, slots: list[int]) -> None:
-        self._targets[self.world.series[signal].take(slots)] = self._numbers[signal]
+        self._redirect(signal, slots, self._numbers[signal])
         for name, table in self.by_signal[signal].items():
             if len(table.rules) > 1:
                 table.choices[slots] = choices_of(self.world, name, slots)
 
     def leave(self, signal: str, slots: list[int]) -> None:
-        self._targets[self.world.series[signal].take(slots)] = self._absent(signal)
+        self._redirect(signal, slots, self._absent(signal))
         for table in self.by_signal[signal].values():
             if not table.is_unused:
                 table.forget(slots)

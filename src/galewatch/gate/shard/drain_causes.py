@@ -6,6 +6,8 @@ for all the causes. This reads their evidence. The arbiter adds what depends on 
 (`arbiter/rules.py`).
 """
 
+from itertools import filterfalse
+
 from galewatch.evidence.conditions.conditions import State
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
@@ -17,7 +19,8 @@ def other_causes(undo: Premises) -> tuple[DrainCause, ...]:
     """The drains, other than the one that this undoes, whose symptoms stand on its host."""
     drains, own = undo.seen.world.drains, undo.action.undoes
     others = (Need(kind, undo.need.target) for kind in drains if kind != own and own in drains)
-    found = ((need.kind, _persistence(Premises(need, undo.seen, undo.time))) for need in others)
+    suspects = filterfalse(undo.seen.tables.plainly_lacks_symptom, others)
+    found = ((need.kind, _persistence(Premises(need, undo.seen, undo.time))) for need in suspects)
     return tuple(DrainCause(kind, persistence) for kind, persistence in found if persistence is not None)
 
 

@@ -10,6 +10,7 @@ that are near their quorum. Hints depend on how events were batched, which is wh
 `journal/spikes.md` and `journal/honest-votes.md` have the numbers.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +23,7 @@ from galewatch.native.layouts import FIRING
 from galewatch.native.library import Integers
 from galewatch.native.quorums import Counter
 from galewatch.native.table import RUNS_COUNTED, Table
-from galewatch.policy.schema import Premise
+from galewatch.policy.schema import Premise, Target
 from galewatch.policy.world import Need
 
 LEAD_S = 4.0
@@ -60,8 +61,8 @@ class Spikes:
     """How often one condition's runs towards firing have lately broken, by the length that they reached."""
 
     def __init__(self, table: Table) -> None:
-        self.table, self._counted = table, np.array(table.native.runs)
-        self._recent = np.zeros(RUNS_COUNTED)
+        self.table, self._counted = table, table.native.runs[:]
+        self._recent = [0.0] * RUNS_COUNTED
         """Samples, and then broken runs of at least one sample, two and so on."""
         self._tried_s = 0.0
         self.shortest = 1, 1
@@ -72,14 +73,21 @@ class Spikes:
         return self._tried_s < UNTRIED_S and self.table.native.runs[0] > 0
 
     def learn(self, elapsed_s: float) -> None:
-        before, self._counted = self._counted, np.array(self.table.native.runs)
-        self._recent = self._recent * np.exp(-elapsed_s / REMEMBERED_S) + (self._counted - before)
-        rates = np.maximum(self._recent[1:] - BLIPS_ALLOWED, 0) / max(self._recent[0], 1)
-        self._tried_s += min(elapsed_s, LEARN_EVERY_S) * (self._recent[0] > 0)
-        if self._tried_s < UNTRIED_S and self._recent[0] >= UNTRIED_SAMPLES:
+        before, self._counted = self._counted, self.table.native.runs[:]
+        kept, counts = (
+            math.exp(-elapsed_s / REMEMBERED_S),
+            zip(self._recent, self._counted, before, strict=True),
+        )
+        samples, *broken = self._recent = [recent * kept + (now - then) for recent, now, then in counts]
+        rates = [max(count - BLIPS_ALLOWED, 0) / max(samples, 1) for count in broken]
+        self._tried_s += min(elapsed_s, LEARN_EVERY_S) * (samples > 0)
+        if self._tried_s < UNTRIED_S and samples >= UNTRIED_SAMPLES:
             rates[0] = max(rates[0], 2 * FALSE_STARTS_MAX)
-        together = 3 * rates**2  # A typical service has three instances, and so three pairs of them.
-        self.shortest = 1 + int(sum(rates > FALSE_STARTS_MAX)), 1 + int(sum(together > FALSE_STARTS_MAX))
+        alone = together = 1
+        for rate in rates:
+            alone += rate > FALSE_STARTS_MAX
+            together += 3 * rate**2 > FALSE_STARTS_MAX  # A typical service has three pairs of instances.
+        self.shortest = alone, together
 
 
 class Quorums:
@@ -130,18 +138,20 @@ class Foresight:
         """The same by kind, and by the premise's place. Only those of firing instances are exact."""
         self._in_unions: set[str] = set()
         """The members of the conditions with `any` that actions read. No quorum counts those."""
+        self._read: dict[str, dict[str, Target]] = {}
+        """By condition: the kinds whose premises read it, with the sort of their targets."""
         for kind, action in policy.actions.items():
             for place, premise in enumerate(action.when):
                 condition = policy.conditions[premise.condition]
                 self._in_unions.update(condition.any)
+                for name in policy.members(premise.condition):
+                    self._read.setdefault(name, {})[kind] = action.target
                 if policy.signals[condition.signal].of == "instance" and not condition.any:
                     self._quorums.setdefault(premise.condition, []).append(
                         its := Quorums(seen, kind, premise)
                     )
                     if premise.state == "firing":
                         self._quorums_of[kind][place] = its
-        self._read = {premise.condition for action in policy.actions.values() for premise in action.when}
-        self._read |= self._in_unions
         for name, table in seen.tables.by_condition.items():
             table.set_hint_run(self._hint_run(name))
 
@@ -172,12 +182,15 @@ class Foresight:
             for quorums in self._quorums.get(name, ()):
                 quorums.recount(slots, stirred, nearer)
             if name in self._read and not self._is_only_counted(name):
-                for series in seen.world.series[signal][slots].tolist():
-                    stirred.update(seen.world.needs_reading(series))
+                world, kinds = seen.world, self._read[name].items()
+                for series in world.series[signal][slots].tolist():
+                    needs = (Need(kind, world.subject_name(series, of)) for kind, of in kinds)
+                    stirred.update(filter(world.knows, needs))
 
     def is_far(self, need: Need) -> bool:
         """Whether the counts alone show that it is too early to reason, which saves a census."""
-        return any(one.is_far(need.target) for one in self._quorums_of[need.kind].values())
+        is_short = any(one.is_far(need.target) for one in self._quorums_of[need.kind].values())
+        return is_short or self._seen.tables.plainly_lacks_symptom(need)
 
     def shortfall(self, found: Premises) -> Shortfall | None:
         """Of a premise that is counted."""
