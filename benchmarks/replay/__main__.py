@@ -4,6 +4,7 @@
     python -m benchmarks.replay play LOG PART [--of N] [--number I] [--profile storm|ordinary]
     python -m benchmarks.replay race LOG PART SRC SRC... [--of N] [--number I] [--cores 0,1,2]
     python -m benchmarks.replay tile LOG 10 LARGER_LOG
+    python -m benchmarks.replay interleave LARGER_LOG 3000 FINER_LOG    # frames of 3,000 events
 
 PART is gate, shard, arbiter or worker, or else only a gate's patches or its shard's levels.
 With `--of N`, a shard has one partition of N. `benchmarks/beliefs/zone.py` has workers with slices.
@@ -16,14 +17,14 @@ import json
 import sys
 from pathlib import Path
 
-from benchmarks.replay import logs, parts, race, tile
+from benchmarks.replay import interleave, logs, parts, race, tile
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     jobs = parser.add_subparsers(dest="job", required=True)
-    playing, racing, tiling = map(jobs.add_parser, ("play", "race", "tile"))
-    for job in playing, racing, tiling:
+    playing, racing, tiling, mixing = map(jobs.add_parser, ("play", "race", "tile", "interleave"))
+    for job in playing, racing, tiling, mixing:
         job.add_argument("log", type=Path)
     for job in playing, racing:
         job.add_argument("part", choices=parts.PARTS)
@@ -35,10 +36,15 @@ def main() -> None:
     racing.add_argument("--cores", type=lambda text: [*map(int, text.split(","))], help="one for each run")
     tiling.add_argument("times", type=int)
     tiling.add_argument("out", type=Path)
+    mixing.add_argument("rows", type=int)
+    mixing.add_argument("out", type=Path)
     options = parser.parse_args()
 
     if options.job == "tile":
         logs.write(options.out, tile.tile(logs.read(options.log), options.times))
+        return
+    if options.job == "interleave":
+        logs.write(options.out, interleave.interleave(logs.read(options.log), options.rows))
         return
     if not 0 <= options.number < options.of or (
         options.of > 1 and options.part not in ("dealer", "shard", "worker")

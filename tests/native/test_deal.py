@@ -11,7 +11,7 @@ FIRST = 2**61
 
 def deal(columns, optional, table):
     """Series 0 is that of strays, which has no route."""
-    routing, count = Routing(columns[1], None), len(columns[1])
+    routing, count = Routing(columns[1], None, (0, 0)), len(columns[1])
     routing.look_up(Routes([Route(len(table) - 1, table[1:], False)]), 0, count)
     pieces = scattered(columns, optional, FIRST, routing.readers, 0, count)
     return {reader: columns_from(*piece, FIRST) for reader, piece in pieces.items()}

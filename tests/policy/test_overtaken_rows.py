@@ -4,6 +4,7 @@ import random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from galewatch.errors import Malformed
 from galewatch.evidence.event import Event
@@ -12,7 +13,7 @@ from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.resolver import Resolver, resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.native import forward
-from galewatch.policy.inventory import Instance, Patch
+from galewatch.policy.inventory import Host, Instance, Patch
 from galewatch.policy.partitions import PARTITIONS
 from galewatch.policy.slices.audience import ByPartition
 from galewatch.policy.slices.cutter import Cutter
@@ -38,6 +39,7 @@ def asked(monkeypatch):
 
 def test_a_name_is_worked_out_again_only_after_a_patch_to_its_service(asked):
     world = with_pods(bare_world(), "old")
+    world.grow({"service": 10, "instance": 100})  # Growth forgets every answer.
     entry = entry_of(index_of(world).rows([of_pod("old"), of_pod("new"), of_pod("never")] * 500))
     with_pods(world, "new")
     for turn in range(3):
@@ -54,6 +56,20 @@ def test_the_names_of_undeclared_signals_are_not_read(asked):
     entry = entry_of(index_of(world).rows([of_pod(f"p{n}", f"metric_{n}") for n in range(500)]))
     assert not resolved(Samples.read([entry]), with_pods(world, "p1")).series.any()
     assert len(asked) == 1
+
+
+def test_a_dropped_signals_rows_never_count_for_the_subjects_that_growth_gives_its_numbers():
+    world = with_pods(bare_world(), "old")
+    usual, trials = world.policy, {f"trial_{n}": world.policy.signals["error_rate"] for n in range(30)}
+    world = world.with_policy(replace(usual, signals=usual.signals | trials))
+    entry = entry_of(index_of(world).rows([of_pod("old", signal) for signal in trials]))
+    world = world.with_policy(usual)
+    assert world.free_dropped_signals(usual, 0)
+    world = world.with_policy(usual)
+    assert counted(Samples.read([entry]), world) == [None] * 30
+    world.apply(Patch([Host(f"new-{n}", "r") for n in range(5000)]))
+    assert world.present[Samples.read([entry]).series].any()
+    assert not resolved(Samples.read([entry]), world).series.any()
 
 
 @pytest.mark.parametrize("answers_max", [2, 8, 64])

@@ -29,10 +29,15 @@ struct routing {
     const uint64_t *series, *variants;
     uint64_t *readers;
     int64_t *stated;
+    uint64_t early_bits, early_variant;  // Either marks a stray that is no sample.
 };
 
+static inline int is_early(const struct routing *run, uint64_t variant) {
+    return (variant & run->early_bits) == run->early_bits || variant == run->early_variant;
+}
+
 // Gives rows `start` to `stop` their readers, one bit for each. Lists the rows of stated blocks, less the strays
-// that have no variant, and returns how many there are, or -1 at a series beyond the catalog.
+// that are samples, and returns how many there are, or -1 at a series beyond the catalog.
 int64_t route_rows(
     const struct directory *directory, const struct route *routes, const struct routing *run, int64_t start,
     int64_t stop
@@ -52,7 +57,7 @@ int64_t route_rows(
             readers[row] = route->readers + (series[row] - route->first) * route->step;
             masks[row - start] = route->mask;
             __builtin_prefetch((const void *)readers[row]);
-            if (__builtin_expect(route->is_stated, 0) && (series[row] || (run->variants && run->variants[row])))
+            if (__builtin_expect(route->is_stated, 0) && (series[row] || (run->variants && is_early(run, run->variants[row]))))
                 run->stated[count++] = row;
         }
         // An item of any width lies within one aligned word, and such a word never crosses into another page.

@@ -75,14 +75,15 @@ class Routes:
 class Routing:
     """Finds the readers of one run's rows, a stretch at a time."""
 
-    def __init__(self, series: Integers, variants: Integers | None) -> None:
+    def __init__(self, series: Integers, variants: Integers | None, early: tuple[int, int]) -> None:
+        """A stray is stated if its variant has all the bits of the first of `early`, or is the second."""
         self._count = count = len(series)
         self.readers, self._stated = np.empty(count, np.uint64), np.empty(count, np.int64)
         self._columns = series, variants, self.readers.view(np.int64), self._stated
-        self._native = array("q", _addresses_or_null(self._columns, count)).tobytes()
+        self._native = array("q", [*_addresses_or_null(self._columns, count), *early]).tobytes()
 
     def look_up(self, routes: Routes, start: int, stop: int) -> list[int]:
-        """Fills in these rows' `readers`. Returns the rows of stated blocks, and strays with a variant."""
+        """Fills in these rows' `readers`. Returns the rows of stated blocks, and the stated strays."""
         count = _route(*routes.addresses, self._native, start, min(stop, self._count))
         return self._stated[: routes.directory.check(count)].tolist() if count else []
 

@@ -32,7 +32,6 @@ SAMPLES_MAX = 128
 _SAMPLE = struct.Struct("<qddq")
 """A variant, a `ts`, a value and a position."""
 
-_ANNOTATED_AT_ONCE = 256
 ANY_SERVICE = ""
 
 Name = tuple[str, str, str]
@@ -133,12 +132,14 @@ class Unlisted:
     def hear(self, samples: Samples, start: int, stop: int, signals: Container[str], world: World) -> None:
         """Takes the strays of these signals among some rows, which have been resolved."""
         # Rows without frames were dealt, and whoever dealt them asked this of the whole fleet.
-        if samples.frames and not world.topology.listed:
+        if not samples.stray_instances or (samples.frames and not world.topology.listed):
             return
         (rows,) = (samples.series[start:stop] == STRAY).nonzero()
         if not len(rows):
             return
         rows += start
+        are_named = list(map(samples.stray_instances.__contains__, samples.positions.take(rows).tolist()))
+        rows = rows[are_named]
         bounds = samples.positions[rows].searchsorted([first for first, _ in samples.spans]).tolist()
         for (_, time), (first, end) in zip(samples.spans, pairwise([*bounds, len(rows)]), strict=True):
             spent = set[int]()
@@ -226,11 +227,8 @@ def _drop_lapsed(room: OrderedDict[Name, Newcomer], time: float) -> None:
 def _named(
     samples: Samples, rows: list[int], signals: Container[str], world: World
 ) -> Iterator[tuple[int, Name, str | None]]:
-    """The strays that name an instance of a known service, and their hosts. Names are read only as needed."""
-    for at in range(0, len(rows), _ANNOTATED_AT_ONCE):
-        samples.annotate(some := rows[at : at + _ANNOTATED_AT_ONCE], signals)
-        for row in some:
-            if id_ := samples.stray_instances.get(position := samples.positions.item(row)):
-                signal, service, host, _ = samples.strays[position]
-                if signal in signals and service and service in world.topology:
-                    yield row, (signal, service, id_), host
+    """Those of some strays whose instance is of a known service, and their hosts."""
+    for row in rows:
+        signal, service, host, _ = samples.strays[position := samples.positions.item(row)]
+        if signal in signals and service and service in world.topology:
+            yield row, (signal, service, samples.stray_instances[position]), host

@@ -6,16 +6,13 @@ into its own as it folds them, since a number's meaning may change in the middle
 
 from bisect import bisect_left
 from dataclasses import replace
-from operator import attrgetter
 
 import numpy as np
 
-from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.resolver import Resolver
 from galewatch.evidence.frames.samples import PackedSamples, Samples, compacted
 from galewatch.evidence.frames.variants import EARLY, MARKS
 from galewatch.native.deal import Routing
-from galewatch.native.library import Integers
 from galewatch.policy.catalog import STRAY
 from galewatch.policy.slices.cutter import SHARED, Cutter
 from galewatch.policy.slices.slice import Slice
@@ -28,10 +25,10 @@ class Dealing:
     """Deals one run that was read from the log."""
 
     def __init__(self, samples: Samples, cutter: Cutter) -> None:
-        self._cutter, self._resolver = cutter, Resolver(samples, finds_unlisted=True)
+        self._cutter, self._resolver = cutter, Resolver(samples)
         self.run = run = self._resolver.samples
         """Resolved as far as it has been routed."""
-        self._routing, self._positions = Routing(run.series, run.variants), run.positions.data
+        self._routing, self._positions = Routing(run.series, run.variants, (MARKS, EARLY)), run.positions.data
         self._taken = self._routed = 0
 
     def route_before(self, end: int) -> None:
@@ -43,18 +40,19 @@ class Dealing:
         self._routed = bisect_left(positions, end, start, min(start + end - positions[start], len(positions)))
         for row in self._routing.look_up(cutter.routes, start, self._routed):
             self._route_stated(row)
-        while self._resolver.unlisted:
-            self._route_unlisted(*self._resolver.unlisted.pop())
+        while self._resolver.unlisted:  # These may be of an instance that is about to be listed.
+            rows, services = self._resolver.unlisted.pop()
+            self._routing.readers[rows] |= cutter.readers_of_services(services)
 
     def _route_stated(self, row: int) -> None:
         """Consumers get no frames, so whatever they need of this row's details is looked up here."""
         run, cutter, world, series = self.run, self._cutter, self._cutter.world, self.run.series.item(row)
-        signals, variant = world.policy.signals, 0 if run.variants is None else run.variants.item(row)
+        signals = world.policy.signals
         if series != STRAY and world.signal_of(series) == world.deploy_signal:
             run.annotate([row], signals)
         elif series != STRAY and run.variants is not None:
             run.variants[row] = run.variant_of_statement(row)
-        elif variant & MARKS == MARKS or variant == EARLY:
+        elif series == STRAY:
             run.annotate([row], signals)
             if not (key := run.strays.get(self._positions[row])):
                 return
@@ -63,13 +61,6 @@ class Dealing:
             if service and declared.role != "sample" and declared.of not in SHARED:
                 readers = cutter.reader_bits("service", service)
             self._routing.readers[row] = readers
-
-    def _route_unlisted(self, rows: Integers, services: Integers, details: list[Detail]) -> None:
-        """Samples of a known service may be of an instance that is about to be listed."""
-        self._routing.readers[rows] |= self._cutter.readers_of_services(services)
-        positions = self.run.positions.take(rows).tolist()
-        self.run.strays.update(zip(positions, map(attrgetter("key"), details), strict=True))
-        self.run.stray_instances.update(zip(positions, map(attrgetter("instance"), details), strict=True))
 
     def finish(self, far: int = 0) -> dict[int, PackedSamples]:
         self.route_before(_BEYOND_ALL)

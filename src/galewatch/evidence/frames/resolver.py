@@ -16,12 +16,12 @@ import numpy as np
 
 from galewatch.errors import Malformed
 from galewatch.evidence.event import NO_HOST, NO_INSTANCE, pod_number
-from galewatch.evidence.frames.frame import Detail, Frame
+from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import mark_early
 from galewatch.native.forward import BEYOND, CURRENT, WANTS_DETAILS, Answers
 from galewatch.native.library import Integers, address
-from galewatch.policy.catalog import STRAY, Names
+from galewatch.policy.catalog import STRAY, Key, Names
 from galewatch.policy.topology import Touched
 from galewatch.policy.world import World
 
@@ -35,8 +35,8 @@ class _Memo(Answers):
     def __init__(self, world: World) -> None:
         super().__init__(world.policy.signals)
         self._catalog, self._by_name = world.catalog, defaultdict[str, list[int]](list)
-        self.details: dict[int, Detail] = {}
-        """Of the answers that have a service."""
+        self.keys, self.ids = dict[int, Key](), dict[int, str]()
+        """For each answer that has a service: the names and the instance that its rows give."""
         self.user: object = None
         """Stands for the resolver whose columns the cursor has."""
         self._present = np.zeros(0, np.bool_)
@@ -65,7 +65,8 @@ class _Memo(Answers):
         cursor = self.cursor
         if cursor.asked == 1 and cursor.answer_count == 2:  # It is the first since all were forgotten.
             self._by_name.clear()
-            self.details.clear()
+            self.keys.clear()
+            self.ids.clear()
         if name and cursor.asked:
             self._by_name[name].append(cursor.asked)
 
@@ -99,12 +100,13 @@ def resolved(samples: Samples, world: World) -> Samples:
 
 
 class Resolver:
-    def __init__(self, samples: Samples, finds_unlisted: bool = False) -> None:
-        self._sent, self._finds_unlisted, self._done, self._token = samples, finds_unlisted, 0, object()
+    def __init__(self, samples: Samples) -> None:
+        self._sent, self._done, self._token = samples, 0, object()
         self.samples = samples
         """Right as far as they have been resolved. The original's columns stay as they were sent."""
-        self.unlisted: list[tuple[Integers, Integers, list[Detail]]] = []
-        """Strays that name an instance which a known service lacks: rows, services' slots, and names."""
+        self.unlisted: list[tuple[Integers, Integers]] = []
+        """The strays that name an instance which a known service lacks, and those services' slots. Such rows
+        have been annotated. There are none unless the inventory lists some instances."""
         if samples.is_resolved:
             return
         count, firsts = len(samples.series), [first for first, _ in samples.spans]
@@ -114,7 +116,7 @@ class Resolver:
         if samples.pods is not None:
             np.copyto(self._pods, samples.pods, where=samples.pods != NO_HOST)
             self._are_doubted = np.zeros(count, np.bool_)
-        longest = max([frame.entry.count for frame in samples.frames]) if finds_unlisted else 0
+        longest = max([frame.entry.count for frame in samples.frames])
         self._found = np.empty((longest, 3), np.int64)
         self.samples = replace(
             samples, series=samples.series.copy(), variants=self._variants, pods=self._pods, is_resolved=True
@@ -127,9 +129,7 @@ class Resolver:
         start, self._done = self._done, bisect_left(sent.spans, (end,), self._done)
         for span in range(start, self._done):
             frame = sent.frames[span]
-            if frame.catalog_version < world.catalog.version or (
-                self._finds_unlisted and world.topology.listed
-            ):
+            if frame.catalog_version < world.catalog.version or world.topology.listed:
                 self._put_right(frame, self._first_rows[span], self._first_rows[span + 1], world)
 
     def _put_right(self, frame: Frame, first: int, stop: int, world: World) -> None:
@@ -167,7 +167,7 @@ class Resolver:
             cursor.positions, cursor.sent, cursor.series, cursor.pods = (
                 address(one, np.int64, count) for one in columns
             )
-            cursor.unlisted = address(self._found, np.int64, 0) if self._finds_unlisted else None
+            cursor.unlisted = address(self._found, np.int64, 0)
             cursor.sent_pods = cursor.are_doubted = None
             if sent.pods is not None:
                 cursor.sent_pods = address(sent.pods, np.int64, count)
@@ -177,7 +177,11 @@ class Resolver:
     def _note_unlisted(self, memo: _Memo, world: World) -> None:
         if (count := memo.cursor.unlisted_count) and world.topology.listed:
             found, memo.cursor.unlisted_count = self._found[:count].T.copy(), 0
-            self.unlisted.append((found[0], found[1], list(map(memo.details.__getitem__, found[2].tolist()))))
+            self.unlisted.append((found[0], found[1]))
+            sent, numbers = self._sent, found[2].tolist()
+            positions = sent.positions.take(found[0]).tolist()
+            sent.strays.update(zip(positions, map(memo.keys.__getitem__, numbers), strict=True))
+            sent.stray_instances.update(zip(positions, map(memo.ids.__getitem__, numbers), strict=True))
 
     def _answer(self, frame: Frame, memo: _Memo, world: World) -> int:
         """Works out the row at which the cursor has stopped, and goes on."""
@@ -206,7 +210,7 @@ class Resolver:
         memo.rests_on(None if is_early else subject)
         if is_lost and own and id_ and declared.of == "instance":
             slot = world.targets["service"].get(service or "", _NO_SERVICE)
-            memo.details[cursor.asked] = Detail(0, key=own.key, instance=id_)
+            memo.keys[cursor.asked], memo.ids[cursor.asked] = (signal, service, host, tenant), id_
         return memo.answer_and_go_on(*answer, slot, not is_early)
 
 

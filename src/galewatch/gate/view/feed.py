@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import PackedSamples, Samples
+from galewatch.evidence.frames.variants import PLAIN
 from galewatch.evidence.premises import Standing
 from galewatch.gate.api import Question, Seat, Update
 from galewatch.gate.output import Output
@@ -149,7 +150,8 @@ class Feeds:
     def foretell(self, entry: Entry, world: World) -> list[Feed]:
         """The gate must fold this entry next, and by itself. Returns the feeds that now have it."""
         run = resolved(Samples.read([entry]), world)
-        run.annotate(np.flatnonzero(run.series == STRAY).tolist(), world.policy.signals)
+        may_be_stated = (run.series == STRAY) & (run.variants != PLAIN)
+        run.annotate(np.flatnonzero(may_be_stated).tolist(), world.policy.signals)
         packed, feeds = [run.pack()], self._feeds.values()
         for feed in (told := [feed for feed in feeds if feed.index == entry.index - 1]):
             feed.add(Update(entry.index, entry.last, entry.time, [] if feed.remote else packed, {}, [], []))
