@@ -42,6 +42,7 @@ REST_S_PER_INSTANCE = 0.0005
 URGENTLY = 0.0
 """A time for a review that puts it ahead of the others."""
 RETRACTIONS_KEPT = 256
+PRUNE_EVERY_S = 60.0
 
 
 class Deploys:
@@ -63,9 +64,15 @@ class Deploys:
         ]
         """Those whose samples speak of a version."""
         self._service_signals = [name for name in self.signals if policy.signals[name].of == "service"]
-        self.instance_tables = [
+        self._instance_tables = [
             table for signal, _, table in seen.tables if policy.signals[signal].of == "instance"
         ]
+        self.conditions_of_instances = {
+            one.signal: name
+            for name, one in policy.conditions.items()
+            if not one.any and policy.signals[one.signal].of == "instance"
+        }
+        """One for each signal."""
         self.window_s = longest_window_s(policy)
 
     # The timeline
@@ -115,7 +122,8 @@ class Deploys:
         topology = self._world.topology
         if not self.shares or topology.lists_instances(slot := topology.targets["service"][service]):
             return []
-        slots = topology.instances_of("service", slot).tolist()
+        if not self.any_fires(slots := topology.instances["service"].list_of(slot)):
+            return []
         fired: dict[str, list[tuple[float, int]]] = {}
         for slot in slots:
             for name, trace in self.fired_by_a_rule(slot):
@@ -126,6 +134,12 @@ class Deploys:
             for name, its in fired.items()
             if len({slot for _, slot in its}) > min(self.shares[name]) * len(slots)
         ]
+
+    def any_fires(self, instances: list[int]) -> bool:
+        for table in self._instance_tables:  # noqa: SIM110 A generator takes twice as long.
+            if any(map(table.firing.item, instances)):
+                return True
+        return False
 
     def lingers_s(self, condition: str) -> float:
         """For how long its values may go on showing errors that have stopped."""
@@ -343,8 +357,10 @@ class Deploys:
         }
         early = {its: traces for its, traces in ledger.early.items() if its in joined}
         moved = *joined.values(), *(one.left for one in departed)
-        is_changing = any(max(when, history[-1].ts) + KEPT_S > time for when in moved)
-        review_at = min(ledger.review_at, time + KEPT_S if is_changing else math.inf)
+        lapses = [its for when in moved if (its := max(when, history[-1].ts) + KEPT_S) > time]
+        # A review also takes recent verdicts again, which is not worth the memory that it would free.
+        rest_s = KEPT_S if history[-1].ts + KEPT_S > time else PRUNE_EVERY_S
+        review_at = min(ledger.review_at, max(min(lapses, default=math.inf), time + rest_s))
         return replace(
             ledger, departed=departed, joined=joined or EMPTY, early=early or EMPTY, review_at=review_at
         )

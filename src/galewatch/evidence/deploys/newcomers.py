@@ -30,6 +30,8 @@ def may_be_of_older_version(found: Premises, symptoms: Symptoms) -> bool:
         return False
     start = deploys[-1].ts
     end = start + (found.action.reverts_deploy_within_s or 0)
+    if max(ledger.joined.values()) < start:
+        return False
     slots = found.seen.numbers.own_slots("instance", np.fromiter(ledger.joined, np.int64)).tolist()
     came = zip(slots, ledger.joined.values(), strict=True)
     joined = {slot: since for slot, since in came if start <= since <= end}

@@ -31,6 +31,8 @@ class Repeat(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def repeats(premises: Premises) -> Iterator[Repeat]:
     """For a need whose premises hold. There are none once enough instances have had a newer run."""
     world, histories = premises.seen.world, premises.seen.histories.by_series
+    if premises.notices and not _repeated(premises.notices):
+        return
     for census in premises.censuses:
         premise = census.premise
         if premise.state != "firing" or not world.policy.conditions[premise.condition].reset_by_deploy:

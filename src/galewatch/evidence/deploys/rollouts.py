@@ -86,7 +86,7 @@ class Rollouts:
             if move.service not in slots:
                 continue
             passing, history = reversioned.get(slot, []), None
-            is_well = not self._any_fires(move.left + passing)
+            is_well = not self._deploys.any_fires(move.left + passing)
             if signal:
                 history = self._follow_history(slot, move, passing, is_well)
             if passing or (history and move.joined):
@@ -114,12 +114,6 @@ class Rollouts:
         for slot in filter(self._joins_with_no_news, joined):
             moves.pop(slot, None)
         return moves
-
-    def _any_fires(self, instances: list[int]) -> bool:
-        for table in self._deploys.instance_tables:  # noqa: SIM110 A generator takes twice as long.
-            if any(map(table.firing.item, instances)):
-                return True
-        return False
 
     def _joins_with_no_news(self, service: int) -> bool:
         """So it needs no timeline or ledger, as with nearly every service of a first inventory."""
@@ -395,7 +389,7 @@ class Rollouts:
 
         was, now = self._touched.reversioned, self._topology.instance_version
         passing = [slot for slot in reversioned if version(was[slot]) != version(now(slot))]
-        moments = resets(history)[-1:] if move.joined else []
+        moments = resets(history)[-1:] if None in map(now, move.joined) else []
         for signal in self._deploys.signals if moments or passing else ():
             for moment in moments:
                 self._deploys.reset(self._series(signal, move.joined), moment, position)
@@ -406,8 +400,7 @@ class Rollouts:
         """An instance that leaves while firing counts as failing in the place of one that joins on the same
         version, until that has had enough samples for a run. Otherwise a service that keeps replacing its
         instances would never fail."""
-        conditions = self._world.policy.conditions.items() if move.left and move.joined else ()
-        for signal, condition in {one.signal: name for name, one in conditions if not one.any}.items():
+        for signal, condition in self._deploys.conditions_of_instances.items() if move.joined else ():
             if failing := self._seen.firing(self._series(signal, move.left)):
                 history, successors = self._seen.notices(move.service), defaultdict[str, list[int]](list)
                 for joined in reversed(self._series(signal, move.joined)):

@@ -46,7 +46,7 @@ def unanimous_verdict(
     if len(census := topology.census(service)) != 1 or first.version == UNKNOWN:
         return None
     (version,) = census
-    version, slots = version and bounded(version), topology.instances_of("service", service).tolist()
+    version, slots = version and bounded(version), topology.instances["service"].list_of(service)
     if version not in (None, first.version) or version == notice.version:
         return None
     if not _has_only_moved(ledger, seen, slots, version, notice.ts):

@@ -101,6 +101,9 @@ class Poll(msgspec.Struct, omit_defaults=True, gc=False):
         if dismissal and dismissal.review_at < NEVER and (time >= dismissal.review_at or began is None):
             self.round, dismissal = self.round + 1, Dismissal(dismissal.count)
         ayes, noes = self._sides(began or 0, sessions, time)
+        if not (noes or dismissal) and len(ayes) < 2:
+            self.mood = "waiting"
+            return None, None
         named = sum(vote.cause is not None for vote in noes) if noes else 0
         if dismissal:
             needed = self._needed_to_overturn(ayes, noes, electorate(), time)

@@ -49,6 +49,9 @@ def _is_plainly_present(found: Premises) -> bool:
     That takes no census. A narrow target's is made anew for each event, and may be of thousands of pods.
     """
     seen, world, of, target = found.seen, found.seen.world, found.action.target, found.need.target
+    signal = world.policy.conditions[found.action.when[0].condition].signal
+    if len(found.action.when) == 1 and world.policy.signals[signal].of in ("host", "tenant"):
+        return False  # A census of its one series costs no more.
     if of == "tenant" or len(world.topology.instances_of(of, world.targets[of][target])) > NARROW_SERIES_MAX:
         return False
     return all(
