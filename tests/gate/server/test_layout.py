@@ -4,8 +4,9 @@ import json
 
 import pytest
 
+from galewatch.cluster.config import Machine
 from galewatch.gate.api import Stance
-from galewatch.gate.server.layout import is_its_turn
+from galewatch.gate.server.layout import is_its_turn, reasons_itself
 from tests.cluster import running_cluster, samples
 from tests.gate.server.conftest import ALL, await_seal, planting
 from tests.programs import eventually
@@ -43,6 +44,11 @@ def test_a_large_first_inventory_is_folded_only_by_shards(tmp_path, monkeypatch)
         for name in ALL:
             said = (tmp_path / f"{name}.log").read_text()
             assert "the first inventory calls for 2 shards" in said and "the fleet calls for" not in said
+
+
+def test_a_member_leaves_cores_to_workers_unless_its_zone_has_another_machine():
+    machines = [Machine(f"n{n}", "localhost", 1, n % 5, n < 5) for n in range(6)]
+    assert [reasons_itself(one, machines) for one in machines[:2]] == [False, True]
 
 
 def stance(zone, is_current=True, wishes=False, is_changing=False):
