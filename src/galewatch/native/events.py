@@ -230,9 +230,9 @@ class Finder:
             count,
             np.flatnonzero(columns[0, :count] < 0) if others else None,
             detail_count,
-            ctypes.string_at(a, details_end - a),
-            ctypes.string_at(b, unmatched_end - b),
-            ctypes.string_at(c, pods_end - c),
+            ctypes.string_at(a, details_end - a) if detail_count else b"",
+            ctypes.string_at(b, unmatched_end - b) if unmatched_end > b else b"",
+            ctypes.string_at(c, pods_end - c) if pods_end > c else b"",
         )
 
     def _call(self, function: Callable[..., int], *arguments: object) -> int:

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import repeat
+from operator import attrgetter
 from typing import Any, Literal
 
 import msgspec
@@ -21,7 +22,7 @@ from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
 from galewatch.native.forward import locate_details
 from galewatch.native.library import Columns, Floats, Integers, new_columns
-from galewatch.native.planes import ZEROS, Packed, count_off, pack, unpack, unpack_encoded
+from galewatch.native.planes import ZEROS, Packed, count_off, pack, pack_encoded, unpack, unpack_encoded
 from galewatch.policy.catalog import Catalog, Key
 
 
@@ -108,6 +109,7 @@ zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
 _detail = msgspec.msgpack.Decoder(Detail)
+_COLUMNS = attrgetter("series", "ts", "value", "variants", "pods", "kinships", "labelled_at")
 _LONG_LIST = b"\xdd"
 _FLAGS_SHIFT = 40
 _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
@@ -115,45 +117,52 @@ _PLACE = struct.Struct("<II")
 
 
 def pack_frame(batches: Sequence[Rows]) -> bytes:
-    series = np.concatenate([rows.series for rows in batches])
+    series, ts, value, variants, pods, kinships, labelled_at = _joined(batches)
     if not len(series):
         return b""
-    if len({rows.epoch for rows in batches}) > 1:
-        raise AssertionError("a frame would mix epochs, in which one number means different series")
-    ts, value = np.concatenate([r.ts for r in batches]), np.concatenate([r.value for r in batches])
-    columns = [pack(column, [len(series)])[0] for column in (series, ts, value)]
-    details = [msgspec.Raw(rows.encoded_details()) for rows in batches]
-    has_details = any(rows.details or rows.packed_count for rows in batches)
-    variants, pods, kinships, labelled_at = (
-        _joined(batches, name) for name in ("variants", "pods", "kinships", "labelled_at")
-    )
+    details = b""
+    if any(rows.details or rows.packed_count for rows in batches):
+        details = msgspec.msgpack.encode([msgspec.Raw(rows.encoded_details()) for rows in batches])
     return msgspec.msgpack.encode(
         _Stored(
             2,
             min(rows.catalog_version for rows in batches),
             [rows.source for rows in batches],
-            _compressor.compress(msgspec.msgpack.encode(columns)),
-            _compressor.compress(msgspec.msgpack.encode(details)) if has_details else b"",
+            _compressor.compress(pack_encoded(list(map(np.ascontiguousarray, (series, ts, value))))),
+            details and _compressor.compress(details),
             _packed(variants),
             _packed(pods),
             None if kinships is None else _packed(kinships & _BELOW_FLAGS),
             b"" if kinships is None else _compressed(kinships >> _FLAGS_SHIFT),
-            b"" if labelled_at is None else _compressed(np.diff(labelled_at, prepend=0)),
+            b"" if labelled_at is None else _compressed(_differences(labelled_at)),
         )
     )
 
 
-def _joined(batches: Sequence[Rows], name: str) -> Integers | None:
-    """One of the optional columns."""
-    columns = [getattr(rows, name) for rows in batches]
-    if all(column is None for column in columns):
+def _joined(batches: Sequence[Rows]) -> Sequence[Any]:
+    """Each of `_COLUMNS`. An optional one is None if no batch has it."""
+    if len(batches) == 1:
+        return tuple(_COLUMNS(batches[0]))
+    if len({rows.epoch for rows in batches}) > 1:
+        raise AssertionError("a frame would mix epochs, in which one number means different series")
+    return [_joined_column(batches, pieces) for pieces in zip(*map(_COLUMNS, batches), strict=True)]
+
+
+def _joined_column(batches: Sequence[Rows], pieces: Sequence[Any]) -> Any:
+    if all(piece is None for piece in pieces):
         return None
-    pairs = zip(batches, columns, strict=True)
+    pairs = zip(batches, pieces, strict=True)
     return np.concatenate([np.zeros_like(rows.series) if its is None else its for rows, its in pairs])
 
 
+def _differences(column: Integers) -> Integers:
+    differences = column.copy()
+    differences[1:] -= column[:-1]
+    return differences
+
+
 def _packed(column: Integers | None) -> Packed | None:
-    return None if column is None else pack(column, [len(column)])[0]
+    return None if column is None else pack(np.ascontiguousarray(column), [len(column)])[0]
 
 
 def _compressed(column: Integers) -> bytes:

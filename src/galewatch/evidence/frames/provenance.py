@@ -93,6 +93,8 @@ def _as_match(number: int) -> int:
 
 def tell_matches_apart(known: Integers, variants: Integers | None, series: Integers, ts: Floats) -> None:
     """Equal lines of one request are no copies of each other, so each repeat gets another hash."""
+    if not np.count_nonzero(known & METERED):
+        return
     is_text = (known & METERED != 0) & (True if variants is None else origin_of(variants) == Origin.PLAIN)
     seen = Counter[tuple[int, float, int]]()
     for row in np.flatnonzero(is_text & (known & SCRAPE > _NO_MATCH << _SCRAPE_SHIFT)).tolist():

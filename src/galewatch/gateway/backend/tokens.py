@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import hmac
 
-from galewatch.cluster.config import Site, token_digest
+from galewatch.cluster.config import Site
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
@@ -34,8 +34,7 @@ class TokenCopy:
     def listed(self) -> list[Grant]:
         return [self._first] * (not self.table.is_first_revoked) + list(self.table.granted.values())
 
-    def find(self, token: str) -> Grant | None:
-        digest = token_digest(token)
+    def find(self, digest: str) -> Grant | None:
         if not self.table.is_first_revoked and hmac.compare_digest(digest, self._first.digest):
             return self._first
         return self._by_digest.get(digest)

@@ -34,12 +34,13 @@ which shares out room and may send their producers elsewhere."""
 
 _HEAD = re.compile(
     r"((?:GET|POST|PUT|PATCH) /[\w/.-]*)(?:\?producer=([\w.~-]+)&seq=(\d+)|(\?[!-~]*))? HTTP/1\.1\r\n"
-    r"((?:[A-Za-z0-9-]+: [!-~][ -~]*+(?<! )\r\n){1,32})",
+    r"((?:(?!(?i:content-length):).*+\n)*+)(?:(?i:content-length): (\d{1,10})\r\n((?s:.*)))?",
     re.ASCII,
 )
+_HEADERS = re.compile(r"(?:[A-Za-z0-9-]+: [!-~][ -~]*+(?<! )\r\n){1,32}")
 _HEADER = re.compile(r"([^:]+): (.+)\r\n")
 _FRAMING = re.compile(
-    r"\n(?:transfer-encoding|upgrade|expect|(?:proxy-)?connection(?!: keep-alive\r)):", re.I
+    r"\n(?:content-length|transfer-encoding|upgrade|expect|(?:proxy-)?connection(?!: keep-alive\r)):", re.I
 )
 
 
@@ -129,14 +130,12 @@ class ExpressConnection(Connection):
         """None if the request is for the server, and then `_servers_bytes` is its size."""
         self._servers_bytes, body_starts = math.inf, data.find(b"\r\n\r\n", 0, HEAD_BYTES_MAX) + 4
         head = data[: body_starts - 2].decode("latin-1")
-        if not (match := _HEAD.fullmatch(head)) or _FRAMING.search(head):
+        if not (match := _HEAD.fullmatch(head)):
             return None
-        name, producer, seq, other_query, lines = match.groups()
-        headers = CIMultiDict[str](_HEADER.findall(lines))
-        length, names = headers.get("Content-Length", "0"), set(map(str.lower, headers))
-        if len(names) < len(headers) or "host" not in names or not length.isdecimal() or len(length) > 10:
+        name, producer, seq, other_query, before, length, after = match.groups()
+        if (headers := _plain_headers(before + (after or ""))) is None:
             return None
-        self._servers_bytes = ends = body_starts + int(length)
+        self._servers_bytes = ends = body_starts + int(length or 0)
         route = self._routes.get(name)
         if not route or other_query or (producer and not route.is_numbered) or ends > BODY_BYTES_MAX:
             return None
@@ -196,6 +195,15 @@ class ExpressConnection(Connection):
             if self._kept:
                 self._transport.resume_reading()
                 self.data_received(b"".join(self._take_kept()))
+
+
+@functools.lru_cache(256)
+def _plain_headers(lines: str) -> CIMultiDict[str] | None:
+    """`lines` lack the length, which is all that differs among a sender's requests."""
+    if not _HEADERS.fullmatch(lines) or _FRAMING.search(f"\n{lines}"):
+        return None
+    names = set(map(str.lower, headers := CIMultiDict[str](_HEADER.findall(lines))))
+    return headers if len(names) == len(headers) and "host" in names else None
 
 
 def _encode(response: web.Response) -> bytes:

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from galewatch.client.client import GENERATION_HEADER
+from galewatch.cluster.config import token_digest
 from galewatch.errors import FORBIDDEN, NOT_FOUND, Expired, InvalidInput, Refusal, Unavailable
 from galewatch.gate.records import Role
 from galewatch.gateway.backend.backend import Backend
@@ -40,6 +41,7 @@ _NEED_ONLY_THE_LOG = frozenset(
     {"/v1/stop", "/v1/tokens", "/v1/tokens/revoke", "/v1/whoami", "/v1/status", "/v1/ready", "/metrics"}
 )
 _HEAD = web.RequestKey[Head | str]("head")
+_DIGEST = web.RequestKey("digest", str)
 
 log = logging.getLogger(__name__)
 
@@ -89,11 +91,13 @@ def _bearer(request: web.Request) -> str | None:
 
 def authorize(request: web.Request, role: Role) -> str:
     """The name of the request's token, which must have this role."""
-    if (token := _bearer(request)) is None:
-        raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
+    if (digest := request.get(_DIGEST)) is None:
+        if (token := _bearer(request)) is None:
+            raise web.HTTPUnauthorized(text="send the header `Authorization: Bearer TOKEN`")
+        digest = request[_DIGEST] = token_digest(token)
     if _HEAD in request:
         head_of(request)
-    grant = request.app[BACKEND].tokens.find(token)
+    grant = request.app[BACKEND].tokens.find(digest)
     if grant is None:
         raise web.HTTPUnauthorized(text="the token is wrong, or has been revoked")
     if grant.expires is not None and time.time() >= grant.expires:

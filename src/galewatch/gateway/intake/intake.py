@@ -127,7 +127,9 @@ class Intake:
     ) -> Stored:
         """`basis` is the backend's when the rows were numbered, if not just now. It may raise `Outdated`."""
         basis = basis or self._backend.basis
-        signals = self._backend.settings.policy.signals if rows.details else {}
+        if not rows.details:
+            return await self._store(sender, rows, batch, batch.count, size, basis)
+        signals = self._backend.settings.policy.signals
         estimate = self._statements.estimate(rows, signals)
         if not (count := estimate.statements):
             return await self._store(sender, rows, batch, batch.count, size, basis)
