@@ -74,6 +74,29 @@ def test_a_paused_deployment_is_not_restarted(plane, name):
     assert execute(plane, verb("restart", name)) == Outcome.REFUSED
 
 
+def test_a_restart_that_a_partition_keeps_from_its_pods_is_not_done(plane, name):
+    serve(plane, name, "StatefulSet")
+    assert execute(plane, restart := verb("restart", name)) == Outcome.RUNNING
+    partition = '{"spec": {"updateStrategy": {"rollingUpdate": {"partition": 2}}}}'
+    plane.kubectl("patch", "statefulset/web", "-n", name, "-p", partition)
+    assert settle(plane, restart) == Outcome.OVERRULED
+    assert execute(plane, verb("restart", name)) == Outcome.REFUSED
+
+
+def test_a_restart_that_a_person_undoes_is_overruled(plane, name):
+    serve(plane, name, "Deployment")
+    assert execute(plane, restart := verb("restart", name)) == Outcome.RUNNING
+    eventually(lambda: len(pods(plane, name)) == 3, "the first new pod")
+    plane.kubectl("rollout", "undo", "deployment/web", "-n", name)
+    assert settle(plane, restart) == Outcome.OVERRULED
+
+
+def test_a_scale_down_from_above_its_max_takes_only_its_step(plane, name):
+    deploy(plane, name, "v1", replicas=6)
+    assert execute(plane, verb("scale", name, by=-1, max=3)) == Outcome.DONE
+    assert spec_of(plane, name)["replicas"] == 5
+
+
 def test_a_scale_counts_once_and_stays_within_its_bounds(plane, name):
     deploy(plane, name, "v1", replicas=2)
     done, refused = Outcome.DONE, Outcome.REFUSED
@@ -128,6 +151,14 @@ def test_a_pod_that_is_protected_or_anothers_is_not_evicted(plane, name):
     plane.create(pod(name, "other", owner=None))
     for instance in own, "other", "":
         assert execute(plane, verb("delete_pod", name, instance=instance, host=name)) == Outcome.REFUSED
+
+
+@pytest.mark.parametrize(("kind", "moved"), [("Deployment", Outcome.REFUSED), ("StatefulSet", Outcome.DONE)])
+def test_a_pod_on_another_node_is_called_gone_only_if_it_can_be_a_successor(plane, name, kind, moved):
+    before = serve(plane, name, kind)
+    for host, outcome in ("10.0.0.7", Outcome.REFUSED), ("elsewhere", moved):
+        assert execute(plane, verb("delete_pod", name, instance=min(before.values()), host=host)) == outcome
+    assert uids(plane, name) == before
 
 
 def test_a_drain_under_another_name_is_done_and_tended(plane, name):

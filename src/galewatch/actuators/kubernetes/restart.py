@@ -14,24 +14,31 @@ from galewatch.actuators.kubernetes.change import (
     labels,
 )
 from galewatch.actuators.kubernetes.owners import selector_of
-from galewatch.actuators.kubernetes.templates import RESTART_ANNOTATION
+from galewatch.actuators.kubernetes.templates import RESTART_ANNOTATION, digest_of
 from galewatch.actuators.kubernetes.workloads import WorkloadChange
 
 EVICTING_LABEL = "galewatch.io/evicting"
 """The pod's UID, on its workload. It is a label for the same reason as the mark is."""
+RESTARTING_LABEL = "galewatch.io/restarting"
+"""A digest of a running restart's time, which shows whether the template still has that."""
 
 
 class Restart(WorkloadChange):
     """As `kubectl rollout restart`. A version's name leaves that annotation out, so this is no deploy."""
 
     async def edit(self, target: Object) -> Reply:
-        if standstill := self._workload(target).standstill:
+        if standstill := self._workload(target).standstill or _partition(target):
             raise Declined(standstill)
         annotations(target["spec"]["template"])[RESTART_ANNOTATION] = datetime.now(UTC).isoformat()
+        labels(target)[RESTARTING_LABEL] = _restart_in(target)
         return Reply(Outcome.RUNNING)
 
     async def advance(self, target: Object) -> Reply:
         workload = self._workload(target)
+        if labels(target).get(RESTARTING_LABEL) != _restart_in(target):
+            return Reply(Outcome.OVERRULED, "someone undid the restart, or began another")
+        if partition := _partition(target):  # Kubernetes calls a rollout complete once it has come that far.
+            return Reply(Outcome.OVERRULED, partition)
         leftovers = await workload.leftovers(lambda _: False)
         if not leftovers and await workload.is_rolled_out():
             return Reply(Outcome.DONE)
@@ -47,6 +54,19 @@ class Restart(WorkloadChange):
             return reply
         return Reply(Outcome.FAILED, f"aborted, and the rollout is left to Kubernetes: {reason}")
 
+    async def finish(self, target: Object) -> None:
+        labels(target).pop(RESTARTING_LABEL, None)
+
+
+def _restart_in(workload: Object) -> str:
+    return digest_of(annotations(workload["spec"]["template"]).get(RESTART_ANNOTATION))
+
+
+def _partition(workload: Object) -> str | None:
+    """Says so if a StatefulSet's partition keeps some pods from being replaced."""
+    partition = workload["spec"].get("updateStrategy", {}).get("rollingUpdate", {}).get("partition")
+    return f"the StatefulSet's partition keeps its first {partition} pods as they are" if partition else None
+
 
 class DeletePod(WorkloadChange):
     """The mark is on the workload, which outlives the pod. The pod's UID is stored in the same write, so no
@@ -58,7 +78,7 @@ class DeletePod(WorkloadChange):
 
     async def edit(self, target: Object) -> Reply:
         pod = await self._pod()
-        if pod is None or pod["spec"].get("nodeName") != self.attempt.params.get("host"):
+        if pod is None or await self._is_successor(pod, target):
             return Reply(Outcome.DONE, f"{self._pod_name} had gone already")
         if await self._pod(labelSelector=selector_of(target)) is None:
             raise Declined(f"{self._pod_name} is not a pod of the {target['kind']} {self.name}")
@@ -85,6 +105,21 @@ class DeletePod(WorkloadChange):
 
     async def finish(self, target: Object) -> None:
         labels(target).pop(EVICTING_LABEL, None)
+
+    async def _is_successor(self, pod: Object, target: Object) -> bool:
+        """Only a StatefulSet gives a pod's name to a later one, which may be on another node."""
+        node, host = pod["spec"].get("nodeName"), str(self.attempt.params.get("host", ""))
+        if node == host:
+            return False
+        if target["kind"] == "StatefulSet":
+            try:
+                await self.api.get(f"api/v1/nodes/{checked(host)}")
+            except ApiError as error:
+                if not error.gone:  # If no node has that name, it may be another name for the pod's own.
+                    raise
+            else:
+                return True
+        raise Declined(f"{self._pod_name} is on {node or 'no node'}, and not on {host!r}")
 
     async def _doomed(self, target: Object) -> Object | None:
         if EVICTING_LABEL not in labels(target):

@@ -38,7 +38,7 @@ class Scale(WorkloadChange):
         spec = target["spec"]
         field = "maxReplicas" if "maxReplicas" in spec else "replicas"
         old, least = spec[field], max(1, spec.get("minReplicas", 1))
-        new = max(least, min(old + by, most))
+        new = min(old + by, most) if by > 0 else max(old + by, least)
         if (new - old) * by <= 0:  # A count that is beyond its bound already is never moved the other way.
             raise Declined(f"{field} is {old}, and may go no {'higher' if by > 0 else 'lower'} than {new}")
         spec[field] = new
