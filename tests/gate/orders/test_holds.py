@@ -201,6 +201,13 @@ def test_a_policy_cannot_drop_a_kind_that_only_a_selector_keeps_off(rig):
     assert [hold.kind for hold in rig.gate.memory.controls.all_holds] == [None]
 
 
+@pytest.mark.parametrize(("kinds_s", "error"), [(None, "invalid"), (600, "invalid"), (30, None)])
+def test_a_kinds_hold_is_dropped_only_under_one_that_lasts_as_long(rig, kinds_s, error):
+    rig.hold(kind=DRAIN, expires_s=kinds_s)
+    rig.hold(expires_s=60)
+    assert rig.configure(default_policy_text().replace(b"drain_host", b"empty_host")).error == error
+
+
 def test_orders_that_make_no_sense_are_refused(rig, monkeypatch):
     monkeypatch.setattr(holds, "SELECTORS_MAX", 1)
     assert rig.hold(held=False).message == "there is no hold on hosts with role=db"

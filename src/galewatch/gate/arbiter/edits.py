@@ -4,6 +4,7 @@ All that it remembers of a kind of action is filed under the kind's name. A poli
 kind would orphan that, so it is refused while any of it still matters.
 """
 
+import math
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -41,11 +42,12 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
             elif kind in dropped and not force.shadow:
                 until = "Resolve it" if force.half_done else "Let its symptom go, or resolve it,"
                 yield f"{kind} is in force on the {of} {target} ({force.action}). {until} first"
-    for hold in controls.holds.values():
-        if hold.kind in dropped and replace(hold, kind=None).name not in controls.holds:
+    for hold in (one for one in controls.holds.values() if one.kind in dropped):
+        whole = controls.holds.get(replace(hold, kind=None).name)
+        if not whole or (whole.expires or math.inf) < (hold.expires or math.inf):
             what = hold.subject if hold.select else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
-            yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, or release it"
+            yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
 
 
 def _lacking(one: Policy, other: Policy) -> set[str]:
