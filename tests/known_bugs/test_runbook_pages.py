@@ -1,10 +1,11 @@
-"""Pages that are raised for nothing, never raised, or never resolved."""
+"""Pages and warnings that are raised for nothing, never raised, or never resolved."""
 
 import json
 
 from galewatch.gate import records
 from tests.cluster import running_cluster, samples, webhook
 from tests.executor.receiver import running_receiver
+from tests.gate.orders.test_holds import Held
 from tests.known_bugs.test_what_fixes_left import still_open
 from tests.programs import eventually
 from tests.runbooks.site import policy_of
@@ -43,3 +44,8 @@ def test_858_an_incident_is_resolved_under_the_routing_key_that_opened_it(tmp_pa
         cluster.send(samples("hw_errors", 0, host="db1"))
         eventually(lambda: "new" in keys("resolve"), "the resolve")
         assert "old" in keys("resolve")
+
+
+@still_open("bug 990: only a selector's rack is checked against the inventory")
+def test_990_a_hold_that_covers_nothing_says_so():
+    assert all(Held().hold(mistyped).message for mistyped in ("rakc=r0", "role=db,rack=r0"))

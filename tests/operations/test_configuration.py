@@ -82,7 +82,7 @@ def test_a_policy_is_tried_on_stored_evidence_and_then_applied(cluster, target, 
         {"kind": "replace_fan", "target": "h100", "current": 0, "candidate": 1},
     ]
     assert ("h110", "act") in [(decision["subject"], decision["outcome"]) for decision in found["decisions"]]
-    assert "Targets treated differently: 2" in ok(cluster, "policy", "test", candidate)
+    assert "Targets treated differently: 2" in ok(cluster, "policy", "test", candidate, "--last", "15m")
     assert galewatch(cluster, "policy", "apply", file(WITH_FANS), typed="n\n").code == 1
     assert (version(cluster), target.kinds("h100")) == (before, [])
 
@@ -139,7 +139,8 @@ def test_an_edit_may_keep_a_name_that_would_be_refused_as_a_new_one(tmp_path, fi
 def test_a_replay_can_start_late_in_the_log(cluster, file):
     stored = cluster.send(faulty("h120"))
     found = json.loads(ok(cluster, "policy", "test", file(DEFAULT), "--last", 1, "--json"))
-    times = [cluster.lines(f"/v1/log?from={at}&limit=1")[0]["time"] for at in found["window"].values()]
+    ends = found["window"]["first"], found["window"]["last"]
+    times = [cluster.lines(f"/v1/log?from={at}&limit=1")[0]["time"] for at in ends]
     before = cluster.lines(f"/v1/log?from={found['window']['first'] - 1}&limit=1")[0]["time"]
     assert before < times[1] - 1 <= times[0]
     assert (found["window"]["last"] >= stored["first"], found["differences"]) == (True, [])

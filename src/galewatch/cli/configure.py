@@ -12,6 +12,7 @@ from rich.progress import Progress
 from typer import Argument, Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
+from galewatch.cli.durations import duration_option
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.client.answers import as_answer_to
@@ -94,13 +95,15 @@ def apply_policy(
 @policy.command("test")
 def test_policy(
     file: File,
-    last: Annotated[float, Option(min=1, metavar="SECONDS", help="How much of the log to replay.")] = 900,
+    last: Annotated[float, duration_option("How much of the log to replay.")] = 900,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,
 ) -> None:
     """Replay stored evidence under a file, and show what it would have done. The cluster is only read."""
     candidate = parse_accepted_policy(file.read_bytes())
+    if last < 1:
+        raise typer.BadParameter("--last must be at least 1 s")
 
     async def run() -> Findings:
         async with connect(cluster, token) as client:

@@ -1,0 +1,11 @@
+# Bug 989: `policy test --last 1d` is refused
+
+**Found by** [a model-run tester](testing-holds-retention-and-verbs.md), on a real cluster.
+
+**Cause.** The option is older than durations with units.
+
+**Fix.** It uses the parser of the other options.
+
+**Test.** `tests/operations/test_configuration.py` gives `15m`.
+
+**Cost.** An exponent, as in `1e9`, is no longer taken.
