@@ -14,6 +14,7 @@ from array import array
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -215,9 +216,10 @@ class Inquiry:
         return self._draws.glance_at_dependants(dependency, DEPENDANTS_MAX, self._witnesses.of)
 
     def first_heard(self) -> Heard:
-        """What a survey would read first. To learn that costs a fraction of the survey."""
+        """What a survey is likely to read. To learn that costs a fraction of the survey."""
         circle = self._circle
-        near = np.array(self._slots_of(circle.dependencies + circle.dependants) + circle.instances, np.int64)
+        services = self._slots_of(circle.dependencies + circle.dependants)
+        near = np.array([*services, *chain(*circle.neighbours.values())], np.int64)
         glanced = map(self._glance_at_dependants, circle.dependencies)
         return [(self._witnesses.signal, np.concatenate([self._panorama.slots, near, *glanced]))]
 
