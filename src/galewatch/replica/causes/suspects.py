@@ -488,6 +488,8 @@ class Inquiry:
         for asked in NEIGHBOURS_FIRST, NEIGHBOURS_MAX:
             slots = [slot for its in neighbours.values() for slot in its[:asked]]
             self._hearing.fetch((), slots)
+            if asked < NEIGHBOURS_MAX and all([self._hearing.readings[slot].ratio >= 1 for slot in slots]):
+                continue
             voices = self._voices(slots)
             found = [
                 self._place(Culprit("host", self._graph.hosts[host]), its[:asked], voices, hosts)
@@ -540,21 +542,29 @@ class Inquiry:
         others = (readings[one] for one in self._witnesses.slots_of(service))
         return any(one.ratio < 1 and one.heard > readings[slot].rose_at for one in others)
 
+    def _has_cause_elsewhere(self, service: int, slot: int) -> bool:
+        """Whether a failing instance is no witness against its host."""
+        if self._fails_by_a_dependency(service):
+            return True
+        may_be_a_victim = self._may_have_broken(service, self._hearing.readings[slot])
+        return may_be_a_victim and not self._fails_only_there(service, slot)
+
     def _place(
         self, cause: Culprit, slots: list[int], voices: dict[int, int], hosts: list[int]
     ) -> tuple[Suspect, float]:
         """Also until when its witnesses are worth waiting for."""
-        witnesses, due, background = [], -math.inf, self._yardstick.background
+        witnesses, due, background, is_accused = [], -math.inf, self._yardstick.background, False
+        services, readings, names = self._services, self._hearing.readings, self._graph.services
         for slot in slots:
-            service, reading = self._services[slot], self._hearing.readings[slot]
-            is_void = reading.ratio > 1 and (
-                self._fails_by_a_dependency(service)
-                or (self._may_have_broken(service, reading) and not self._fails_only_there(service, slot))
-            )
-            ratio = 1.0 if is_void else reading.ratio
-            witnesses.append(witness := self._witness(service, ratio, 1 / voices[service]))
-            due = due if witness.is_deployed else max(due, reading.due)
-        if any(one.ratio > 1 and not one.is_deployed for one in witnesses):
+            service, reading = services[slot], readings[slot]
+            ratio, is_deployed = reading.ratio, self._witnesses.is_deployed(service)
+            if ratio > 1:
+                ratio = 1.0 if self._has_cause_elsewhere(service, slot) else ratio
+                is_accused |= ratio > 1 and not is_deployed
+            if reading.due > due and not is_deployed:
+                due = reading.due
+            witnesses.append(Witness(names[service], ratio, is_deployed, 1 / voices[service]))
+        if is_accused:
             background = self._yardstick.background_without(voices, hosts)
         claim = _tally(f"on the {cause.kind} {cause.name}, of", "other instances", witnesses)
         claim = claim or f"nothing else is known to run on the {cause.kind} {cause.name}"

@@ -9,11 +9,15 @@ import msgspec
 from galewatch.evidence.premises import Plan
 from galewatch.policy.world import Need
 from galewatch.replica.beliefs.foresight import Foresight, Shortfall
+from galewatch.replica.reasoner import Seat
 
 KEPT_S = 5.0
 
 
 class Prospect(msgspec.Struct):
+    seats: list[Seat]
+    """The worker's."""
+    owner: str
     plan: Plan
     began: int
     """Where its episode began, or will have."""

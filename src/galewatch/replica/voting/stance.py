@@ -8,13 +8,14 @@ It may be withdrawn at any point. A replica that is asked again keeps its last p
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
-from galewatch.evidence.premises import Plan
+from galewatch.evidence.premises import Plan, Standing
 from galewatch.gate.records import Proposal
 from galewatch.replica.causes.suspects import Survey
 from galewatch.replica.reasoner import Question, Seat
+from galewatch.replica.voting.prospects import Prospect
 
 
-@dataclass
+@dataclass(slots=True)
 class Stance:
     """It lasts for as long as the action and its episode stay the same."""
 
@@ -37,6 +38,16 @@ class Stance:
     bearing: Hashable = None
     """That of the survey behind its call and its proposal."""
     sampled_at: list[int] = field(default_factory=list)
+
+    def is_outdated(self, now: Prospect, standing: Standing) -> bool:
+        """The forecast moves with each series that turns, so a call runs on until it is surely void."""
+        if not (now.plan is self.plan or now.plan.is_same_as(self.plan)) or standing.settled_at != self.after:
+            return True
+        if not self.seat.second and self.owner != now.owner:
+            return True
+        if self.proposal:
+            return self.proposal.reasoned_at < now.began and not self.proposal.shared
+        return self.asking is not None and now.holds and self.asking.reasoned_at < now.began
 
     @property
     def is_unsuspecting(self) -> bool:

@@ -190,11 +190,10 @@ class Stances:
                 self._vigil.follow(target_key(of, target), None)
             elif (key := target_key(of, target)) in self._standings or key in self._shadow_standings:
                 self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
-        for need in world.needs_on_all(touched.targets):
-            if self._has_in_mind(need):
-                self.beliefs.stirred.add(need)
-                if not world.knows(need):
-                    self._drop(need)
+        for need in filter(self._has_in_mind, world.needs_on_all(touched.targets)):
+            self.beliefs.stirred.add(need)
+            if not world.knows(need):
+                self._drop(need)
 
     def _follow_retraction(self, retraction: Retraction) -> None:
         world, self._findings = self._world, Findings()
@@ -214,6 +213,20 @@ class Stances:
                 is_known = (key := target_key(of, name)) in self._standings or key in self._shadow_standings
                 needs = self._world.needs_on(of, name)
                 self.beliefs.stirred.update(needs if is_known else self._asked.keys() & needs)
+
+    def _follow_standing(self, key: str, standing: Standing, shadows: dict[str, Standing] | None) -> None:
+        (of, target), earlier = split_key(key), self._standings.pop(key, _UNTOUCHED)
+        had_shadows = self._shadow_standings.pop(key, None)
+        if shadows:
+            self._shadow_standings[key] = shadows
+        if standing != _UNTOUCHED:
+            self._standings[key] = standing
+        self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
+        if self.is_detailed:
+            self._questions.outcomes.follow(target, earlier, standing)
+        stays_busy = earlier.unfinished and standing.unfinished and not (shadows or had_shadows)
+        if not stays_busy:
+            self.beliefs.stirred.update(self._world.needs_on(of, target))
 
     def _follow_question(self, question: api.Question) -> None:
         blank = api.Question(need := question.need)
@@ -256,18 +269,7 @@ class Stances:
             questions = [*map(api.Question, self._asked), *update.questions]
             update = replace(update, standings=blank | update.standings, questions=questions)
         for key, standing in update.standings.items():
-            self._shadow_standings.pop(key, None)
-            if shadows := update.shadow_standings.get(key):
-                self._shadow_standings[key] = shadows
-            self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
-            if self.is_detailed:
-                self._questions.outcomes.follow(
-                    split_key(key)[1], self._standings.get(key, _UNTOUCHED), standing
-                )
-            self._standings[key] = standing
-            if standing == _UNTOUCHED:
-                del self._standings[key]
-            stirred.update(self._world.needs_on(*split_key(key)))
+            self._follow_standing(key, standing, update.shadow_standings.get(key))
         for question in update.questions:
             self._follow_question(question)
         if self._alarms.advance(self._time, bool(runs or update.edits), self._due):
@@ -297,20 +299,23 @@ class Stances:
             if not world.knows(need):
                 self._drop(need)
                 continue
-            if not self._has_in_mind(need) and self._is_far(need):
-                continue
-            if (kept := prospects.of(need, self._time)) is None:
-                if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
-                    continue
-                backlog.hurry_if_failing(need, beliefs.seen)
-            seats = self._seats(need)
-            for seat in self._held(need):
-                if seat not in seats:
-                    self._withdraw(seat)
-            if seats:
-                self._recheck(need, seats, kept)
-            else:
-                prospects.forget(need)
+            if (kept := prospects.of(need, self._time)) and (kept.holds or need not in self._open):
+                self._take_stances(need, kept, self._standing(need), is_fresh=False)
+            elif self._has_in_mind(need) or not self._is_far(need):
+                self._recheck(need)
+
+    def _recheck(self, need: Need) -> None:
+        self._prospects.forget(need)
+        if (standing := self._standing(need)).unfinished is None:
+            if self._can_wait(need) and not self._head_starts.admit(len(self._stances), self._time):
+                return
+            backlog.hurry_if_failing(need, self.beliefs.seen)
+        found = self._prospect(need, standing) if standing.unfinished is None else None
+        for seat in self._held(need):
+            if not (found and seat in found.seats):
+                self._withdraw(seat)
+        if found:
+            self._take_stances(need, found, standing, is_fresh=True)
 
     def _has_in_mind(self, need: Need) -> bool:
         has_stance = (need, "") in self._stances or need in self._seconds
@@ -356,32 +361,21 @@ class Stances:
         standing = self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
         return replace(standing, unheeded=its) if (its := self._unheeded.get(need.kind)) else standing
 
-    def _recheck(self, need: Need, seats: list[Seat], kept: Prospect | None) -> None:
-        standing, time = self._standing(need), self._time
-        found = kept if kept and (kept.holds or need not in self._open) else self._prospect(need, standing)
-        if found is None:
-            self._prospects.forget(need)
-            for seat in seats:
-                self._withdraw(seat)
-            return
-        plan, began, found.awaits_turn = found.plan, found.began, False
+    def _take_stances(self, need: Need, found: Prospect, standing: Standing, is_fresh: bool) -> None:
+        found.awaits_turn, time = False, self._time
         asked, asked_at = self._asked.get(need) or (api.Question(need), time)
         held_s, asked_s = standing.free_at - time, time - asked_at
         outlook = turns.Outlook(found.due_s, held_s, found.holds, asked, asked_s, self._lag_s)
-        wants_prefix = found.holds and not asked.parked and (found is not kept or asked.mood == "settled")
-        for seat in seats:
-            if (stance := self._stances.get(seat)) and self._is_outdated(
-                stance, plan, standing, began, outlook
-            ):
+        wants_prefix = found.holds and not asked.parked and (is_fresh or asked.mood == "settled")
+        for seat in found.seats:
+            if (stance := self._stances.get(seat)) and stance.is_outdated(found, standing):
                 self._withdraw(seat)
             elif stance and (stance.is_held or not outlook.asked.parked):
                 # The report that shows the premises to hold may decide, so the vote must be current by then.
                 is_urgent, stance.holds = outlook.holds and not stance.holds, outlook.holds
                 if not stance.is_unsuspecting:
                     self._review(stance, is_urgent)
-            stance = self._stances.get(seat) or Stance(
-                seat, plan, standing.settled_at, self._world.owner(need)
-            )
+            stance = self._stances.get(seat) or Stance(seat, found.plan, standing.settled_at, found.owner)
             stance.holds = outlook.holds
             self.urgent |= wants_prefix and stance.is_told
             if stance.asking is None and self._alarms.is_time(need, self._asks_in(stance, outlook)):
@@ -391,7 +385,7 @@ class Stances:
     def _prospect(self, need: Need, standing: Standing) -> Prospect | None:
         """Reads the evidence. None if the need is not worth a call."""
         seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
-        if standing.unfinished is not None:
+        if not (seats := self._seats(need)):
             return None
         is_vouched_for = need in self._open and not self.beliefs.part.is_whole
         found = (_Vouched if is_vouched_for else premises.Premises)(need, seen, time)
@@ -420,22 +414,12 @@ class Stances:
             return None
         holds = symptoms is not None
         shortfall = None if holds else self.beliefs.foresight.shortfall(found)
-        prospect = Prospect(plan, max(began, plan.deploy), due_s, holds, shortfall, time)
+        prospect = Prospect(
+            seats, self._world.owner(need), plan, max(began, plan.deploy), due_s, holds, shortfall, time
+        )
         if action.undoes is None and not has_items:  # The fold does not announce all that bears on those.
             self._prospects.keep(need, prospect)
         return prospect
-
-    def _is_outdated(
-        self, stance: Stance, plan: Plan, standing: Standing, began: int, outlook: turns.Outlook
-    ) -> bool:
-        """The forecast moves with each series that turns, so a call runs on until it is surely void."""
-        if not plan.is_same_as(stance.plan) or standing.settled_at != stance.after:
-            return True
-        if not stance.seat.second and stance.owner != self._world.owner(stance.seat.need):
-            return True
-        if stance.proposal:
-            return stance.proposal.reasoned_at < began and not stance.proposal.shared
-        return stance.asking is not None and outlook.holds and stance.asking.reasoned_at < began
 
     def _asks_in(self, stance: Stance, outlook: turns.Outlook) -> float | None:
         need, second = stance.seat
