@@ -488,7 +488,7 @@ class Inquiry:
         for asked in NEIGHBOURS_FIRST, NEIGHBOURS_MAX:
             slots = [slot for its in neighbours.values() for slot in its[:asked]]
             self._hearing.fetch((), slots)
-            if asked < NEIGHBOURS_MAX and all([self._hearing.readings[slot].ratio >= 1 for slot in slots]):
+            if asked < NEIGHBOURS_MAX and all(self._hearing.readings[slot].ratio >= 1 for slot in slots):
                 continue
             voices = self._voices(slots)
             found = [

@@ -24,7 +24,7 @@ from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.items import Items
-from galewatch.evidence.premises import Plan, Standing
+from galewatch.evidence.premises import Standing
 from galewatch.evidence.retraction import Retraction
 from galewatch.gate import api
 from galewatch.gate.records import Proposal, Report
