@@ -200,6 +200,26 @@ int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count,
     return count;
 }
 
+// Raises each owner's `newest` to what `read_sampled` says of its series, until it is recent enough at `time`.
+// `owners` goes by slot, and is negative for none.
+int64_t hear_owners(
+    const struct table *t, const int64_t *owners, int64_t count, double ended_ts, double within_s, double time,
+    double *newest, int64_t owner_count
+) {
+    enum { BATCH = 64 };  // Rows that are read together wait for memory together.
+    int64_t slots[BATCH];
+    double sampled[BATCH];
+    count = count < t->slots ? count : t->slots;
+    for (int64_t slot = 0; slot < count;) {
+        int64_t wanted = 0;
+        for (; slot < count && wanted < BATCH; slot++)
+            if (0 <= owners[slot] && owners[slot] < owner_count && newest[owners[slot]] + within_s < time) slots[wanted++] = slot;
+        read_sampled(t, slots, wanted, ended_ts, 0, sampled);
+        for (int64_t at = 0; at < wanted; at++) newest[owners[slots[at]]] = larger(newest[owners[slots[at]]], sampled[at]);
+    }
+    return 0;
+}
+
 // For each series: whether a row that owes has fallen silent, and no other has taken its place.
 int64_t read_lost(const struct table *t, const int64_t *slots, int64_t count, double time, int64_t *out) {
     for (int64_t at = 0; at < count; at++) {

@@ -159,6 +159,7 @@ _take_silence = _of_table("take_silence", c_double, c_double, c_int64, c_void_p)
 _read_health = _of_slots("read_health", c_double, c_void_p)
 _stand_in = _of_table("stand_in", c_int64, c_int64, c_int64, c_double, c_int64)
 _read_sampled = _of_slots("read_sampled", c_double, c_double, c_void_p)
+_hear_owners = _of_slots("hear_owners", c_double, c_double, c_double, c_void_p, c_int64)
 _read_lost = _of_slots("read_lost", c_double, c_void_p)
 _read_near = _of_slots("read_near", c_int64, c_int64, c_void_p)
 _read_dates = _of_slots("read_dates", c_void_p, c_double, c_void_p)
@@ -415,6 +416,13 @@ class Table:
 
     def sampled(self, slots: Integers, ended_ts: float = math.inf, lasted_s: float = 0.0) -> Floats:
         return self._column(_read_sampled, slots, np.float64, ended_ts, lasted_s)
+
+    def hear_owners(
+        self, owners: Integers, newest: Floats, ended_ts: float, within_s: float, time: float
+    ) -> None:
+        """Raises each owner's `newest` by the `sampled` of its slots, until it is recent enough."""
+        given, out = address(owners, np.int64, len(owners)), address(newest, np.float64, len(newest))
+        _hear_owners(self.address, given, len(owners), ended_ts, within_s, time, out, len(newest))
 
     def dates(self, slots: Integers, pods: Integers, time: float) -> Floats:
         return self._column(_read_dates, slots, np.float64, address(pods, np.int64, len(slots)), time)

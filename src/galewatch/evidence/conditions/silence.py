@@ -24,22 +24,11 @@ def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray
     and all have ended. Alerts do not count."""
     world, unknown_after_s = tables.world, tables.world.policy.unknown_after_s
     newest = np.full(len(world.catalog.hosts), -math.inf)
-    hosts, live = world.catalog.instances["host"], world.topology.live("instance")
-    one_of_each = np.full(len(newest), -1)
-    one_of_each[hosts.take(live)] = live
-    # One live series is enough for a host. So all its instances are read only if the first tries fail.
-    tries: list[tuple[Subject, Integers]] = [
-        ("host", np.arange(len(newest))),
-        ("instance", one_of_each[one_of_each >= 0]),
-        ("instance", live),
-    ]
-    for of, slots in tries:
+    # One live series is enough for a host, and its own are far fewer than its instances'.
+    for of, hosts in ("host", np.arange(len(newest))), ("instance", world.catalog.instances["host"]):
         for signal in tables.by_signal:
-            if world.policy.signals[signal].of == of and not tables.any_of(signal).is_unused:
-                is_unheard = newest + unknown_after_s < time
-                slots = slots.compress(is_unheard.take(hosts.take(slots) if of == "instance" else slots))
-                sampled = tables.any_of(signal).sampled(slots, LONG_AGO)
-                np.maximum.at(newest, hosts.take(slots) if of == "instance" else slots, sampled)
+            if world.policy.signals[signal].of == of and not (table := tables.any_of(signal)).is_unused:
+                table.hear_owners(np.asarray(hosts, np.int64), newest, LONG_AGO, unknown_after_s, time)
     is_heard = newest + unknown_after_s >= time
     return is_heard, (newest > -math.inf) & ~is_heard
 
