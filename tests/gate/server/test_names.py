@@ -49,8 +49,9 @@ class OneGate:
         confirmed = max(self.gate.clock.index - self.unconfirmed, wanted.numbers)
         told, _, whole = self.recent.after(wanted.cursor, confirmed)
         told = replace(told, whole=whole() if whole else b"")
-        self.told.append(told := replace(told, cursor=replace(told.cursor, settings=self.gate.clock.index)))
-        return copy_of(api.News(told, None))
+        news = api.News(replace(told, cursor=replace(told.cursor, settings=self.gate.clock.index)), None)
+        self.told.append(copy_of(news).names)
+        return copy_of(news)
 
     def head(self):
         return Head(self.gate.clock.index, 0, 0, Latest(edit=self.recent.changed_index))

@@ -12,6 +12,7 @@ from itertools import islice
 from operator import attrgetter
 from typing import NamedTuple, Protocol
 
+import msgspec
 import numpy as np
 import zstandard
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ RENAMINGS_KEPT = 100_000
 SMALL_FLEET_SERIES = 100_000
 """A larger fleet's aliases are told only to gateways that ask, since JSON Lines and columns need none."""
 _BULK = *(f"catalog.{name}" for name in CATALOG_BULK), "aliases.of_hosts", "aliases.of_services"
+_encode = msgspec.msgpack.Encoder().encode
 _log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
 
 
@@ -60,17 +62,13 @@ class Told(NamedTuple):
 class _Revision(NamedTuple):
     log_index: int
     time: float
-    numbering: api.Renumbering | None
-    """None if only a whole catalog can tell it, as after an edit of the policy's signals."""
+    numbering: msgspec.Raw | None
+    """A `Renumbering`, encoded once for all gateways. None if only a whole catalog can tell it, as after an edit
+    of the policy's signals."""
     subjects: list[tuple[Target, str]]
     """Those that the patch gave whole or removed, and hosts that have other aliases."""
     renamed: list[tuple[str, str]]
-
-    @property
-    def weight(self) -> int:
-        numbering = self.numbering
-        slots = sum(map(len, (*numbering.joined.values(), *numbering.left.values()))) if numbering else 0
-        return 1 + len(self.subjects) + len(self.renamed) + slots
+    weight: int
 
 
 class RecentNames:
@@ -101,8 +99,12 @@ class RecentNames:
                     subjects += [(of, name) for name in names]
                 for of, items in edit.patch.items().items():
                     subjects += [(of, item.id) for item in items]
-            self._revisions.append(revision := _Revision(index, edit.time, numbering, subjects, renamed))
-            self.changed_index, self._weight = index, self._weight + revision.weight
+            encoded, weight = None, 1 + len(subjects) + len(renamed)
+            if numbering:
+                encoded = msgspec.Raw(_encode(numbering))
+                weight += sum(map(len, (*numbering.joined.values(), *numbering.left.values())))
+            self._revisions.append(_Revision(index, edit.time, encoded, subjects, renamed, weight))
+            self.changed_index, self._weight = index, self._weight + weight
         while self._weight > CHANGES_KEPT:
             dropped = self._revisions.popleft()
             self._since, self._weight = dropped.log_index, self._weight - dropped.weight
