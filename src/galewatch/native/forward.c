@@ -167,8 +167,9 @@ int64_t forward_rows(struct memo *m) {
         const struct question question = {
             series, m->sent_pods ? m->sent_pods[row] : 0, was_freed ? m->former_epoch : epoch, was_freed
         };
-        const struct names none = {0};
-        int64_t number = look_up(m, question, has_own_names ? names_at(m, row) : none);
+        const struct names none = {0}, names = has_own_names ? names_at(m, row) : none;
+        if (epoch == CURRENT && (!size_of(names.rest) || is_nil(&names.rest))) continue;  // It names no instance.
+        int64_t number = look_up(m, question, names);
         if (number < 0) number = look_up(m, question, none);
         if (!number || !m->is_known[number]) return m->asked = number, m->was_freed = was_freed, WANTS_ANSWER;
         give(m, row, number);

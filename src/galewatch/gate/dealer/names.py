@@ -63,8 +63,8 @@ class _Revision(NamedTuple):
     log_index: int
     time: float
     numbering: msgspec.Raw | None
-    """A `Renumbering`, encoded once for all gateways. None if only a whole catalog can tell it, as after an edit
-    of the policy's signals."""
+    """A `Renumbering`, encoded once for all gateways. None if only a whole catalog can tell it, as after
+    an edit of the policy's signals."""
     subjects: list[tuple[Target, str]]
     """Those that the patch gave whole or removed, and hosts that have other aliases."""
     renamed: list[tuple[str, str]]
