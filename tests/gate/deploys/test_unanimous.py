@@ -5,13 +5,15 @@ from collections import Counter
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys import deploys, rollouts, stays, unanimous
-from galewatch.evidence.deploys.unanimous import unanimous_verdict
+from galewatch.evidence.deploys.unanimous import Review, unanimous_verdict
 from galewatch.evidence.deploys.verdicts import Judge
 from galewatch.policy.inventory import Patch
 from tests.evidence.histories import ALL_LAGS, SHORT_LAGS, Fold, outcome
+from tests.gate.pods import Web, pods
 
 SEEDS = 100
 
@@ -87,3 +89,18 @@ def test_judging_a_unanimous_verdict_again_after_a_move_would_find_no_failure(mo
     for module in deploys, rollouts:
         monkeypatch.setattr(module, "is_settled", lambda *_: False)
     assert list(map(conclusions, range(SEEDS // 2))) == lazy
+
+
+@pytest.mark.parametrize("lag_s", [12, 40])
+def test_samples_that_lag_behind_a_rollout_do_not_multiply_its_verdicts(lag_s, monkeypatch):
+    old, new = pods("v1", range(3)), pods("v2", range(3))
+    web, judged, verdict = Web(3, old), [], Review.verdict
+    web.scrape(old, times=30, age_s=lag_s)
+    monkeypatch.setattr(Review, "verdict", lambda *given: judged.append(1) or verdict(*given))
+    web.update(new, old, version="v2")
+    for _ in range(lag_s // 2):
+        web.scrape(old, times=1, age_s=lag_s)
+    web.deploy("v2", age_s=lag_s)
+    web.scrape(bad=new, age_s=lag_s)
+    assert web.proposed == ("v2", "v1")
+    assert len(judged) <= 3 + lag_s // deploys.IDLE_POLL_S

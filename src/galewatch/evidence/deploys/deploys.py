@@ -211,8 +211,23 @@ class Deploys:
             ledger = replace(ledger, departed=(*stays[:at], stay, *stays[at + 1 :]))
             history = self._histories.by_series.get(deploys)
             is_news = history and (ts <= history[-1].ts or not is_settled(history, time))
-            self._histories.put(deploys, ledger.due_by(self._seen.time) if is_news else ledger)
+            if history and is_news and not self._can_wait_for_a_poll(deploys, history, time):
+                ledger = ledger.due_by(self._seen.time)
+            self._histories.put(deploys, ledger)
         return True
+
+    def _can_wait_for_a_poll(self, series: int, history: History, time: float) -> bool:
+        """Whether its open verdicts all await samples, and nothing fires that would need them.
+
+        Such verdicts are taken again as soon as anything fires. So a rollout that has overtaken its old
+        instances' samples does not cost a verdict for each of those.
+        """
+        verdicts = [one.before for one in history[1:] if _is_open(one.before, time)]
+        if not all(one and one.settles_at > -math.inf for one in verdicts):
+            return False
+        service = self._world.subject_name(series, "service")
+        width = self._world.topology.instances["service"].counts.item(self._world.targets["service"][service])
+        return width <= NARROW_SERIES_MAX and not any(map(self._seen.firing, self._symptoms(service)))
 
     def file_late_samples(self) -> None:
         """Before a new policy, whose tables may read them otherwise."""
