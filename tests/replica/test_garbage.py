@@ -7,7 +7,7 @@ from galewatch.policy.world import Need
 from tests.replica.scribe import Scribe
 
 
-def test_replaced_beliefs_and_listed_reasons_leave_no_cycle():
+def test_replaced_beliefs_listed_reasons_and_surveys_leave_no_cycle():
     scribe = Scribe()
     scribe.failing_deploy()
     memory = scribe.replica()
@@ -16,6 +16,8 @@ def test_replaced_beliefs_and_listed_reasons_leave_no_cycle():
     gc.disable()
     try:
         assert memory.beliefs.weigher.reasons(memory.beliefs.about(Need("rollback_deploy", "s0")))
+        assert memory.beliefs.surroundings.survey(Need("rollback_deploy", "s0")).suspects
+        memory.beliefs.surroundings.seat(set(), set())
         assert gc.collect() == 0
         seen = weakref.ref(memory.beliefs.seen)
         del memory

@@ -6,6 +6,7 @@ with no deploy. The second is the yardstick for every witness.
 
 import math
 import operator
+import weakref
 from collections.abc import Collection, Sequence
 from functools import cached_property
 
@@ -72,9 +73,9 @@ class Panorama:
         drawn, undeployed = np.array(sample.drawn, np.int64), ~witnesses.are_deployed(sample.drawn)
         self.sampled: set[int] = set(drawn[undeployed].tolist())
         taken = undeployed[sample.owners] & (sample.ranks < max(1, SERVICES_MAX // max(len(self.sampled), 1)))
-        self.services, self.slots = drawn[sample.owners[taken]], sample.slots[taken]
+        self.services, self.slots = drawn[owners := sample.owners[taken]], sample.slots[taken]
         """The sample's series, each with its service."""
-        self.weights = 1 / np.bincount(self.services)[self.services]
+        self.weights = 1 / np.bincount(owners)[owners]
 
     @cached_property
     def sampled_slots(self) -> set[int]:
@@ -171,7 +172,8 @@ class Look:
         self, panorama: Panorama, onset: Onset, apart: Collection[int], ahead: Collection[int]
     ) -> None:
         """Services `apart` are left out. Those `ahead` failed before any dependency of theirs did."""
-        self._panorama, services, witnesses = panorama, panorama.services, panorama.witnesses
+        self._panorama: Panorama = weakref.proxy(panorama)  # A cycle would keep each one until a collection.
+        services, witnesses = panorama.services, panorama.witnesses
         ratios, dues, heard, *_, rose_at = witnesses.read(panorama.slots.tobytes(), onset, as_of_now=True).T
         everyone = ~panorama.are_among(apart)
         self.due, fails = float(dues.max(initial=-math.inf)), (ratios >= FAILING) & everyone
