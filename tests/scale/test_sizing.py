@@ -8,7 +8,10 @@ import pytest
 from galewatch.cluster import sizing
 from galewatch.cluster.config import Cluster, Machine, Site, parse_processes
 from galewatch.errors import InvalidInput
+from galewatch.gate.api import Assignment
 from galewatch.node import children
+from galewatch.replica.server.crew import Crew
+from tests.policy.test_topology import founded
 
 NORTHGALE = 292_000
 
@@ -28,6 +31,27 @@ def test_workers_follow_the_machine_s_share_of_the_fleet_as_far_as_its_cores_all
     assert sizing.choose(10 * NORTHGALE, 1, 8, True).workers == 4
     assert sizing.choose(10 * NORTHGALE, 0, 8, True).workers == 1
     assert sizing.choose(10 * NORTHGALE, 1, 0.5, True) == sizing.Processes(0, 1, 1)
+
+
+def test_a_member_leaves_three_cores_to_its_other_processes():
+    assert sizing.choose(10 * NORTHGALE, 0, 8, True).shards == 5
+
+
+def test_spare_slots_do_not_count_toward_a_fleet_s_size():
+    world = founded(100)
+    world.grow({"instance": 1000})
+    assert world.live_series == world.topology.inventory().series_under(world.policy)
+
+
+def test_running_workers_are_not_started_over_for_a_fleet_that_has_barely_grown(monkeypatch):
+    monkeypatch.setattr(sizing, "usable_cores", lambda _: 32)
+    crew, full = Crew(site_of(["a"] * 5)), 4 * sizing.SERIES_PER_WORKER
+    crew._running = 5  # With the feeder.
+    sizes = [
+        crew.wanted(Assignment(1, [], 5, series, 1, 0, ""))
+        for series in (full, full * 6 // 5, full * 13 // 10)
+    ]
+    assert sizes == [5, 5, 7]
 
 
 def test_machines_on_one_host_share_its_cores():

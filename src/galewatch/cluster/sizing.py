@@ -15,6 +15,8 @@ UNDIVIDED_SERIES_MAX = 420_000
 """Up to about here, one process of each kind keeps up with a storm, and costs the least."""
 SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 300_000, 600_000
 """With so many, each takes about two thirds of a core in a hard storm."""
+SLACK = 1.25
+"""Workers and shards start over when their number changes, so the fleet must outgrow them by this much."""
 _CGROUPS = Path("/sys/fs/cgroup")
 
 
@@ -26,8 +28,13 @@ class Processes(NamedTuple):
 
 
 def processes(site: Site, series: int, share: float) -> Processes:
-    """`series` is the catalog's size. `share` is the part of its zone's groups that this machine holds."""
+    """`series` counts the live ones. `share` is the part of its zone's groups that this machine holds."""
     return choose(series, share, usable_cores(site), site.machine.holds_log)._replace(**site.fixed)
+
+
+def with_slack(series: int) -> int:
+    """The size that running workers and shards must be enough for. Undivided ones have nothing to spare."""
+    return max(int(series / SLACK), min(series, UNDIVIDED_SERIES_MAX + 1))
 
 
 def choose(series: int, share: float, cores: float, holds_log: bool) -> Processes:
@@ -38,8 +45,8 @@ def choose(series: int, share: float, cores: float, holds_log: bool) -> Processe
     def count(kind: str, wanted: float, room: float) -> int:
         return max(1, min(math.ceil(wanted), int(room), PROCESSES_MAX[kind]))
 
-    # A gate in parts has three processes besides its shards.
-    shards = count("shards", series / SERIES_PER_SHARD, cores / 3 if share else cores - 2)
+    # In a storm a dealer, a feeder, an arbiter, a history and a log take three cores between them.
+    shards = count("shards", series / SERIES_PER_SHARD, cores / 3 if share else max(2, cores - 3))
     return Processes(
         shards if holds_log and cores >= 4 else 0,
         count("workers", share * series / SERIES_PER_WORKER, cores / 2 if holds_log else cores - 1),

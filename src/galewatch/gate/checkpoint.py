@@ -82,7 +82,7 @@ def _format_section() -> Section:
 def dealers_sections(world: World, state: DealerState) -> list[Section]:
     """Like the next two, it is instant, and the result may be read on another thread as the gate goes on."""
     its_own = section("dealer", capture(state, _DEALERS_BULK))
-    size = section("series", [_encode(world.catalog.size)])
+    size = section("series", [_encode(world.live_series)])
     return [_format_section(), size, section("world", _later(world.pack_later())), its_own]
 
 
@@ -123,7 +123,7 @@ def partitions_in(saved: bytes | Sections, own: Collection[int] = EVERY_PARTITIO
     return (read(sections, name, ShardState) for name in wanted if name in names)
 
 
-def fleet_series(saved: Sections) -> int:
+def live_series(saved: Sections) -> int:
     return read(saved, "series", int)
 
 

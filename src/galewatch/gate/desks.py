@@ -55,6 +55,7 @@ WORLD: Method[None, Drafted] = Method("world", None, Drafted)
 SERIES: Method[api.About, Drafted | None] = Method("series", api.About, Drafted | None)
 """None if the policy has no such signal."""
 FLEET_SERIES: Method[None, int] = Method("fleet_series", None, int)
+LIVE_SERIES: Method[None, int] = Method("live_series", None, int)
 OPENING: Method[api.Update, api.Parcel] = Method("opening", api.Update, api.Parcel)
 """Takes a feed's first update. The world may be of that entry, or of any later one."""
 EVIDENCE: Method[api.EvidenceWanted, api.Parcel] = Method("evidence", api.EvidenceWanted, api.Parcel)
@@ -73,6 +74,7 @@ class DealersDesk:
             WORLD: self._world,
             SERIES: self._series,
             FLEET_SERIES: self._fleet_series,
+            LIVE_SERIES: self._live_series,
             LIST: self._members,
             RACKS: self._racks,
             OPENING: self._opening,
@@ -104,6 +106,9 @@ class DealersDesk:
 
     async def _fleet_series(self, _: None) -> int:
         return self._dealer.world.catalog.size
+
+    async def _live_series(self, _: None) -> int:
+        return self._dealer.world.live_series
 
     async def _members(self, wanted: Wanted) -> Listing:
         return members(self._dealer.world.topology, wanted)

@@ -146,15 +146,16 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
         """The gateways here, and a gate's shards if its member is a machine like this one."""
         as_member = dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=True))
         shards = sizing.processes(as_member, series, share=zones_machines == 1).shards
-        return sizing.processes(site, series, 1 / zones_machines).gateways, max(1, shards)
+        share = zones_machines == 1 if site.machine.holds_log else 1 / zones_machines
+        return sizing.processes(site, series, share).gateways, max(1, shards)
 
     await backend.until_ready()
+    series = 0
     while True:
         with contextlib.suppress(Unavailable):
             in_zone = sum(machine.zone == site.machine.zone for machine in backend.settings.machines)
-            intake.pace.gateways, intake.pace.window.shards = sizes(
-                backend.names.index.catalog.size, max(1, in_zone)
-            )
+            series = max(series, backend.names.index.live_series)  # No gateway is ended.
+            intake.pace.gateways, intake.pace.window.shards = sizes(series, max(1, in_zone))
             if not site.number:
                 await backend.siblings.keep(intake.pace.gateways)
         await next_beat(REPORT_EVERY_S)

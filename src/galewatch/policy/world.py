@@ -312,6 +312,11 @@ class World(Needs):
 
     # Series
 
+    @property
+    def live_series(self) -> int:
+        """The fleet's size. The catalog's also counts spare slots, so it grows with churn alone."""
+        return int(np.count_nonzero(self.present))
+
     def signal_of(self, series: int) -> str | None:
         """None for a series whose signal the policy no longer declares."""
         return self._signal_names[self.series_signal.item(series)]

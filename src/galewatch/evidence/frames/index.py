@@ -67,6 +67,10 @@ class SeriesIndex:
         for cached in "freed_at", "_always_keyed":
             vars(self).pop(cached, None)
 
+    @property
+    def live_series(self) -> int:
+        return self.catalog.size - 1 - int(np.count_nonzero(self._absent[1:]))
+
     def _set_absent(self, absent: NDArray[np.bool_]) -> None:
         self._absent = absent
         """The series that no condition reads, and `STRAY`."""

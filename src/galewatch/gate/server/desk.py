@@ -1,5 +1,6 @@
 """The history's way to the desks of its dealer and shards, in whichever process those are."""
 
+import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
@@ -10,18 +11,29 @@ from galewatch.evidence.conditions.heard import LastHeard, merged
 from galewatch.evidence.portrait import Portrait
 from galewatch.gate import api
 from galewatch.gate.crew.crew import Crew
-from galewatch.gate.desks import EVIDENCE, FLEET_SERIES, HEARD, OPENING, PORTRAITS, DealersDesk, ShardsDesk
+from galewatch.gate.desks import (
+    EVIDENCE,
+    FLEET_SERIES,
+    HEARD,
+    LIVE_SERIES,
+    OPENING,
+    PORTRAITS,
+    DealersDesk,
+    ShardsDesk,
+)
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.listings import LIST, Listing, Row, Wanted
 from galewatch.wire.methods import Method, Rep, Req
 from galewatch.wire.parcels import PIECE, Parcels
 
+RECOUNT_S = 0.9
 _DEALER = range(1)
 
 
 class Desk(ABC):
     def __init__(self, shards: int) -> None:
         self._all, self.parcels = range(1 + shards), Parcels()
+        self._counted = 0.0, 0
 
     @abstractmethod
     async def _ask(self, lines: Sequence[int], method: Method[Req, Rep], request: Req) -> list[Rep]:
@@ -33,6 +45,12 @@ class Desk(ABC):
 
     async def fleet_series(self) -> int:
         return await self.ask(FLEET_SERIES, None)
+
+    async def live_series(self) -> int:
+        """Every worker keeps asking, so a count serves for a while, unless it found no fleet."""
+        if (now := asyncio.get_running_loop().time()) > self._counted[0] + RECOUNT_S or not self._counted[1]:
+            self._counted = now, await self.ask(LIVE_SERIES, None)
+        return self._counted[1]
 
     async def opening(self, first: api.Update) -> api.Parcel:
         return self._joined(await self._ask(_DEALER, OPENING, first))

@@ -60,7 +60,7 @@ class Layout:
         """For a gate that is current. Returns whether it must now start over with another number."""
         now, wanted = (
             asyncio.get_running_loop().time(),
-            sizing.processes(self._site, fleet_series, share).shards,
+            sizing.processes(self._site, sizing.with_slack(fleet_series), share).shards,
         )
         self._is_changing = False
         if wanted <= (self.shards or 0):  # Idle shards cost less than a start.

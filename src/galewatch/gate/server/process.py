@@ -191,7 +191,7 @@ class GateProcess:
             sealed = await asyncio.to_thread(
                 Sealed, seal.snapshot, partial(self._files.content, unkept=unkept)
             )
-            if shards := self._layout.begin(checkpoint.fleet_series(sealed)):
+            if shards := self._layout.begin(checkpoint.live_series(sealed)):
                 history = await asyncio.to_thread(sealed.history)
                 started = await self._with_crew(shards, attested, seal, history, unkept)
             else:
@@ -267,7 +267,7 @@ class GateProcess:
         while True:
             await asyncio.sleep(WATCH_EVERY_S)
             reasons = reasons_itself(self._site.machine, view.roster.machines)
-            fleet = await follower.desk.fleet_series(), reasons
+            fleet = await follower.desk.live_series(), reasons
             if self._queries and await self._layout.review(*fleet, view.clock.steady):
                 raise Restart(f"the fleet calls for {self._layout.shards} shards")
 

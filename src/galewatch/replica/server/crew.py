@@ -32,10 +32,18 @@ class Crew:
 
     def wanted(self, assignment: Assignment) -> int:
         """Moving groups has a cost, so a crew that is running shrinks only by half or more."""
-        holds_log = self._site.machine.holds_log
-        workers = sizing.processes(self._site, assignment.series, assignment.share).workers
-        size = 1 if holds_log and not assignment.share else workers + (holds_log and workers > 1)
-        return assignment.crew if self._running and size < assignment.crew < 2 * size else size
+        series, share = assignment.series, assignment.share
+        least, size, most = (
+            self._size_for(one, share)
+            for one in (sizing.with_slack(series), series, int(series * sizing.SLACK))
+        )
+        return (
+            assignment.crew if self._running and least <= assignment.crew < max(2 * size, most + 1) else size
+        )
+
+    def _size_for(self, series: int, share: float) -> int:
+        holds_log, workers = self._site.machine.holds_log, sizing.processes(self._site, series, share).workers
+        return 1 if holds_log and not share else workers + (holds_log and workers > 1)
 
     async def run(self, size: int) -> None:
         for number in range(size, len(self._links) + 1):
