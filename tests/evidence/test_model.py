@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.resolver import resolved
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.frames.variants import Origin, variant
 from galewatch.evidence.observations import Observations
@@ -174,6 +175,7 @@ def test_how_samples_are_cut_and_packed_changes_nothing(seed):
     assert (stage.saved(), staged.moves) == (expected, moves)
 
     stage.seen = Observations(stage.world, shipped := Notes())
+    whole = resolved(whole, stage.world)
     for cut in cuts:
         piece, whole = whole.split_after(cut)
         stage.seen.fold(Samples.unpack(piece.pack()))
