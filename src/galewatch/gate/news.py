@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
+from operator import itemgetter
 from typing import Any, TypeVar
 
 import msgspec
@@ -51,7 +52,7 @@ class News(msgspec.Struct, array_like=True):
     health: dict[str, tuple[int, int]] = {}
     """For each `brake` rule: how many subjects are healthy, and how many it selects. Every step has it."""
     tallies: dict[Need, Tally | None] = {}
-    """In place of `levels`, for needs with symptoms of which only the votes have changed."""
+    """In place of `levels`, for needs with symptoms of which only the votes have changed. In any order."""
 
 
 class _SentNews(News):
@@ -76,7 +77,7 @@ def merged(news: Sequence[News]) -> News:
         news[0].hosts and _merged_hosts([one.hosts for one in news if one.hosts]),
         news[0].silence and _merged_silence([one.silence for one in news if one.silence]),
         {name: _sums([one.health[name] for one in news]) for name in news[0].health},
-        _in_order(one.tallies for one in news),
+        _joined(one.tallies for one in news),
     )
 
 
@@ -84,11 +85,15 @@ def _sums(pairs: list[tuple[int, int]]) -> tuple[int, int]:
     return sum(first for first, _ in pairs), sum(second for _, second in pairs)
 
 
-def _in_order(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:
+def _joined(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:
     whole: dict[Need, T] = {}
     for part in parts:
         whole |= part
-    return {need: whole[need] for need in sorted(whole)}
+    return whole
+
+
+def _in_order(parts: Iterable[dict[Need, T]]) -> dict[Need, T]:
+    return dict(sorted(_joined(parts).items(), key=itemgetter(0)))
 
 
 def _merged_hosts(parts: list[HostsHeard]) -> HostsHeard:

@@ -4,6 +4,7 @@ A *reach* has a 32-bit number for each service, in order: twice its slot, and on
 instance there. Counts are arrays of type `i`, by slot.
 """
 
+import sys
 from array import array
 from collections.abc import Iterator
 from ctypes import c_char_p, c_int64, c_void_p
@@ -28,7 +29,7 @@ def reach_of(numbers: bytes) -> Reach:
 
 
 def reach_of_service(slot: int) -> Reach:
-    return Reach(array("i", [2 * slot]).tobytes())
+    return Reach((2 * slot).to_bytes(4, sys.byteorder, signed=True))
 
 
 def services_in(reach: Reach, only_ready: bool = False) -> list[int]:

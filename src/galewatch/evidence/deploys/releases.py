@@ -324,6 +324,8 @@ class _Walk:
         self, verdict: Verdict, among: Sequence[Failure], since: float = math.inf
     ) -> tuple[str, ...]:
         """Of those failures that are the present release's, or began at `since` or later."""
+        if not among:
+            return ()
         version = self.release.version
         listed = {one.condition for one in verdict.headcounts if one.version == version}
         return tuple(

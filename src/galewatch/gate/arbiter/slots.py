@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
-from galewatch.gate.arbiter.cases import NO_CASE, Blocked, Case, Cases, Dismissed, Escalated, LookAlike, Open
+from galewatch.gate.arbiter.cases import NO_CASE, Blocked, Case, Cases, Dismissed, Escalated, Idle, LookAlike, Open
 from galewatch.gate.arbiter.commons.asks import LAST, Block
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle
@@ -133,7 +133,8 @@ class Slots:
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
         self._pages.give(f"need {need.kind}\n{need.target}", causes)
-        self._cases.put(need, case if self._is_worth_keeping(need, case.level) else None)
+        is_kept = grounds and not self._actions[need.kind].undoes
+        self._cases.put(need, case if is_kept or self._is_worth_keeping(need, level) else None)
 
     def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[Cause]]:
         """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
@@ -144,6 +145,8 @@ class Slots:
 
     def _ticket(self, case: Case, grounds: Grounds) -> float | None:
         """Whatever woke it, it may have only the room that older needs leave, up to its commit."""
+        if type(case.state) is Idle:
+            return LAST
         if (waiting := case.waiting) is None:
             return None if case.slot else LAST  # Whoever waits now came after a slot that is open.
         if waiting.is_ahead and not self._is_backed(case, grounds):
@@ -210,8 +213,9 @@ class Slots:
 
         Most symptoms outlast their action for a while. A plan would rule it out too, at far more cost.
         """
-        if act := state.unfinished:
-            return act.kind == kind and act.reverts is None
+        if act := state.unfinished:  # No deploy can have followed a rollback that this very step committed.
+            is_new = act.by == AGENT and act.position == self._clock.position
+            return act.kind == kind and (is_new or act.reverts is None)
         if kind in self._outline.undos and (force := state.in_force.get(kind + item)):
             return not (force.shadow or force.half_undone)
         if not state.past or (last := state.past[-1]).shadow or last.finished is None:
@@ -337,7 +341,8 @@ class Slots:
         rule: str | None = None,
     ) -> None:
         tally = case.level.tally
-        others = [vote for vote in tally.ayes + tally.noes if vote not in supporters] if tally else []
+        votes = tally.ayes + tally.noes if tally else ()
+        others = [vote for vote in votes if vote not in supporters] if len(votes) > len(supporters) else ()
         self._sequence.close(
             case.slot or self._sequence.open_slot(self._outline.owner(need)),
             need,

@@ -2,7 +2,6 @@
 
 import math
 from bisect import bisect_right
-from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -85,7 +84,7 @@ class Clock(msgspec.Struct):
 
     def age_s(self, prefix: int) -> float:
         """How old the entry after a prefix is. Infinite if it is not among this term's recent ones."""
-        following = bisect_right(self.recent, prefix + 1, key=itemgetter(0)) - 1
+        following = bisect_right(self.recent, (prefix + 1, math.inf)) - 1
         return (
             self.time - self.recent[following][1] if following >= 0 and prefix < self.position else math.inf
         )

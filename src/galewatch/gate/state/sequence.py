@@ -1,6 +1,7 @@
 """Numbers the slots, decisions and actions, and keeps the running hash of what has been decided."""
 
 from collections.abc import Sequence
+from operator import attrgetter
 
 import msgspec
 import xxhash
@@ -10,6 +11,8 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate.decisions import Decision, Ordered, Outcome, Voter
 from galewatch.gate.state.clock import Clock
 from galewatch.policy.world import Need
+
+_PREFIX, _REASONED_AT = attrgetter("prefix"), attrgetter("reasoned_at")
 
 
 class Slot(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -68,7 +71,7 @@ class DecisionSequence:
     ) -> Decision:
         clock = self._clock
         if prefix is None:
-            prefix = min((voter.prefix for voter in supporters), default=clock.position - 1)
+            prefix = min(map(_PREFIX, supporters)) if supporters else clock.position - 1
         if not clock.is_fresh(prefix):
             raise AssertionError(f"slot {slot.name} would close at {clock.position} on prefix {prefix}")
         decision = Decision(
@@ -84,7 +87,7 @@ class DecisionSequence:
             by=by,
             rule=rule,
             reason=reason,
-            reasoned_at=min((voter.reasoned_at for voter in supporters), default=prefix),
+            reasoned_at=min(map(_REASONED_AT, supporters)) if supporters else prefix,
             prefix=prefix,
             premises=list(premises),
             rules_passed=list(rules_passed),

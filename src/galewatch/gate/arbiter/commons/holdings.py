@@ -228,7 +228,7 @@ class Holdings:
         is_unready = of == "host" and target in self._fleet.unready_hosts
         if (is_absent := of == "host" and self._is_absent(of, target)) and not is_unready:
             pools += Pool("unlisted", "", False), Pool("unlisted", "", False, rack)
-        held = [(kind, force.shadow) for kind, force in state.forces()]
+        held = [(kind, force.shadow) for kind, force in state.forces()] if state.in_force else []
         if act := state.unfinished:
             # If its subject has left, the call still runs under this name, and counts as a departure.
             held += [(act.kind, False)] * (not state.has_left)
@@ -319,9 +319,11 @@ class Holdings:
         return _budget_queues(name, _scope(rule, rack))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:
-        counts, reach = self._unfinished[kind], self._fleet.reach(of, target)
+        counts = self._unfinished[kind]
+        if of == "service" and not counts[self._fleet.targets[of][target]]:
+            return None
         own = Pool("unfinished", kind, False) in self._own_pools(of, target)
-        service = reaches.first_above(reach, counts, own)
+        service = reaches.first_above(self._fleet.reach(of, target), counts, own)
         return None if service == reaches.NONE else self._fleet.service_names[service]
 
     def service_short_of_hosts(self, host: str, hosts_min: int, with_shadows: bool) -> str | None:
