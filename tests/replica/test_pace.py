@@ -18,6 +18,15 @@ def test_a_vote_that_an_open_slot_waits_for_passes_the_head_starts_and_keeps_its
     assert pace.advance(0.0045) == {asked}
 
 
+def test_a_reserve_waits_for_the_first_line_and_passes_the_head_starts():
+    pace, (reserve, first, *others) = Pace(), NEEDS
+    assert not all(pace.admits(need, False, False) for need in others)
+    assert not (pace.admits(reserve, True, False, is_reserve=True) or pace.admits(first, True, False))
+    assert pace.advance(0.003) == {first}
+    assert pace.admits(first, True, False)
+    assert pace.advance(0.0045) == {reserve}
+
+
 def test_every_queued_need_is_called_once_even_if_no_turn_is_used():
     pace, called = Pace(), []
     queued = [need for number, need in enumerate(NEEDS) if not pace.admits(need, number % 2, number % 3 > 0)]

@@ -52,21 +52,25 @@ class Pace:
         self._booked = {False: 0.0, True: 0.0}
         """The log time up to which repeats have been booked, apart for those that a rollback waits for."""
         self._allowance, self._time = float(SURVEYS_AT_ONCE), 0.0
-        self._queues: tuple[dict[Need, None], ...] = {}, {}, {}
+        self._queues: tuple[dict[Need, None], ...] = {}, {}, {}, {}
         self._called: set[Need] = set()
 
     @property
     def has_queued(self) -> bool:
         return any(self._queues)
 
-    def admits(self, need: Need, is_open: bool, holds_a_vote: bool) -> bool:
-        """If not, the need is queued. Votes that open slots wait for go first, and head starts last."""
+    def admits(self, need: Need, is_open: bool, holds_a_vote: bool, is_reserve: bool = False) -> bool:
+        """If not, the need is queued. Votes that open slots wait for go first, and head starts last.
+
+        A reserve's survey waits for those of the first line. Otherwise all five zones would spend a backlog
+        on the same needs, though each takes only two votes.
+        """
         if need in self._called:
             self._called.remove(need)
         elif self._allowance >= 1:
             self._allowance -= 1
         else:
-            self._queues[2 - is_open - (is_open and holds_a_vote)][need] = None
+            self._queues[(0 if holds_a_vote else 1 + is_reserve) if is_open else -1][need] = None
             return False
         return True
 

@@ -456,7 +456,7 @@ class Stances:
         if stance.survey is None or is_urgent or self._time >= stance.survey_at:
             # A vote that the gate has may decide at once, so that survey cannot be put off.
             is_told = is_urgent and stance.is_told
-            if not (is_told or self._pace.admits(need, need in self._open, stance.is_held)):
+            if not (is_told or self._is_admitted(stance)):
                 stance.survey_at = 0.0
                 return None
             last = None if is_for_a_call else stance.survey
@@ -473,6 +473,12 @@ class Stances:
         if stance.survey.awaits_s and self._alarms.is_quiet:
             self._alarms.is_time(need, max(stance.survey.awaits_s, stance.survey_at - self._time))
         return stance.survey
+
+    def _is_admitted(self, stance: Stance) -> bool:
+        need, second = stance.seat
+        are_agreed = (is_open := need in self._open) and self._asked[need][0].mood == "waiting"
+        is_reserve = are_agreed and turns.is_reserve(need, self.zone, bool(second))
+        return self._pace.admits(need, is_open, stance.is_held, is_reserve)
 
     def _review(self, stance: Stance, is_urgent: bool) -> None:
         """Withdraws what new evidence bears on, and lets a vote go once guilt is knowable."""

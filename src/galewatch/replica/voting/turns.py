@@ -74,6 +74,14 @@ class Outlook(NamedTuple):
     """How long the worker's own reports take to come back to it."""
 
 
+def _place(need: Need, zone: int) -> int:
+    return (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
+
+
+def is_reserve(need: Need, zone: int, is_second: bool) -> bool:
+    return is_second or _place(need, zone) > ZONES // 2
+
+
 def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outlook: Outlook) -> float | None:
     """Seconds until this replica's turn comes, or None if only news can bring it."""
     asked = outlook.asked
@@ -87,9 +95,8 @@ def starts_in(schedule: Schedule, need: Need, zone: int, is_second: bool, outloo
         )
     if asked.mood == "split" and not is_second:
         return outlook.held_s - HOLD_DOWN_LEAD_S
-    place = (xxhash.xxh32_intdigest(" ".join(need).encode()) + zone) % ZONES
-    turn = schedule.second_group if is_second else schedule.owners[place]
-    is_held_back = outlook.lag_s > LAGGING_S and (is_second or place > ZONES // 2)
+    turn = schedule.second_group if is_second else schedule.owners[_place(need, zone)]
+    is_held_back = outlook.lag_s > LAGGING_S and is_reserve(need, zone, is_second)
     if patience_s := max(turn.patience_s, LAGGING_PATIENCE_S * is_held_back):
         return patience_s - outlook.asked_s if asked.open else None
     if asked.parked:
