@@ -15,7 +15,17 @@ import msgspec
 from msgspec.structs import replace
 
 from galewatch.evidence.premises import AGENT, Plan, Symptoms
-from galewatch.gate.arbiter.cases import NO_CASE, Blocked, Case, Cases, Dismissed, Escalated, Idle, LookAlike, Open
+from galewatch.gate.arbiter.cases import (
+    NO_CASE,
+    Blocked,
+    Case,
+    Cases,
+    Dismissed,
+    Escalated,
+    Idle,
+    LookAlike,
+    Open,
+)
 from galewatch.gate.arbiter.commons.asks import LAST, Block
 from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.lifecycle import Lifecycle

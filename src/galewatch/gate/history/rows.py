@@ -22,7 +22,8 @@ from galewatch.gate.output import Output
 from galewatch.policy.topology import ClosedEpoch
 
 CHUNK_ROWS = 1024
-_LEVEL = 6
+_LEVEL = 1
+"""Level 6 makes files 7% smaller, and takes six times as long."""
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -106,18 +106,22 @@ class Course:
         return self.history.total - len(unreleased)
 
     def read(self, entries: list[Entry]) -> Iterator[Pass]:
-        """Takes in their marks at once, and cuts them wherever the gate must stop or take special care."""
+        self.note(entries)
+        return self.cut(entries)
+
+    def note(self, entries: list[Entry]) -> None:
+        """Takes in their marks."""
         self.confirmer.read(entries)
         self.read_index += len(entries)
-        return self._cut(entries)
 
-    def _cut(self, entries: list[Entry]) -> Iterator[Pass]:
-        start = held_records = 0
+    def cut(self, entries: list[Entry]) -> Iterator[Pass]:
+        """Cuts entries that have been noted, wherever the gate must stop or take special care."""
+        start, held_records, has_alone = 0, 0, self._set_aside or self.suspects
         for end, entry in enumerate(entries, 1):
             period = self._periods.opened_by(entry, rounds.ends_round(entry, self._stepwise))
             held_records += entry.holds_record
             full = held_records == self.records_max or entry.last - entries[start].first >= self.positions_max
-            alone = self.is_alone(entry.index) or self.is_alone(entry.index + 1)
+            alone = has_alone and (self.is_alone(entry.index) or self.is_alone(entry.index + 1))
             if period or full or alone or end == len(entries):
                 yield Pass(entries[start:end], period)
                 start, held_records = end, 0

@@ -18,6 +18,7 @@ from galewatch.gate.history.repair import Repair
 from galewatch.gate.output import Output
 from galewatch.gate.server.desk import Desk, LoneDesk
 from galewatch.gate.server.fold import Course, Failed, Fold, Pass, heavy_entries
+from galewatch.gate.server.lull import PASS_S, Lull
 from galewatch.gate.server.sealer import Sealer
 from galewatch.gate.server.suspects import Suspects
 from galewatch.gate.shard.shard import readable
@@ -56,22 +57,42 @@ class Follower(ABC):
         self.on_output: Callable[[Output], None] = lambda _: None
         self.sound = True
         """False from the moment at which the gate's state may be wrong."""
+        self._lull, self._lull_bell = Lull(fold.positions_max // 2), Bell()
         self._sealer = Sealer(fold, files, repair, self.bell, self._attest)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for job in self._read, self._keep_applying, self._mark, self._sealer.run:
+            for job in self._read, self._cut, self._keep_applying, self._mark, self._sealer.run:
                 tasks.create_task(job())
 
+    def hurry(self, index: int) -> None:
+        """For a caller that should not wait out a lull."""
+        if self._lull.hurry(index):
+            self._lull_bell.ring()
+
     async def _read(self) -> NoReturn:
-        fold = self.fold
+        """Marks count as soon as they are read, though their entries may wait for a pass."""
+        fold, lull = self.fold, self._lull
         while True:
             entries = await passes.read_after(self._log, fold.read_index)
             self.on_read(entries)
-            cut = list(fold.read(entries))
+            fold.note(entries)
             self._sealer.check()
             self.bell.ring()
+            lull.add(entries)
+            self._lull_bell.ring()
+            while not await self._lull_bell.wait(lambda: not lull.is_due, api.WAIT_S):
+                pass
+
+    async def _cut(self) -> NoReturn:
+        fold, lull = self.fold, self._lull
+        while True:
+            if not await self._lull_bell.wait(lambda: lull, api.WAIT_S):
+                continue
+            await self._lull_bell.wait(lambda: lull.is_due, PASS_S)  # The log may fall silent.
             self._suspects.note(range(fold.view.clock.index + 1, fold.read_index + 1))
+            cut = list(fold.cut(lull.take()))
+            self._lull_bell.ring()
             for one in cut:
                 await self._hand_on(one)
 

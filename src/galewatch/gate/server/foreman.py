@@ -43,8 +43,8 @@ class Foreman(Follower):
     def __init__(
         self, crew: Crew, course: Course, log: LogClient, files: Files, repair: Repair, suspects: Suspects
     ) -> None:
-        super().__init__(course, CrewsDesk(crew), log, files, repair, suspects)
         course.positions_max, course.records_max = PASS_POSITIONS_MAX, PASS_RECORDS_MAX
+        super().__init__(course, CrewsDesk(crew), log, files, repair, suspects)
         self._crew = crew
         self._under_way: deque[_UnderWay] = deque()
         self._writing: list[Answers[Written]] = []

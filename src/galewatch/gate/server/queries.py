@@ -56,6 +56,11 @@ class Queries:
         return came_true
 
     async def _reach(self, index: int) -> None:
+        self._follower.hurry(index)
+        await self._reach_in_time(index)
+
+    async def _reach_in_time(self, index: int) -> None:
+        """For what is asked all the time, and so must not cut each lull short."""
         if not await self._wait(lambda: self._view.clock.index >= index):
             raise Unavailable(f"{self._name}'s {api.BEHIND}")
 
@@ -159,7 +164,7 @@ class Queries:
         )
 
     async def _decisions(self, read: api.Read) -> api.Decisions:
-        await self._reach(read.index)
+        await (self._reach_in_time if read.wait_s else self._reach)(read.index)
         await self._released(read.index)
         if read.wait_s:
             await self._wait(lambda: self._fold.decisions_released > read.after, read.wait_s)
@@ -192,7 +197,7 @@ class Queries:
     async def _patch_answers(self, lookups: list[api.Lookup]) -> list[Answer | None]:
         """A patch's answer is fixed at its own position, so it waits for no later output to be confirmed."""
         for first in lookups[:1]:
-            await self._reach(first.index)
+            await self._reach_in_time(first.index)
             await self._confirmed(first.index)
         confirmed = takewhile(lambda one: one.index <= self._fold.confirmer.confirmed, lookups)
         return [await self._logged_answer(lookup) for lookup in confirmed]
@@ -206,7 +211,7 @@ class Queries:
 
     async def _news(self, wanted: api.NewsWanted) -> dict[str, msgspec.Raw]:
         """As `api.News`."""
-        await self._reach(max(wanted.index, wanted.cursor.aliases))
+        await self._reach_in_time(max(wanted.index, wanted.cursor.aliases))
         cursor, confirmer = wanted.cursor, self._fold.confirmer
         names = await self._desk.ask(
             desks.NAMES,
@@ -299,7 +304,7 @@ UNHELD: _Table = {
     parcels.PIECE: Queries._piece,
     api.OPEN_FEED: Queries._open_feed,
     api.PULL_FEED: Queries._pull_feed,
-    api.REACH: Queries._reach,
+    api.REACH: Queries._reach_in_time,
     api.PATCH_ANSWERS: Queries._patch_answers,
     api.NEWS: Queries._news,  # These three hold back what they must by themselves.
     api.WORLD: Queries._world,

@@ -1,0 +1,63 @@
+"""Under a steady load two rounds share a pass, and nothing that somebody waits for is put off."""
+
+import pytest
+
+from galewatch.gate import records
+from galewatch.gate.server.lull import Lull
+from galewatch.log.entries import Entry, Kind
+
+REPORT, PATCH = records.Report("n1", "s", 1, 1), records.Change(b"", None, 0)
+RESULT = records.Result("a-1", 1, "e", "done")
+
+
+class Rounds:
+    def __init__(self, events=2400):
+        """The next round is the first of its pass."""
+        self.lull, self.index, self.position, self.steady = Lull(25_000), 0, 0, 0.001
+        for _ in range(4):
+            self.is_folded(events=events)
+
+    def is_folded(self, *held, events=2400, lasts_s=0.04):
+        self.steady += lasts_s
+        entries, packed = [], [(Kind.RECORD, 1, records.pack_record(one)) for one in held]
+        for kind, count, payload in (Kind.EVENTS, events, b""), *packed, (Kind.TICK, 1, b""):
+            entries.append(
+                Entry(self.index + 1, 1, self.position + 1, count, 0, self.steady, kind, [], [], payload)
+            )
+            self.index, self.position = self.index + 1, self.position + count
+        self.lull.add(entries)
+        return self.lull.is_due and bool(self.lull.take())
+
+
+def test_routine_rounds_go_two_to_a_pass():
+    rounds = Rounds()
+    assert [rounds.is_folded(REPORT, PATCH, RESULT) for _ in range(6)] == [False, True] * 3
+
+
+def test_nothing_waits_under_a_light_load():
+    rounds = Rounds(events=100)
+    assert all(rounds.is_folded(events=100) for _ in range(4))
+
+
+@pytest.mark.parametrize("record", [records.Setting("pager", None), records.Join("n1", "s")])
+def test_an_order_or_a_join_is_folded_at_once(record):
+    assert Rounds().is_folded(record)
+
+
+def test_so_is_a_patch_for_which_the_leader_ended_a_round_early():
+    assert Rounds().is_folded(PATCH, lasts_s=0.005)
+    assert not Rounds().is_folded(lasts_s=0.005)
+
+
+def test_so_is_a_large_round():
+    assert Rounds().is_folded(events=25_000)
+
+
+def test_a_caller_ends_the_wait_whether_it_comes_before_its_entry_or_after():
+    early, late = Rounds(), Rounds()
+    assert not early.lull.hurry(early.index + 1)
+    assert early.is_folded()
+    folded = late.index
+    assert not (late.is_folded() or late.lull.hurry(folded))
+    assert late.lull.hurry(folded + 1)
+    assert late.lull.is_due
