@@ -1,9 +1,15 @@
 """The `brake` rule, and `silent_for_s`, which needs one."""
 
+import random
+from functools import partial
+
 import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.gate import records
+from galewatch.gate.shard.health import Health
+from galewatch.policy.partitions import PARTITIONS
+from tests.evidence.stage import Stage
 from tests.runbooks.site import DRAINS, Site, policy_of
 
 BRAKE = "rules: {storm: {type: brake, actions: [drain], condition: bad, min_healthy: 0.5, lifts_after_s: 20}}"
@@ -143,3 +149,23 @@ rules: {storm: {type: brake, actions: [cycle, scrap], condition: mute, min_healt
     site.report("beat", back_for_s, 30, h1=1, **others)
     site.report("beat", 600 - back_for_s, 30, **others)
     assert (site.outcomes[1], list(site.acted())) == (outcome, acted)
+
+
+@pytest.mark.parametrize("condition", [HOT, MUTE, HOT.replace("clears:", "samples: 2, out_of: 5, clears:")])
+def test_a_count_that_is_kept_says_the_same_as_a_new_one(condition):
+    """The fold tells it only of the samples that may matter."""
+    stage, rng = Stage(policy_of(condition + DRAINS + BRAKE)), random.Random(0)
+    count = partial(Health, stage.world.policy.rules["storm"], stage.seen.tables, range(PARTITIONS))
+    kept, counts = count(), set()
+    for _ in range(150):
+        hosts, values = (
+            rng.sample(["h0", "h1", "h2"], rng.randint(1, 3)),
+            rng.choice([[0], [0, 0, 5, 50], [50]]),
+        )
+        for _ in range(rng.randint(1, 8)):
+            for host in hosts:
+                stage.send("heat", rng.choice(values), host=host, gap_s=0)
+            stage.expire(rng.choice([1, 5, 30]))
+            counts.add(fresh := count().count(stage.time))
+            assert kept.count(stage.time) == fresh
+    assert len(counts) > 2

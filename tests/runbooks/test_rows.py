@@ -3,6 +3,7 @@
 import numpy as np
 
 from galewatch.gate.upgrade.from_0_7 import move_traces
+from galewatch.native.table import Rule, Table
 from tests.evidence.stage import Stage
 from tests.runbooks.gateway import Gateway
 from tests.runbooks.site import DRAINS, policy_of
@@ -32,3 +33,15 @@ def test_the_rows_that_0_7_0_kept_of_a_departed_instance_are_read_as_they_were()
     stay = {"rows": {"service_errors": now[:184] + now[360:] + now[184:360]}}
     move_traces(stay, stage.world.policy)
     assert np.frombuffer(now[360:], np.uint8).any() and stay["rows"]["service_errors"] == now
+
+
+def test_only_a_series_with_something_to_remember_has_a_record_and_the_next_gets_it_blank():
+    table, every = Table(Rule(is_reset_by_deploy=True), 100), np.arange(100)
+    for first in range(0, 90, 3):
+        table.add_reset(slots := every[first : first + 3], (1e9 + first, first + 1), False, first + 1)
+        table.grow(len(table.first) + 50)
+        records = table.records(table.remembered())
+        assert table.remembered().tolist() == slots.tolist()
+        assert records[["reset_position", "older_position", "recovered"]].tolist() == [(first + 1, 0, 0)] * 3
+        table.forget(slots.tolist())
+    assert table.native.records_used == 1 + 3

@@ -45,7 +45,7 @@ struct sample {
 
 static inline bool is_alert(int64_t variant) { return ORIGIN(variant) == ALERT; }
 
-static inline bool is_its_row(const struct row *row, const struct sample *s) {
+HOT bool is_its_row(const struct row *row, const struct sample *s) {
     // Gateways may differ on whether a series is a recording rule, and 0.5.0 knew no families or pods.
     const bool has_its_labels = !((row->variant ^ s->variant) & 0xFFFFFFFFFFFC);
     const bool is_old = LABELS(row->variant) && !FAMILY(row->variant);
@@ -61,7 +61,7 @@ static struct row *find_after(struct table *t, const struct row *row, const stru
     return row_at(t, t->last_found = number);
 }
 
-__attribute__((always_inline)) static inline struct row *find(struct table *t, int64_t slot, const struct sample *s) {
+HOT struct row *find(struct table *t, int64_t slot, const struct sample *s) {
     struct row *row = row_at(t, t->first[slot]);
     return !row || is_its_row(row, s) ? row : find_after(t, row, s);
 }
@@ -70,11 +70,11 @@ static inline bool has_one_sample(const struct table *t, const struct row *row) 
     return BUFFER_TS(t, row)[DEPTH - 2] == -INFINITY && BUFFER_TS(t, row)[DEPTH - 1] > -INFINITY;
 }
 
-static inline bool has_company(const struct table *t, const struct row *row) {
+HOT bool has_company(const struct table *t, const struct row *row) {
     return row->next || row != row_at(t, t->first[row->slot]);
 }
 
-static inline bool another_owes(const struct table *t, const struct row *row) {
+HOT bool another_owes(const struct table *t, const struct row *row) {
     return has_company(t, row) && t->owing[row->slot] > !!(row->flags & OWES);
 }
 
@@ -223,7 +223,7 @@ static struct row *open_row(struct table *t, int64_t slot, struct row *row, cons
 
 // Whether a sample counts
 
-static inline bool is_repeat(const struct row *row, const struct sample *s) {
+HOT bool is_repeat(const struct row *row, const struct sample *s) {
     for (int place = 0; place < DEPTH; place++)
         if (row->stamp[place] == s->stamp && (row->value[place] == s->value || (isnan(s->value) && isnan(row->value[place]))))
             return true;
@@ -333,13 +333,13 @@ static bool has_paused(const struct table *t, const struct row *row, double ts) 
 }
 
 // Moves the oldest sample from the buffer to the base machine. Returns the place of the new one.
-__attribute__((always_inline)) static inline int file(struct table *t, struct row *row, const struct sample *s, double value) {
+HOT int file(struct table *t, struct row *row, const struct sample *s, double value) {
     trace_place(&row->base, trace_of(t, row), t, row, 0);
     t->runs[0]++;
     if (!isnan(value) && s->ts > row->heard + PAUSE_MIN_S && has_paused(t, row, s->ts)) row->resumed = s->ts;
     double *ts = BUFFER_TS(t, row);
-    if (t->rule.earlier == DEPTH) memmove(row->ts, row->ts + 1, DEPTH * sizeof *ts);  // Which needs no call.
-    else memmove(row->ts, row->ts + 1, t->rule.earlier * sizeof *ts);
+    if (t->rule.earlier > DEPTH) memmove(row->ts, row->ts + 1, (t->rule.earlier - DEPTH) * sizeof *ts);
+    memmove(ts - DEPTH, ts - DEPTH + 1, DEPTH * sizeof *ts);  // Every row has these, and a fixed size needs no call.
     if (t->rule.out_of) memmove(bad_beside(&t->rule, row->ts), bad_beside(&t->rule, row->ts + 1), t->rule.earlier * sizeof(int64_t));
     int place = 0;
     for (; place < DEPTH - 1 && ts[place + 1] <= s->ts; place++) {
@@ -594,7 +594,7 @@ static inline bool is_calm_from_the_start(const struct table *t, const struct ro
 
 // A short cut for nearly every sample: the newest of a row in which nothing else is going on, and one that
 // does not lead away from the state. It can only end a run. False if the sample is not such a one.
-__attribute__((always_inline)) static inline bool take_routine(struct table *t, struct row *row, const struct sample *s) {
+HOT bool take_routine(struct table *t, struct row *restrict row, const struct sample *s) {
     const double *ts = BUFFER_TS(t, row);
     const int leads = leads_to(t, row, s->value);
     const bool is_idle = !(row->flags & ~(FIRES | OWES | GUESSED | APART | POOLED | HEIR | BY_HOST | DOUBLED | NAMED)) && !row->base.resets_owed && !row->base.stands_in;
@@ -774,7 +774,7 @@ static inline struct table *const *prefetch_rows(struct table *const *t, int64_t
 // In a big fleet a sample's route, its row's number and its row each miss the cache, and the TLB too. A prefetch
 // waits for its page to be looked up, and those waits overlap only in a tight loop. So each of the three is begun
 // for a whole batch, one batch before the next is. The rest of a row is fetched just in time.
-static inline void prefetch(const struct cursor *c, int64_t at) {
+HOT void prefetch(const struct cursor *c, int64_t at) {
     const struct route *route;
     if (at % BATCH == 0) {
         const void *columns[] = {c->series, c->positions, c->ts, c->value, c->variants, c->pods, c->kinships};

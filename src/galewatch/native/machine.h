@@ -14,6 +14,9 @@
 #include <stdint.h>
 #include <string.h>
 
+// For what nearly every sample runs. The compiler inlines little into a function as large as the fold.
+#define HOT __attribute__((always_inline)) static inline
+
 // NEITHER is for a value between the thresholds, or none.
 enum { CLEAR, FIRING, UNKNOWN, NEITHER };
 
@@ -154,7 +157,7 @@ static inline double interval_of_pair(const double *ts) {
 
 // A recording rule that runs five times for each scrape gives every value five times. Once three values in
 // a row have each come equally often, that many samples count as one reading.
-static inline void learn_copies(struct machine *m, int leads, double value, double gap_s) {
+HOT void learn_copies(struct machine *m, int leads, double value, double gap_s) {
     if (hash_of(value) == m->value_hash) {
         m->copies += m->copies < UINT8_MAX;
         return;
@@ -309,7 +312,7 @@ __attribute__((noinline, unused)) static void step_by_rule(
     else if (!lacks_only_time && !--m->stands_in) clear_without_proof(m, *ts);
 }
 
-__attribute__((always_inline)) static inline void step(
+HOT void step(
     struct machine *m, const struct rule *rule, int64_t variant, const double *ts, double value, int64_t position
 ) {
     const int leads = leads_by(rule, value);

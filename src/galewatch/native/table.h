@@ -256,7 +256,7 @@ static inline void take_resets(
     }
 }
 
-__attribute__((always_inline)) static inline void take_place(struct machine *m, const struct table *t, const struct row *row, int place) {
+HOT void take_place(struct machine *m, const struct table *t, const struct row *row, int place) {
     const double *ts = BUFFER_TS(t, row) + place;
     if (*ts == -INFINITY) return;
     if (m->resets_owed) take_resets(m, t, row, ts - 1, (struct moment){*ts, row->position[place]});
@@ -275,14 +275,14 @@ static inline struct machine replay(const struct table *t, const struct row *row
 }
 
 // The longest of three gaps that end at `ts` or before.
-static inline double longest_gap(const double *ts) {
+HOT double longest_gap(const double *ts) {
     double longest_s = 0;
     for (int back = 0; back < 3 && ts[-back - 1] > -INFINITY; back++) longest_s = larger(longest_s, gap_before(ts - back));
     return longest_s;
 }
 
 // Has a machine take a place of the buffer, and a trace record how that left it.
-__attribute__((always_inline)) static inline void trace_place(
+HOT void trace_place(
     struct machine *m, struct stretch *trace, const struct table *t, const struct row *row, int place
 ) {
     take_place(m, t, row, place);
@@ -366,7 +366,7 @@ static inline bool is_near(const struct table *t, const struct row *row) {
     return row->run && (row->toward == CLEAR || row->run >= t->hint_run);
 }
 
-static inline void set_run(struct table *t, struct row *row, int toward, int run) {
+HOT void set_run(struct table *t, struct row *row, int toward, int run) {
     if (run == row->run && toward == row->toward) return;
     if (row->toward == FIRING && toward != FIRING && !(row->flags & FIRES))
         for (int length = 1; length <= row->run && length < RUNS_COUNTED; length++) t->runs[length]++;

@@ -30,10 +30,10 @@ static inline struct stretch stretch_of(const struct machine *m, double ts, int6
     return (struct stretch){ts, ts, position, 0, 1, m->leads, is_uncleared(m) && m->fired_ts <= ts ? FIRING : m->state};
 }
 
-static inline void merge(struct stretch *older, const struct stretch *newer) {
+HOT void merge(struct stretch *older, const struct stretch *newer) {
     older->gap_s = larger(larger(older->gap_s, newer->gap_s), newer->first - older->last);
     older->last = larger(older->last, newer->last);
-    older->count = smaller(older->count + newer->count, UINT16_MAX);
+    older->count = older->count + newer->count < UINT16_MAX ? older->count + newer->count : UINT16_MAX;
     if (older->leads != newer->leads) older->leads = MIXED;
     if (older->state != newer->state) older->state = FORGOTTEN;
 }
@@ -43,20 +43,21 @@ static inline bool are_alike(const struct stretch *older, const struct stretch *
     return older->state == newer->state && newer->first - older->last <= PAUSE_GAPS * usual_s;
 }
 
-// Adds a sample to a trace, which has its newest stretch first. `usual_s` is the time between samples.
-static inline void extend(struct stretch trace[STRETCHES], const struct stretch *sample, double usual_s) {
-    if (trace->count && trace->leads == sample->leads && are_alike(trace, sample, usual_s)) {
-        merge(trace, sample);
-        return;
-    }
+static inline void begin_stretch(struct stretch trace[STRETCHES], struct stretch sample, double usual_s) {
     int freed = STRETCHES - 1;
     if (trace[freed].count) {
-        if (trace[freed - 1].last + RECENT_S > sample->first)
+        if (trace[freed - 1].last + RECENT_S > sample.first)
             while (freed && !are_alike(&trace[freed], &trace[freed - 1], usual_s)) freed--;
         freed = freed ? freed : STRETCHES - 1;
         merge(&trace[freed], &trace[freed - 1]);
         freed--;
     }
     memmove(trace + 1, trace, freed * sizeof *trace);
-    *trace = *sample;
+    *trace = sample;
+}
+
+// Adds a sample to a trace, which has its newest stretch first. `usual_s` is the time between samples.
+HOT void extend(struct stretch trace[STRETCHES], const struct stretch *sample, double usual_s) {
+    if (trace->count && trace->leads == sample->leads && are_alike(trace, sample, usual_s)) merge(trace, sample);
+    else begin_stretch(trace, *sample, usual_s);
 }
