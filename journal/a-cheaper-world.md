@@ -20,6 +20,8 @@ side by side on different cores, so ranges are wide. "Cold" writes 4 MB before e
 
 A gate's processes and workers also no longer load `aiohttp`. The parts of the first row were not timed apart.
 
+In a storm on 15 machines afterwards, patching and cutting were 5% of a dealer's and a feeder's samples, and 2% of a shard's and a worker's.
+
 Old and new gave the same `Touched`, slots, former names and state after 4,800 random patches, many of them refused, and for 132 tries at a first
 inventory. The order of touched targets was not compared. `tests/policy/test_first_patch.py` keeps the two ways of adding services the same.
 

@@ -12,6 +12,8 @@ Found by the first runs on 15 machines (`ten-times-live.md`).
 **Fix.** The first record says how many series it makes, and a gate that reads it starts its shards first. A catalog's first patch goes by columns
 (`a-cheaper-world.md`). A member counts as reasoning if its zone has no other machine. A turn grows with the inventory's file.
 
+On 15 machines of 8 cores the first start then took 25 s, in one run. The start that never became ready has not recurred, but its cause was never proved.
+
 **Tests.** `tests/gate/server/test_layout.py` and `tests/policy/test_first_patch.py`. Cause 4 has none.
 
 **Cost.** A second way of adding services, and one field. Folding the inventory through a dealer, six shards and an arbiter in one process fell from about 80 CPU-seconds to 20, both under a profiler.

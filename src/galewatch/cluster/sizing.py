@@ -13,7 +13,7 @@ from galewatch.cluster.config import PROCESSES_MAX, Site
 
 UNDIVIDED_SERIES_MAX = 420_000
 """Up to about here, one process of each kind keeps up with a storm, and costs the least."""
-SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 300_000, 600_000
+SERIES_PER_SHARD, SERIES_PER_WORKER, SERIES_PER_GATEWAY = 420_000, 300_000, 1_800_000
 """With so many, each takes about two thirds of a core in a hard storm."""
 SLACK = 1.25
 """Workers and shards start over when their number changes, so the fleet must outgrow them by this much."""

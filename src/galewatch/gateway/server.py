@@ -146,7 +146,7 @@ async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:
         """The gateways here, and a gate's shards if its member is a machine like this one."""
         as_member = dataclasses.replace(site, machine=msgspec.structs.replace(site.machine, holds_log=True))
         shards = sizing.processes(as_member, series, share=zones_machines == 1).shards
-        share = zones_machines == 1 if site.machine.holds_log else 1 / zones_machines
+        share = zones_machines == 1 if site.machine.holds_log else 1 / max(1, zones_machines - 1)
         return sizing.processes(site, series, share).gateways, max(1, shards)
 
     await backend.until_ready()
