@@ -88,7 +88,7 @@ class Queries:
 
     async def _assignment(self, session: api.Session) -> api.Assignment | None:
         await self._reach(session.index)
-        view, roster, fleet_series = self._view, self._view.roster, await self._desk.fleet_series()
+        view, roster, fleet_series = self._view, self._view.roster, await self._desk.live_series()
         if (worker := roster.in_session(session.worker, session.session)) is None:
             return None
         return api.Assignment(
