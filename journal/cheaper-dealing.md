@@ -27,7 +27,9 @@ So trust the ratios. On both logs, each consumer got the same rows and strays' n
 "After" includes a cheaper `World.apply`, which is about a third of the gain on the hard log.
 
 In the next run on fifteen machines, five dealers took 0.33 to 0.60 of a core ordinarily and up to 0.87 during and after the storm, over spans of 2 s, and held 580 to 660 MB.
-Feeders took 0.3 to 0.4 ordinarily, and up to 0.95. That run may not have carried the full 6,000,000 rows a second. So the collapse is gone, and the budget is not met live.
+Feeders took 0.3 to 0.4 ordinarily, and up to 0.95. That storm went in at only 3,500,000 rows a second. So the collapse is gone, and the budget is not met live.
+Dealers were busiest after the storm. That was not profiled. Patches' senders were then up to 20 s behind and catching up, and a seal fell there.
+Names took 11% of the dealer, partly because a gateway that first asked about an empty fleet was told aliases for ever.
 
 ## What each change gained
 
@@ -57,6 +59,7 @@ A shard still runs Python for each sample of an instance that its service has ye
 | Encode each cue at once, while it is in the cache | 1 to 2% |
 | A host's services by a comprehension in place of NumPy | 1% worse. The cost was cache misses, which only C overlaps |
 | Convert doubles in vectors when packing and unpacking | None: 6.2 ns a row against 6.7, and 3.3 against 3.3 |
+| A zstd block for each plane of a frame | 10% fewer bytes, but 12 ns a row to decompress against 8, and twice the time to compress |
 | A ring of shared memory to each shard | 53 µs for 300 KB, against 53 to 59 by the socket. Waking the reader is 20 of those |
 
 ## Doing it once in a zone
@@ -69,6 +72,9 @@ Neither rival was built, and their figures are worked out from those shares.
 | Two processes | 1.14 | 0.61 | Kept |
 | The dealer also cuts for workers | 0.87 | 0.87, and over 1 with its sockets | It fills the one thread that every decision waits for, and each worker's opening would stop the gate |
 | The dealer sends the feeder resolved rows | About 1.08 | About 0.67 | The feeder still needs its `World` for openings and moves, so no memory is saved |
+
+Members' cores were 70 to 95% busy in that storm, and workers' machines under half. A feeder on a worker's machine would free 0.55 of a member's 7 busy cores.
+It needs a process of its own there, a place in the roster so that workers find it, and a rule for its loss. That was not built.
 
 ## What is left
 
