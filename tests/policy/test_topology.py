@@ -131,6 +131,20 @@ def test_random_patches_match_a_model_and_every_old_number_keeps_its_name(seed, 
         assert all(key == now[row] for row, key in enumerate(keys) if freed_at[row] <= version)
 
 
+def test_tables_that_grow_in_place_are_the_same_as_copied_ones(monkeypatch):
+    copied, growths = founded(100), [{"instance": 50}, {"host": 10}, {"instance": 5000}, {"service": 20}]
+    for more in growths:
+        copied.grow(more)
+    monkeypatch.setattr("galewatch.policy.catalog._IN_PLACE_MIN", 0)
+    world = founded(100)
+    for more in growths:
+        before = world.present
+        world.grow(more)
+    assert np.shares_memory(before, world.present)
+    for name in "present", "series", "series_signal", "_series_subject", "is_deploy":
+        np.testing.assert_equal(getattr(world, name), getattr(copied, name))
+
+
 def test_tables_stop_growing_though_every_instance_keeps_moving():
     world, rng, sizes = founded(1000), random.Random(1), []
     hosts = list(world.targets["host"])

@@ -19,6 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from galewatch.native.arenas import reserved
 from galewatch.policy.schema import Policy, Subject, Target
 
 Key = tuple[str, str | None, str | None, str | None]
@@ -46,6 +47,7 @@ SUBJECTS: tuple[Subject, ...] = get_args(Subject)
 CATALOG_BULK = "hosts", "tenants", "services", "instance_ids"
 """The lists of a catalog that have an item for each slot."""
 _NAMED_AT_ONCE = 4096
+_IN_PLACE_MIN = 1_000_000
 
 
 def needed_names(key: Key, of: Subject | None) -> Key:
@@ -68,6 +70,20 @@ def lengthened(array: NDArray[Item], size: int, filling: int = 0) -> NDArray[Ite
     if filling:
         longer[len(array) :] = filling
     return longer
+
+
+def lengthened_in_place(array: NDArray[Item], size: int) -> NDArray[Item]:
+    """As `lengthened`, for an array that has only ever grown this way. The result may share its memory.
+
+    A large one gets addresses to grow into, since copying it to fresh pages would stop the process.
+    """
+    if size < _IN_PLACE_MIN or size <= len(array):
+        return lengthened(array, size)
+    room: NDArray[Item] | None = array.base
+    if room is None or len(room) < size:
+        room = reserved(3 * size, array.dtype, on_huge_pages=True)
+        room[: len(array)] = array
+    return room[:size]
 
 
 def _as_array(stored: Sequence[int], count: int) -> Numbers:

@@ -15,7 +15,16 @@ from numpy.typing import NDArray
 from galewatch.capture import Captured, array_later, as_array, capture
 from galewatch.errors import InvalidInput
 from galewatch.policy.caps import rules_in_force
-from galewatch.policy.catalog import CATALOG_BULK, STRAY, SUBJECTS, Block, Catalog, Names, Numbers, lengthened
+from galewatch.policy.catalog import (
+    CATALOG_BULK,
+    STRAY,
+    SUBJECTS,
+    Block,
+    Catalog,
+    Names,
+    Numbers,
+    lengthened_in_place,
+)
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.items import always_labelled_signals, itemised_signals, sources_of
 from galewatch.policy.patching.checks import check_references, slots_wanted
@@ -512,12 +521,16 @@ class World(Needs):
         """Adds all the catalog's other blocks to the tables. Their series are not present."""
         catalog, signals, size = self.catalog, self.policy.signals, self.catalog.size
         self.series_signal, self._series_subject = (
-            lengthened(self.series_signal, size),
-            lengthened(self._series_subject, size),
+            lengthened_in_place(self.series_signal, size),
+            lengthened_in_place(self._series_subject, size),
         )
-        self.present, self.is_deploy = lengthened(self.present, size), lengthened(self.is_deploy, size)
+        self.present, self.is_deploy = (
+            lengthened_in_place(self.present, size),
+            lengthened_in_place(self.is_deploy, size),
+        )
         self.series = {
-            name: lengthened(its, catalog.subjects(signals[name].of)) for name, its in self.series.items()
+            name: lengthened_in_place(its, catalog.subjects(signals[name].of))
+            for name, its in self.series.items()
         }
         for block, first in zip(catalog.blocks, catalog.starts.tolist(), strict=False):
             if block not in indexed and block.is_declared_in(self.policy):
