@@ -11,7 +11,8 @@ side by side on different cores, so ranges are wide. "Cold" writes 4 MB before e
 | Adjacencies and `shares_host` in one C call. Single items go through memoryviews, and a service with no optional fields skips their code | `apply`, hot; cold, µs | 34 to 48; 62 to 79 | 17 to 32; 34 to 52 |
 | A patch about one service that keeps its readers is passed on as it is | `cut`, hot; cold, µs | 6 to 9; 8 to 11 | 2.3 to 3.7; 3.1 to 4.8 |
 | The first patch goes by columns, and records no `Naming` | apply; cut; a slice follows, s | 19 to 20; 2.3 to 2.9; 3.1 to 4.5 | 3.2 to 6.2; 0.2 to 0.4; 0.6 to 1.2 |
-| Retired slots are arrays, former names are slots, and a closed catalog's numbers are bytes | an epoch, s | 0.50 to 0.57 | 0.09 to 0.15 |
+| Retired slots are arrays, former names are slots, and a closed catalog's numbers are bytes | an epoch, s | 0.50 to 0.57 | 0.08 to 0.15 |
+| Tables of series grow into reserved addresses. Once freed memory was given back, copies of them needed fresh pages | a growth, ms, at loads of 70 to 95 | 66 to 129 | 8 to 10 |
 | Small services keep no dictionary of ids, equal censuses are shared, and the catalog has its numbers once | a restore, s; MB | 3.4; 368 | 0.9; 265 |
 | | a slice opens, s; MB | 0.5 to 0.6; 56 | 0.15 to 0.25; 49 |
 | Kept names are copied out of the first patch, and free lists are emptied after it | a founded world and its cutter, MB | 1,110 | 283 |
