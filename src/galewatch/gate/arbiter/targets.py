@@ -3,6 +3,7 @@
 Invariant: a target has at most one unfinished action, and `unknown` is unfinished.
 """
 
+from functools import lru_cache
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
@@ -228,6 +229,21 @@ UNTOUCHED = TargetState()
 _NO_STANDING = Standing()
 
 
+@lru_cache(256)
+def _unheeded(
+    kind: str, standards: tuple[tuple[str, str, float], ...], in_shadow: frozenset[str]
+) -> tuple[Standard, ...]:
+    own = {name for its, name, _ in standards if its == kind}
+    heeded = {
+        (name, one)
+        for its, name, share in standards
+        if its == kind or (name not in own and (kind in in_shadow or its not in in_shadow))
+        for one in (share, None)
+    }
+    every = dict.fromkeys((name, one) for _, name, share in standards for one in (share, None))
+    return tuple(one for one in every if one not in heeded)
+
+
 class Standings:
     """What the targets' states mean for a replica or a plan. It changes nothing."""
 
@@ -235,6 +251,7 @@ class Standings:
         self.states, self._kinds, self._controls = states, kinds, controls
         """By `target_key`."""
         self._rollback_kinds = {k for k, one in kinds.policy.actions.items() if one.reverts_deploy_within_s}
+        self._standards = tuple(rollback_standards(kinds.policy))
 
     def __getitem__(self, key: str) -> TargetState:
         return self.states.get(key, UNTOUCHED)
@@ -274,16 +291,8 @@ class Standings:
         """As in `Standing`. The evidence knows no modes, and judges versions by every kind's standards."""
         if len(self._rollback_kinds) < 2 or kind not in self._rollback_kinds:
             return ()
-        standards, mode = rollback_standards(self._kinds.policy), self._controls.mode
-        own = {name for its, name, _ in standards if its == kind}
-        heeded = {
-            (name, one)
-            for its, name, share in standards
-            if its == kind or (name not in own and (mode(kind) == "shadow" or mode(its) != "shadow"))
-            for one in (share, None)
-        }
-        every = dict.fromkeys((name, one) for _, name, share in standards for one in (share, None))
-        return tuple(one for one in every if one not in heeded)
+        in_shadow = frozenset(one for one in self._rollback_kinds if self._controls.mode(one) == "shadow")
+        return _unheeded(kind, self._standards, in_shadow)
 
     def standing(self, key: str, with_shadows: bool = False) -> Standing:
         """Without shadows, it is as if none had ever been decided."""
