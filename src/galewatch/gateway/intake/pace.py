@@ -5,13 +5,15 @@ replicas too late for any vote to be fresh, so an overload would stop every deci
 a window of events that a majority of the gates have yet to fold, or of the feeders to deal. The surplus then
 waits with its senders, and decisions go on at the rate that the gates can keep.
 
-The window is wide while the gates keep up, so that a storm enters at once. In an overload each gateway scales
-its own by the delay that it measures, so none needs to know the gates' speed, or how many others are busy.
+The window is wide while the gates keep up, so that a storm enters at once. In an overload it is what the gates
+fold of this gateway's events in `DELAY_S`, at the best rate that they have lately shown. So no gateway needs to
+know how many others are busy, and one long pass of a gate does not leave the gates without work afterwards.
 """
 
 import asyncio
 import math
 import time
+from collections import deque
 from typing import NamedTuple, NoReturn
 
 from galewatch.bell import Bell
@@ -24,13 +26,13 @@ WIDE_EVENTS = 300_000
 """For each shard of a gate. A shard takes a tenth of a second over so many in a storm."""
 NARROW_EVENTS = WIDE_EVENTS // 16
 """The least, likewise. It lets ordinary traffic through when something else makes the gates late."""
-DELAY_S = 0.45
-"""What an overload settles at. A wait at the sender delays a decision once. A wait before the gate delays its
-votes as well, and calls more replicas and executors to work."""
-LATE_S = 0.6
-"""While a frame has been unfolded for longer, the window is at its narrowest."""
+DELAY_S = 0.8
+"""From the log to word of the fold, in an overload. A storm that the gates keep up with takes up to 0.6 s."""
+BEST_OF_S = 2.0
+ASKINGS_MAX = 3
+"""A gate that is behind says so after a second. Those that hang must not close the window for ever."""
 CALM_S = 2.0
-"""An overload is over when the window has been neither full nor late for so long."""
+"""An overload is over when no frame has been late for so long, and none has filled the window."""
 WATCH_EVERY_S = 0.1
 """At most, since each watch is a call to every gate and every feeder."""
 FRAME_GAP_S = 0.001
@@ -55,14 +57,17 @@ class Window:
         self.shards = 1
         self._unfolded = 0
         self._unwatched, self._watches = Watch(0.0, 0, 0, 0), list[Watch]()
-        self._measured, self._pressed_at = 0, -math.inf
+        self._pressed_at = -math.inf
+        self._fitting = deque[tuple[float, int]]()
+        """When frames were lately folded, and the window that would have taken `DELAY_S` at that rate."""
 
     def has_room(self, now: float) -> bool:
-        is_late = self._watches and now - self._watches[0].stored_at > LATE_S
-        return self._unfolded < (NARROW_EVENTS * self.shards if is_late else self._width(now))
+        return self._unfolded < self._width(now)
 
     def _width(self, now: float) -> int:
-        return self._measured if now - self._pressed_at < CALM_S else WIDE_EVENTS * self.shards
+        is_late = self._watches and now - self._watches[0].stored_at > DELAY_S
+        least = NARROW_EVENTS if is_late or now - self._pressed_at < CALM_S else WIDE_EVENTS
+        return max([least * self.shards, *(width for _, width in self._fitting)])
 
     def sending(self, events: int) -> None:
         self._unfolded += events
@@ -81,7 +86,7 @@ class Window:
 
     @property
     def needs_watch(self) -> bool:
-        return self._unwatched.events >= NARROW_EVENTS * self.shards
+        return self._unwatched.events >= NARROW_EVENTS * self.shards // 2
 
     def watch(self) -> Watch:
         self._watches.append(watch := self._unwatched)
@@ -91,10 +96,11 @@ class Window:
     def folded(self, watch: Watch, now: float) -> None:
         self._watches.remove(watch)
         self._unfolded -= watch.events
-        delay_s, width = now - watch.stored_at, self._width(watch.stored_at)
-        if delay_s > DELAY_S or watch.backlog >= width:
-            fitting = int(watch.backlog * DELAY_S / max(delay_s, DELAY_S / 2))
-            self._measured, self._pressed_at = max(NARROW_EVENTS * self.shards, fitting), now
+        if (delay_s := now - watch.stored_at) > DELAY_S or watch.backlog >= self._width(now):
+            self._pressed_at = now
+        self._fitting.append((now, int(watch.backlog * DELAY_S / max(delay_s, DELAY_S / 2))))
+        while self._fitting[0][0] < now - BEST_OF_S:
+            self._fitting.popleft()
 
 
 class Pace:
@@ -107,7 +113,7 @@ class Pace:
         """On this machine."""
         self._departure: asyncio.Event | None = None
         self.gate_lags = False
-        """Whether this machine's gate is more than a second behind."""
+        """Whether this machine's gate is more than a second behind, and another more than two."""
 
     @property
     def machines(self) -> int:
@@ -138,10 +144,18 @@ class Pace:
                     await asyncio.sleep(WATCH_EVERY_S)
 
     async def _reopen(self, watch: Watch) -> None:
-        await_majority, ports = self._backend.gates.await_majority, (Port.GATE, Port.REPLICAS)
-        await asyncio.gather(*(await_majority(watch.log_index, port) for port in ports))
+        await asyncio.gather(
+            *(self._await_majority(watch.log_index, port) for port in (Port.GATE, Port.REPLICAS))
+        )
         self.window.folded(watch, time.monotonic())
         self._bell.ring()
+
+    async def _await_majority(self, index: int, port: Port) -> None:
+        for _ in range(ASKINGS_MAX):
+            asked_at = time.monotonic()
+            await self._backend.gates.await_majority(index, port)
+            if time.monotonic() - asked_at < 0.9 * api.WAIT_S:
+                return
 
     async def _watch_lag(self) -> NoReturn:
         reached = 0
@@ -149,7 +163,10 @@ class Pace:
             await next_beat(LAG_PROBE_EVERY_S)
             if (index := self.window.log_index) > reached:
                 try:
-                    await self._backend.gates.ask_any(api.REACH, index)
+                    try:
+                        await self._backend.gates.ask_any(api.REACH, index)
+                    except Unavailable:
+                        await self._backend.gates.ask_any(api.REACH, index)
                     reached, self.gate_lags = index, False
                 except Unavailable:
                     self.gate_lags = True
