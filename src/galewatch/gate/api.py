@@ -177,6 +177,10 @@ class Known(msgspec.Struct, frozen=True):
     version: int
 
 
+SMALL_FLEET_SERIES = 100_000
+"""A larger fleet's aliases are told only to gateways that want them. JSON Lines and columns need none."""
+
+
 class Cursor(msgspec.Struct, frozen=True):
     """The entries of the log up to which a gateway has heard the news."""
 
@@ -189,6 +193,7 @@ class Cursor(msgspec.Struct, frozen=True):
     settings: int = -1
     with_aliases: bool = False
     """Whether the gateway keeps aliases. If not, `aliases` only says how far the gate had folded."""
+    wants_aliases: bool = False
 
 
 class NewsWanted(msgspec.Struct, frozen=True):

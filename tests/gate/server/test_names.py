@@ -109,10 +109,10 @@ def test_a_pods_change_is_told_without_the_rest_of_its_service(rig, monkeypatch)
 def test_a_large_fleets_aliases_are_told_only_once_asked_for_and_then_with_the_pods_that_left(
     rig, monkeypatch
 ):
-    monkeypatch.setattr(names, "SMALL_FLEET_SERIES", 0)
     gates, service = OneGate(rig, monkeypatch), {"id": "a", "group": "g0", "tenant": "t0", "version": "v1"}
     copy, pods = Names(gates), [{"id": f"p{n}", "host": "h1", "aliases": [f"10.1.0.{n}"]} for n in range(3)]
     asyncio.run(copy.reach(gates.head()))
+    monkeypatch.setattr(api, "SMALL_FLEET_SERIES", 0)
     for listed in pods, pods[1:]:
         assert not rig.patch(services=[service | {"instances": listed}]).error
         asyncio.run(copy.reach(gates.head(), numbers=True))

@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
 from itertools import islice
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -29,11 +29,10 @@ from galewatch.policy.world import Edit, World
 CHANGES_KEPT = 100_000
 """Of subjects. A gateway that is further behind gets everything afresh."""
 RENAMINGS_KEPT = 100_000
-SMALL_FLEET_SERIES = 100_000
-"""A larger fleet's aliases are told only to gateways that ask, since JSON Lines and columns need none."""
 _BULK = *(f"catalog.{name}" for name in CATALOG_BULK), "aliases.of_hosts", "aliases.of_services"
 _encode = msgspec.msgpack.Encoder().encode
 _log_index, _numbering = attrgetter("log_index"), attrgetter("numbering")
+_slots = itemgetter(1)
 
 
 class Source(Protocol):
@@ -123,14 +122,16 @@ class RecentNames:
         if touched.grew or touched.closed:
             epoch_start = touched.closed.last_version + 1 if touched.closed else 0
             reshape = api.Reshape(choices.freed, epoch_start, choices.added)
-        return api.Renumbering(version, touched.named, touched.joined, touched.left, reshape)
+        joined, left = (dict(filter(_slots, its.items())) for its in (touched.joined, touched.left))
+        return api.Renumbering(version, touched.named, joined, left, reshape)
 
     def after(self, cursor: api.Cursor, confirmed: int) -> Told:
         """Numbers go as far as `confirmed` where they can."""
         clock, is_known = self._source.clock, cursor.epoch == self._epoch
         is_known &= cursor.aliases >= self._since
-        is_small = self._source.world.catalog.size <= SMALL_FLEET_SERIES
-        with_aliases = cursor.with_aliases or (is_small and not is_known)
+        is_small = self._source.world.catalog.size <= api.SMALL_FLEET_SERIES
+        with_aliases = cursor.wants_aliases or is_small
+        is_known &= cursor.with_aliases or not with_aliases
         realiased = self._later_than(cursor.aliases) if is_known and with_aliases else None
         later = self._later_than(cursor.numbers) if is_known else None
         now = api.Cursor(self._epoch, clock.index, clock.index, clock.time, with_aliases=with_aliases)

@@ -8,6 +8,7 @@ The aliases of a large fleet take much memory and work, so they are kept only fr
 """
 
 import asyncio
+import gc
 from collections import deque
 from collections.abc import Iterator
 from itertools import compress, pairwise
@@ -116,11 +117,9 @@ class Names:
         return self._pull
 
     async def _pull_once(self) -> None:
-        generation, cursor = self.generation, self.cursor
-        if self._wants_aliases and not cursor.with_aliases:
-            cursor = replace(cursor, aliases=-1, with_aliases=True)
+        generation, cursor = self.generation, replace(self.cursor, wants_aliases=self._wants_aliases)
         # A gate that is behind, or whose marks are stuck, must still get to tell what it has.
-        wanted = api.NewsWanted(cursor, max(self._first_index, self.cursor.aliases), 0)
+        wanted = api.NewsWanted(cursor, self._first_index, 0)
         if not self._last_pull_failed:
             wanted = api.NewsWanted(cursor, max(wanted.index, self._wanted_index), self._wanted_numbers)
         self._wanted_index, self._wanted_numbers, self._last_pull_failed = 0, 0, True
@@ -137,6 +136,10 @@ class Names:
                 _follow(index, numberings)
                 told = names.aliases
                 directory.update(told.hosts, told.services, told.instances, told.renamed)
+                if index is not self.index and index.catalog.size > api.SMALL_FLEET_SERIES:
+                    _freeze_heap()
+                if self.cursor.with_aliases and not names.cursor.with_aliases:
+                    directory = Directory()
                 self.index, self.directory, self.cursor = index, directory, names.cursor
                 self.settings, self.is_stuck = news.settings or self.settings, False
         finally:
@@ -172,13 +175,21 @@ class Names:
         return catalog
 
 
+def _freeze_heap() -> None:
+    """A large fleet's names would make each of the collector's frequent passes a long pause."""
+    gc.unfreeze()  # The last freeze also caught the requests that were under way.
+    gc.collect()
+    gc.freeze()
+
+
 def _as_one(numberings: list[api.Renumbering]) -> tuple[int, list[Naming], Slots, Slots]:
     """What many patches did together. Following a change costs much the same however many slots it has."""
     is_present: dict[Subject, dict[int, bool]] = {of: {} for of in SUBJECTS}
     for numbering in numberings:
         for slots_of, present in (numbering.left, False), (numbering.joined, True):
             for of, slots in slots_of.items():
-                is_present[of].update(dict.fromkeys(slots, present))
+                for slot in slots:
+                    is_present[of][slot] = present
     joined, left = (
         {
             of: [slot for slot, present in slots.items() if present is wanted]

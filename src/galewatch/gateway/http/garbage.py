@@ -2,8 +2,6 @@
 
 Python's collector counts objects, and a body of 16 MiB is one. An exception that is kept in a future, a
 stream or a request refers to its own frames, which hold the body. Libraries make such cycles too.
-
-A large fleet's names would make each collection a long pause, so what has outlived a slow one is frozen.
 """
 
 import asyncio
@@ -19,10 +17,6 @@ SECONDS_BETWEEN_MAX = 60.0
 TIME_SHARE_MAX = 0.02
 REST_S_MAX = 10.0
 """On a starved machine a collection takes long by the clock, and memory must still be freed."""
-SLOW_S = 0.01
-"""Of CPU time."""
-FREEZES_MAX, FROZEN_S_MAX = 2, 600.0
-"""A freeze also catches the requests that are under way, so after this many or this long all is collected."""
 
 
 class Garbage:
@@ -36,16 +30,8 @@ class Garbage:
             self._bell.ring()
 
     async def keep_collecting(self) -> NoReturn:
-        freezes, thawed_at = 0, time.monotonic()
         while True:
             await self._bell.wait(lambda: self._bytes >= BYTES_BETWEEN, SECONDS_BETWEEN_MAX)
             self._bytes, began = 0, time.monotonic()
-            if freezes > FREEZES_MAX or (freezes and began - thawed_at > FROZEN_S_MAX):
-                gc.unfreeze()
-                freezes, thawed_at = 0, began
-            spent_before_s = time.thread_time()
             gc.collect()
-            if time.thread_time() - spent_before_s > SLOW_S:
-                gc.freeze()
-                freezes += 1
             await asyncio.sleep(min((time.monotonic() - began) / TIME_SHARE_MAX, REST_S_MAX))
