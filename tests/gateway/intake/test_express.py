@@ -105,16 +105,9 @@ def test_a_storms_body_is_taken_unless_too_many_bytes_are_arriving(tls, monkeypa
         async with serving(tls) as (reader, writer, taken, held):
             for room in 1 << 20, 1 << 19:
                 monkeypatch.setattr("galewatch.gateway.http.express.ARRIVING_BYTES_MAX", room)
-                sent, before = post(bytes(1_000_000)), len(taken)
-                writer.write(sent[:400_000])
-                while held.unread_bytes < 400_000:
-                    await asyncio.sleep(0.001)
-                writer.write(sent[400_000:-1])
-                while held.unread_bytes in range(400_000, len(sent) - 1) and len(taken) == before:
-                    await asyncio.sleep(0.001)
-                writer.write(sent[-1:])
+                writer.write(post(bytes(1_000_000)))
                 assert (await answer(reader))[0] == 200
-            assert (taken, held.unread_bytes) == ([True, False], 0)
+            assert (taken, held.unread_bytes, held.awaited_bytes) == ([True, False], 0, 0)
 
     uvloop.run(scenario())
 

@@ -56,6 +56,8 @@ class Connections:
         self._holding: dict[Connection, int] = {}
         self._tls_buffers: dict[Connection, int] = {}
         self.unread_bytes = self._tls_bytes = 0
+        self.awaited_bytes = 0
+        """The whole sizes of the requests that have begun to arrive on the express path."""
 
     def __len__(self) -> int:
         return len(self._idle) + len(self._busy) + len(self._storing)

@@ -27,7 +27,7 @@ from galewatch.gateway.http.connections import Connection, Connections
 HEAD_BYTES_MAX, BODY_BYTES_MAX = 4096, 4 << 20
 UNSENT_BYTES_MAX = 16 << 10
 ARRIVING_BYTES_MAX = 16 << 20
-"""Of all connections."""
+"""Of all connections, by the sizes that they announce."""
 BODY_PATIENCE_S, STEP_BYTES = 0.05, 128 << 10
 """Each step of a body may take so long. Slower ones, and those that find no room, are left to the server,
 which shares out room and may send their producers elsewhere."""
@@ -81,6 +81,7 @@ class ExpressConnection(Connection):
         self._body_timer: asyncio.TimerHandle | None = None
         self._kept, self._kept_bytes = list[bytes](), 0
         """Of the request that is arriving, or those behind the one being answered. Charged as unread."""
+        self._awaited_bytes = 0
         self._servers_bytes: float = 0
         """What has yet to come of the request that the server has."""
         self._server_is_busy = False
@@ -110,7 +111,7 @@ class ExpressConnection(Connection):
         self._connections.charge(self, len(data))
         if self._arriving is None:
             cast(asyncio.Transport, self._transport).pause_reading()
-        elif self._kept_bytes > self._arriving.ends or self._connections.unread_bytes > ARRIVING_BYTES_MAX:
+        elif self._kept_bytes > self._arriving.ends:
             self._give_up(self._arriving)
         elif self._body_timer is None:
             self._check_progress(self._arriving, 0)
@@ -141,6 +142,11 @@ class ExpressConnection(Connection):
             return None
         if cast(asyncio.Transport, self._transport).get_write_buffer_size() > UNSENT_BYTES_MAX:
             return None  # Its sender is not reading the answers, and the server holds such a one back.
+        if ends > len(data):
+            if self._connections.awaited_bytes + ends > ARRIVING_BYTES_MAX:
+                return None
+            self._connections.awaited_bytes += ends
+            self._awaited_bytes = ends
         request, self._servers_bytes = _Request(), 0
         request.method, request.path = name.split()
         request.query = {"producer": producer, "seq": seq} if producer else {}
@@ -163,6 +169,8 @@ class ExpressConnection(Connection):
         if self._body_timer is not None:
             self._body_timer.cancel()
             self._body_timer = None
+        self._connections.awaited_bytes -= self._awaited_bytes
+        self._awaited_bytes = 0
         if kept := self._kept:
             self._connections.charge(self, -self._kept_bytes)
             self._kept, self._kept_bytes = [], 0
