@@ -16,7 +16,7 @@ SECONDS_BETWEEN_MAX = 60.0
 """For what no body paid for, such as a table of names that a failed request referred to."""
 TIME_SHARE_MAX = 0.02
 REST_S_MAX = 10.0
-"""On a starved machine a collection takes long by the clock, and memory must still be freed."""
+"""Memory must be freed however long a collection takes."""
 
 
 class Garbage:
@@ -32,6 +32,6 @@ class Garbage:
     async def keep_collecting(self) -> NoReturn:
         while True:
             await self._bell.wait(lambda: self._bytes >= BYTES_BETWEEN, SECONDS_BETWEEN_MAX)
-            self._bytes, began = 0, time.monotonic()
+            self._bytes, began = 0, time.thread_time()
             gc.collect()
-            await asyncio.sleep(min((time.monotonic() - began) / TIME_SHARE_MAX, REST_S_MAX))
+            await asyncio.sleep(min((time.thread_time() - began) / TIME_SHARE_MAX, REST_S_MAX))

@@ -5,9 +5,9 @@ replicas too late for any vote to be fresh, so an overload would stop every deci
 a window of events that a majority of the gates have yet to fold, or of the feeders to deal. The surplus then
 waits with its senders, and decisions go on at the rate that the gates can keep.
 
-The window is wide while the gates keep up, so that a storm enters at once. In an overload it is what the gates
-fold of this gateway's events in `DELAY_S`, at the best rate that they have lately shown. So no gateway needs to
-know how many others are busy, and one long pass of a gate does not leave the gates without work afterwards.
+The window is wide while the gates keep up, so that a storm enters at once. In an overload it is what they
+fold of this gateway's events in `DELAY_S`, at the best rate that they have lately shown. So no gateway needs
+to know how many others are busy, and one long pass of a gate does not leave the gates idle afterwards.
 """
 
 import asyncio
