@@ -1,8 +1,9 @@
 """How a client's request finds the leader, and finds the next one quickly.
 
-While answers come promptly, this costs nothing. Once a request has waited a little, every member is asked
-over and over whom it hears, so a new leader is found within one round of asking, even if the old one is
-frozen and its connections stay open.
+While the leader keeps answering, this costs nothing. Once it has been silent for a little, every member is
+asked over and over whom it hears, so a new leader is found within one round of asking, even if the old one is
+frozen and its connections stay open. A leader that is merely slow is slow for every process at once, and
+their questions would make it slower still. So they ask late and seldom while it shows signs of life.
 """
 
 import asyncio
@@ -18,8 +19,13 @@ from galewatch.log.entries import Kind
 from galewatch.log.ledger.basis import Outdated
 from galewatch.wire.rpc import Link, NotSent, fail
 
-_SLOW_S = 0.1
+_SILENT_S = 0.2
+"""Shorter than the silence after which members elect another leader."""
+_LATE_S = 1.5
+"""A request this old will soon need the members' views, to decide whether to give up."""
 _ASK_GAP_S = 0.025
+_CALM_GAPS = 4
+"""A member that still hears the route's leader is asked again only after this many gaps."""
 _ASK_TIMEOUT_S = 0.5
 _DETOUR_REVIEW_S = 1.0
 _EXTENSION_S = 0.25
@@ -42,7 +48,7 @@ class _Flight(msgspec.Struct, eq=False):
     wait: "asyncio.Future[Any] | None" = None
     """For the answer, or else for a route. Giving up, or a change of route, cuts it short."""
     timer: asyncio.TimerHandle | None = None
-    """Until the request counts as slow, and then until it is time to decide whether to give up."""
+    """Until the next look for the leader's silence, or the next decision whether to give up."""
     is_given_up: bool = False
 
 
@@ -64,6 +70,8 @@ class Router:
         self._unreachable: set[str] = set()
         self._askers: dict[str, asyncio.Task[None]] = {}
         self._asked_at = -math.inf
+        self._answered_at = -math.inf
+        """When the leader last gave an answer that needed a majority."""
 
     def link(self, name: str, lane: str) -> Link:
         """Each lane is its own connection, so that a small question never queues behind a large entry."""
@@ -92,7 +100,7 @@ class Router:
         flight, obstacle = _Flight(request, resend, loop.time()), None
         self._flights[flight] = None
         flight.timer = loop.call_at(
-            min(flight.started_at + _SLOW_S, deadline), self._on_slow, flight, deadline
+            min(flight.started_at + _SILENT_S, deadline), self._on_slow, flight, deadline
         )
         try:
             while not flight.is_given_up:
@@ -118,8 +126,27 @@ class Router:
         raise Unavailable(self._explain(obstacle))
 
     def _on_slow(self, flight: _Flight, deadline: float) -> None:
-        self.ask_everyone()
-        flight.timer = asyncio.get_running_loop().call_at(deadline, self._review, flight)
+        loop = asyncio.get_running_loop()
+        if is_in_doubt := self._is_in_doubt():
+            self.ask_everyone()
+        if (look_at := (loop.time() if is_in_doubt else self._heard_at(flight)) + _SILENT_S) < deadline:
+            flight.timer = loop.call_at(look_at, self._on_slow, flight, deadline)
+        else:
+            flight.timer = loop.call_at(deadline, self._review, flight)
+
+    def _heard_at(self, flight: _Flight) -> float:
+        return max(flight.started_at, self._answered_at)
+
+    def _is_in_doubt(self) -> bool:
+        if (oldest := next(iter(self._flights), None)) is None:
+            return False
+        soon = asyncio.get_running_loop().time() + _ASK_GAP_S / 2  # A timer may be a little early.
+        is_silent = soon - self._heard_at(oldest) >= _SILENT_S
+        return self._route is None or is_silent or soon - oldest.started_at >= _LATE_S
+
+    def _is_route_confirmed_by(self, name: str) -> bool:
+        view, route = self._views.get(name), self._route
+        return view is not None and route is not None and (view.term, view.leader) == route[:2]
 
     def _review(self, flight: _Flight) -> None:
         """A write that a working leader has is likely to commit, so giving up would only store it twice."""
@@ -153,6 +180,8 @@ class Router:
             raise Unavailable(str(error)) from None
         finally:
             flight.route = flight.wait = None
+        if reply.appended or reply.head:
+            self._answered_at = asyncio.get_running_loop().time()
         if reply.declined is None:
             return reply
         if reply.declined.outdated:
@@ -186,7 +215,6 @@ class Router:
                 self._askers[name] = asyncio.create_task(self._keep_asking(name))
 
     async def _keep_asking(self, name: str) -> None:
-        loop = asyncio.get_running_loop()
         while True:
             try:
                 view = await self.link(name, "questions").call(api.VIEW, None, _ASK_TIMEOUT_S)
@@ -198,10 +226,12 @@ class Router:
                 self._unreachable.discard(name)
                 self._learn(view)
             self._choose()
-            await asyncio.sleep(_ASK_GAP_S)
-            oldest = next(iter(self._flights), None)
-            if oldest is None or (self._route is not None and loop.time() - oldest.started_at < _SLOW_S):
-                return
+            for _ in range(_CALM_GAPS):
+                await asyncio.sleep(_ASK_GAP_S)
+                if not self._is_in_doubt():
+                    return
+                if not self._is_route_confirmed_by(name):
+                    break
             self.ask_everyone()
 
     def _choose(self) -> None:

@@ -43,6 +43,7 @@ class Admission:
     def __init__(self, state: State) -> None:
         self._state = state
         self._waiting: list[Write] = []
+        self._waiting_bytes = 0
         self._commits = deque[tuple[float, int]]()
         """When each recent one was, and its bytes."""
         self._committed_bytes = 0
@@ -51,10 +52,14 @@ class Admission:
         self._last_large_at = self._gap_until = state.now
 
     def add(self, write: Write) -> None:
-        if sum(len(one.payload) for one in self._waiting) >= self._state.settings.uncommitted_bytes_max:
+        if self._waiting_bytes >= self._state.settings.uncommitted_bytes_max:
             self._state.requests.answer(write.request, OVERLOADED)
         else:
-            self._waiting.append(write)
+            self._hold(write)
+
+    def _hold(self, write: Write) -> None:
+        self._waiting.append(write)
+        self._waiting_bytes += len(write.payload)
 
     def committed(self, entries: list[Entry]) -> None:
         size = sum(map(weight, entries))
@@ -70,7 +75,8 @@ class Admission:
         if not self._waiting:
             return
         state, waiting, producers_waiting, large_waits = self._state, self._waiting, set[str](), False
-        self._waiting = []
+        self._waiting, self._waiting_bytes = [], 0
+        self._forget_old_commits()
         for write in waiting:
             is_small = write.is_modest or len(write.payload) <= SMALL_FRAME_BYTES
             producers = {batch.producer for batch in write.batches if batch.producer is not None}
@@ -83,18 +89,17 @@ class Admission:
             elif state.now - write.came_at >= state.settings.admission_s:
                 state.requests.answer(write.request, OVERLOADED)
             else:
-                self._waiting.append(write)
+                self._hold(write)
                 producers_waiting |= producers
                 large_waits |= not is_small
 
     def decline_all(self, declined: Declined) -> None:
         for write in self._waiting:
             self._state.requests.answer(write.request, declined)
-        self._waiting = []
+        self._waiting, self._waiting_bytes = [], 0
 
     def _has_room(self, size: int, is_small: bool) -> bool:
         store, floor = self._state.store, self._state.settings.admitted_bytes_min
-        self._forget_old_commits()
         room = floor + self._committed_bytes * _QUEUED_S / _MEASURED_S
         if is_small:
             since = max(store.commit_index, self._last_large_index)

@@ -107,7 +107,7 @@ class Member:
             leader,
             state.term,
             self.store.ledger.head,
-            self._waiting_for(),
+            self.waiting_for(),
             self._health.troubles(),
             self.census.fewest_copies(),
             self.store.reserve.free_bytes,
@@ -384,7 +384,7 @@ class Member:
     def _not_leading(self) -> Declined:
         return Declined(f"{self.state.name} does not lead")
 
-    def _waiting_for(self) -> str | None:
+    def waiting_for(self) -> str | None:
         state = self.state
         if self.store.short_of_room:
             return "space: its disk is full"

@@ -44,8 +44,9 @@ class Sequencer:
     def objection(self, kind: Kind, payload: bytes, basis: Basis | None) -> Declined | None:
         """Why a write cannot be the next entry, if it cannot."""
         state, record = self._state, record_type(payload) if kind == Kind.RECORD else None
-        latest = replace(self.latest, generation=state.members.generation)
-        lack = basis.lacks(latest, self.times()[0]) if basis else None
+        if self.latest.generation != (generation := state.members.generation):
+            self.latest = replace(self.latest, generation=generation)
+        lack = basis.lacks(self.latest, self.times()[0]) if basis else None
         if record == b"configure" and basis:
             self._patches_wait_until = state.now + PATCHES_WAIT_S if lack else 0.0
         if lack:
@@ -87,9 +88,10 @@ class Sequencer:
         payload = payload if count or not kind.takes_positions else b""
         entry = Entry(index, state.term, first, count, time, steady, kind, list(batches), skipped, payload)
         state.append(entry)
-        self.latest = latest_after(self.latest, entry)
-        if type_of(entry) == b"setting":
-            self._settings_position = entry.first
+        if kind is not Kind.EVENTS:
+            self.latest = latest_after(self.latest, entry)
+            if type_of(entry) == b"setting":
+                self._settings_position = entry.first
         return entry, verdicts
 
     def times(self) -> tuple[float, float]:

@@ -70,6 +70,8 @@ class State:
         self._outbox: deque[tuple[str, Message]] = deque(maxlen=_OUTBOX_MAX)
         self._wall_clocks: dict[str, tuple[float, float]] = {}
         """For each member: when its last reading was asked for, and that reading less `now`."""
+        self._wall_clock: float | None = None
+        """What `wall_clock` found, until any clock is read again. A round's entries all share it."""
         self._leapt_at = -math.inf
         """When a clock of this member last leapt. A reading asked for earlier may predate a pause."""
 
@@ -106,6 +108,7 @@ class State:
     def read_clock(self) -> None:
         """A leap may be a pause of this process or a fault of its clock, so it counts as no time."""
         before, self.now = self.now, self.clock.monotonic()
+        self._wall_clock = None
         if not 0 <= (gap_s := self.now - before) <= _GAP_S_MAX:
             self.appended_at += gap_s
             self._forget_wall_clocks()
@@ -148,6 +151,7 @@ class State:
         """A reply may have been held up for any time, so a reading is as old as its question."""
         if asked_at >= max(self._leapt_at, self._wall_clocks.get(name, _NEVER_READ)[0]):
             self._wall_clocks[name] = asked_at, wall - self.now
+            self._wall_clock = None
 
     def wall_clock(self) -> float:
         """The latest time that a majority of the voters' clocks has reached: the median, if all are heard.
@@ -155,6 +159,11 @@ class State:
         Log time cannot fall, so a wrong step forwards would last, while one backwards is simply not taken.
         It is 0 while no majority has been heard.
         """
+        if self._wall_clock is None:
+            self._wall_clock = self._majoritys_time()
+        return self._wall_clock
+
+    def _majoritys_time(self) -> float:
         wall, last = self.clock.time(), self._wall_clocks.get(self.name)
         # While a machine is suspended its monotonic clock stands still, so only its wall clock shows that.
         if last and wall - self.now - last[1] > _GAP_S_MAX:

@@ -408,10 +408,10 @@ class _Process:
 
     async def _on_view(self, _: None) -> api.View:
         member = self._member
-        status = member.status()
+        member.wake()
         leader = member.state.leader if member.state.hears_leader else None
         is_late = self._is_committing and self._longest_wait_s(self._loop.time()) > api.PATIENCE_S / 4
-        return api.View(status.term, leader, member.members, status.waiting_for, is_late)
+        return api.View(member.state.term, leader, member.members, member.waiting_for(), is_late)
 
     async def _on_status(self, _: None) -> LogStatus:
         status, archiver = self._member.status(), self._archiver
