@@ -21,11 +21,12 @@ import numpy as np
 import psutil
 import uvloop
 
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import INSTANCE, Site
 from galewatch.cluster.folder import prepare_certificates
 from galewatch.errors import Unavailable
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind
+from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.orders import FORMAT
 from galewatch.node.children import _ENVIRONMENT
 from tests.log.processes import Processes
@@ -33,13 +34,15 @@ from tests.log.processes import Processes
 FRAMES_PER_S, PATCHES_PER_S = 200, 123
 """At the scale of 1."""
 FRAME_EVENTS, EVENT_BYTES, WRITERS = 3000, 6, 10
+DEPARTURE_S = 0.012
+"""A gateway of a large cluster sends what it has gathered at most this often."""
 PATCH = FORMAT + msgspec.msgpack.encode({"type": "change", "patch": bytes(250)})
 
 
 async def write(client, start, options):
     async def send(due, *entry):
         try:
-            await client.append(*entry, resend=True)
+            await client.append(*entry, resend=True, basis=basis)
         except Unavailable:
             waits_s.append(np.inf)
         else:
@@ -48,9 +51,12 @@ async def write(client, start, options):
     waits_s, rng, seq, due = [], random.Random(), 0, start
     frame, per_s = rng.randbytes(FRAME_EVENTS * EVENT_BYTES), FRAMES_PER_S + PATCHES_PER_S
     await client.connect()
+    head = await client.barrier()
+    basis = Basis(head.latest.generation, head.index)
     async with asyncio.TaskGroup() as tasks:
         while (due := due + rng.expovariate(options.scale * per_s / WRITERS)) < start + options.seconds:
-            await asyncio.sleep(due - time.monotonic())
+            if due > time.monotonic():
+                await asyncio.sleep(max(due - time.monotonic(), DEPARTURE_S))
             if rng.random() < PATCHES_PER_S / per_s:
                 tasks.create_task(send(due, Kind.RECORD, PATCH))
             else:
@@ -71,7 +77,7 @@ def run(job, folder, name, start, options):
 
 
 async def main(options, folder):
-    os.environ.update(_ENVIRONMENT)
+    os.environ.update(_ENVIRONMENT | {INSTANCE: folder.name})
     cluster = Processes(folder, **options.settings)
     cluster.configure(msgspec.structs.replace(cluster.cluster, tls=True))
     prepare_certificates(folder, cluster.cluster)

@@ -36,9 +36,9 @@ def make_site(folder, tls=False, authority=None):
 
 
 class Service:
-    def __init__(self, site):
-        self.site, self.heard, self.released = site, [], asyncio.Event()
-        self.link = Link(site, site.machine, Port.HTTP)
+    def __init__(self, site, port=Port.HTTP):
+        self.site, self.port, self.heard, self.released = site, port, [], asyncio.Event()
+        self.link = Link(site, site.machine, port)
         self.server = Server(site)
         self.server.on(ECHO, self.echo)
         self.server.on(FAIL, self.fail)
@@ -56,7 +56,7 @@ class Service:
         await self.released.wait()
 
     async def __aenter__(self):
-        self.serving = asyncio.create_task(self.server.serve(Port.HTTP))
+        self.serving = asyncio.create_task(self.server.serve(self.port))
         while not self.serving.done():
             with contextlib.suppress(NotSent):
                 await self.link.call(ECHO, None, PATIENCE_S)
@@ -294,5 +294,22 @@ def test_calls_that_end_together_are_answered_in_one_write(tmp_path, monkeypatch
             service.released.set()
             await asyncio.gather(*calls)
             assert list(filter(None, writes)) == [50]
+
+    uvloop.run(scenario())
+
+
+def test_calls_that_may_wait_share_a_write_and_are_never_overtaken(tmp_path, monkeypatch):
+    writes, send = [], connection.Connection.send_encoded
+
+    def counted(self, data):
+        send(self, data)
+        writes.append(sum(isinstance(one, frames.Call) for one in frames.FrameReader().feed(bytes(data))))
+
+    async def scenario():
+        async with Service(make_site(tmp_path)) as service:
+            monkeypatch.setattr(link_module._Dialled, "send_encoded", counted)
+            sent = [b"%d" % number for number in range(6)]
+            await asyncio.gather(*(service.link.start(ECHO, one, PATIENCE_S, one != b"3") for one in sent))
+            assert service.heard == sent and list(filter(None, writes)) == [3, 1, 2]
 
     uvloop.run(scenario())

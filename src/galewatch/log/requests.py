@@ -27,7 +27,7 @@ class Unknown(NamedTuple):
 Answer = Appended | Head | Declined | Unknown
 
 
-class _Waiting(NamedTuple):
+class _Waiting(msgspec.Struct):
     request: int
     term: int
     answer: Appended

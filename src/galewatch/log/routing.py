@@ -168,7 +168,9 @@ class Router:
         link = self.link(route.through, "writes" if may_be_bulky else "questions")
         try:
             call = api.ForLeader(request, pass_on=route.through != route.leader)
-            flight.wait = link.start(api.LEADER, call, api.LONGEST_WAIT_S)
+            # Only gateways' writes have a basis, and only gateways make many at once.
+            may_wait = isinstance(request, api.Write) and request.basis is not None and not request.is_hurried
+            flight.wait = link.start(api.LEADER, call, api.LONGEST_WAIT_S, may_wait)
             reply: api.FromLeader = await flight.wait
         except NotSent as error:
             self._unreachable.add(route.through)

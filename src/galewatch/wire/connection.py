@@ -6,12 +6,15 @@ import logging
 from typing import Any, cast
 
 from galewatch.errors import Malformed
+from galewatch.wire import local
 from galewatch.wire.frames import FRAME_BYTES_MAX, Frame, FrameReader, Received, encode
 
 logger = logging.getLogger(__name__)
 
 BEAT_S = 0.4
 CALLS_IN_FLIGHT_MAX = 16_384
+GATHERED_BYTES_MAX = 128 << 10
+"""Copying more would cost as much as the write that it saves."""
 _CONGESTED_BYTES = 32 << 20
 """Past this much unsent data, nothing new is started on a connection."""
 _UNSENT_BYTES_MAX = 2 * FRAME_BYTES_MAX
@@ -28,6 +31,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         """Silence is counted in beats of our own loop, so that our own stalls do not count against a peer."""
         self.spoke_last = False
         self.closed = False
+        self.gathered = bytearray()
 
     @abc.abstractmethod
     def on_frame(self, frame: Received) -> None: ...
@@ -38,10 +42,30 @@ class Connection(asyncio.Protocol, abc.ABC):
     @abc.abstractmethod
     def on_closed(self) -> None: ...
 
+    @property
+    def is_sending(self) -> bool:
+        return not self.transport.is_closing() and self.transport.get_write_buffer_size() > 0
+
     def send(self, frame: Frame[Any]) -> None:
         self.send_encoded(encode(frame))
 
+    def send_soon(self, data: bytearray) -> None:
+        """All that one turn of the event loop sends in this way shares one write, and so one wake-up."""
+        if len(self.gathered) + len(data) > GATHERED_BYTES_MAX:
+            self.send_encoded(data)
+        elif self.gathered:
+            self.gathered += data
+        else:
+            self.gathered = data
+            asyncio.get_running_loop().call_soon(self._send_gathered)
+
+    def _send_gathered(self) -> None:
+        if self.gathered:
+            data, self.gathered = self.gathered, bytearray()
+            self.send_encoded(data)
+
     def send_encoded(self, data: bytearray) -> None:
+        self._send_gathered()
         if self.transport.is_closing():
             return
         self.transport.write(data)
@@ -54,6 +78,7 @@ class Connection(asyncio.Protocol, abc.ABC):
         self.transport.set_write_buffer_limits(_CONGESTED_BYTES)
         self.writable.set()
         self._await_beat()
+        local.admit(self.transport)
 
     def data_received(self, data: bytes) -> None:
         self.quiet_beats, self.spoke_last = 0, False

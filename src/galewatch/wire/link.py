@@ -12,7 +12,7 @@ import msgspec
 
 from galewatch.cluster.config import Machine, Port, Site
 from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
-from galewatch.wire import frames, instances, tls
+from galewatch.wire import frames, instances, local, tls
 from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
 from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
@@ -41,6 +41,7 @@ class _Call(msgspec.Struct):
     reply: "msgspec.msgpack.Decoder[Any]"
     timeout_s: float
     deadline: float
+    may_wait: bool
     queueing: "asyncio.Task[None] | None" = None
     connection: "_Dialled | None" = None
     """Set once the call has been sent."""
@@ -78,13 +79,18 @@ class Link:
     async def call(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> Rep:
         return await self.start(method, request, timeout_s)
 
-    def start(self, method: Method[Req, Rep], request: Req, timeout_s: float) -> "asyncio.Future[Rep]":
-        """A call that costs no task. Cancelling its future, or giving it an exception, gives the call up."""
+    def start(
+        self, method: Method[Req, Rep], request: Req, timeout_s: float, may_wait: bool = False
+    ) -> "asyncio.Future[Rep]":
+        """A call that costs no task. Cancelling its future, or giving it an exception, gives the call up.
+
+        One that `may_wait` leaves on the event loop's next turn, together with the others of this turn.
+        """
         if self._in_flight >= CALLS_IN_FLIGHT_MAX:
             raise NotSent(f"overloaded: {self._in_flight:,} calls to {self._label} are in flight")
         loop, connection, call_id = asyncio.get_running_loop(), self._connection, next(self._ids)
         encoded = frames.encode(Call(call_id, method.name, request))
-        call = _Call(call_id, method.reply, timeout_s, loop.time() + timeout_s)
+        call = _Call(call_id, method.reply, timeout_s, loop.time() + timeout_s, may_wait)
         answer: asyncio.Future[Rep] = loop.create_future()
         answer.add_done_callback(partial(self._end, call))
         self._in_flight += 1
@@ -166,6 +172,19 @@ class Link:
             self._dialling = asyncio.create_task(self._dial())
         return self._dialling
 
+    async def _connect(self) -> "_Dialled":
+        site, machine, factory = self._site, self.machine, partial(_Dialled, self._label)
+        if machine == site.machine and (nearby := await local.dial(site, self._port, factory)):
+            return nearby
+        _, connection = await asyncio.get_running_loop().create_connection(
+            factory,
+            machine.host,
+            machine.port + self._port,
+            ssl=tls.dialling(site),
+            local_addr=(site.machine.host, 0),
+        )
+        return connection
+
     async def _dial(self) -> str | None:
         """Returns why we were refused. Mere silence is no refusal: the caller may dial again."""
         site, cluster = self._site, self._site.cluster
@@ -174,13 +193,7 @@ class Link:
             if time.monotonic() < self._distrusted_until:
                 return self._distrust
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
-                _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: _Dialled(self._label),
-                    self.machine.host,
-                    self.machine.port + self._port,
-                    ssl=tls.dialling(self._site),
-                    local_addr=(self._site.machine.host, 0),
-                )
+                connection = await self._connect()
             who = cluster.generation, site.machine, site.instance
             connection.send(Hello(frames.VERSION, cluster.id, cluster.secret, *who))
             async with asyncio.timeout(_GREETING_TIMEOUT_S):
@@ -228,7 +241,7 @@ class _Dialled(Connection):
     def ask(self, call: _Call, encoded: bytearray, answer: "asyncio.Future[Any]") -> None:
         call.connection, self.waiting[call.id] = self, (call, answer)
         self._time_if_due(call, answer)
-        self.send_encoded(encoded)
+        (self.send_soon if call.may_wait else self.send_encoded)(encoded)
 
     def _time_if_due(self, call: _Call, answer: "asyncio.Future[Any]") -> None:
         """Nearly every call is answered long before its deadline, so only the last beat sets its timer."""

@@ -10,8 +10,8 @@ import msgspec
 
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Expired, InvalidInput, Malformed, Unavailable
-from galewatch.wire import frames, instances, tls
-from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, Connection
+from galewatch.wire import frames, instances, local, tls
+from galewatch.wire.connection import CALLS_IN_FLIGHT_MAX, GATHERED_BYTES_MAX, Connection
 from galewatch.wire.dial_back import DialBack
 from galewatch.wire.frames import Call, Failure, Hello, Notice, Pulse, Received, Reply, Welcome
 from galewatch.wire.methods import Method, Rep, Req, Topic
@@ -19,7 +19,7 @@ from galewatch.wire.methods import Method, Rep, Req, Topic
 _GREETING_BEATS_MAX = 25
 _QUIET_BEATS_MAX = 150
 _JOINED_BYTES_MAX = 4096
-"""A larger reply is written at once."""
+"""A larger reply does not wait for others."""
 
 
 class Server:
@@ -40,6 +40,12 @@ class Server:
         self.connections: set[_Accepted] = set()
         self.answers: dict[asyncio.Future[Any], None] = {}
         self.failures: asyncio.Queue[Exception] = asyncio.Queue()
+        self.sent_much: set[_Accepted] = set()
+
+    def is_sending(self) -> bool:
+        """Whether part of a large reply has yet to leave."""
+        self.sent_much = {connection for connection in self.sent_much if connection.is_sending}
+        return bool(self.sent_much)
 
     def on(self, method: Method[Req, Rep], handler: Callable[[Req], Awaitable[Rep]]) -> None:
         self.methods[method.name] = (method, handler)
@@ -56,10 +62,14 @@ class Server:
             ssl=tls.accepting(self.site),
             backlog=1024,
         )
+        nearby = None
         try:
+            nearby = await local.listen(self.site, port, lambda: _Accepted(self))
             raise await self.failures.get()
         finally:
             listener.close()
+            if nearby is not None:
+                nearby.close()
             self.dial_back.close()
             for connection in list(self.connections):
                 connection.transport.abort()
@@ -74,7 +84,6 @@ class _Accepted(Connection):
         self._greeted = False
         self._beats = 0
         self._in_flight = 0
-        self._replies = bytearray()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -82,6 +91,7 @@ class _Accepted(Connection):
 
     def on_closed(self) -> None:
         self._server.connections.discard(self)
+        self._server.sent_much.discard(self)
 
     def on_beat(self) -> None:
         self._beats += 1
@@ -181,19 +191,12 @@ class _Accepted(Connection):
                 self._fail(call_id, error)
 
     def _reply(self, encoded: bytearray) -> None:
-        """A round answers many calls at once. Their replies share one write, and so one wake-up."""
-        if len(encoded) > _JOINED_BYTES_MAX or not (self._in_flight or self._replies):
-            self._send_replies()
+        if len(encoded) > GATHERED_BYTES_MAX:
+            self._server.sent_much.add(self)
+        if self.gathered or (self._in_flight and len(encoded) <= _JOINED_BYTES_MAX):
+            self.send_soon(encoded)  # A round answers many calls at once.
+        else:
             self.send_encoded(encoded)
-            return
-        if not self._replies:
-            asyncio.get_running_loop().call_soon(self._send_replies)
-        self._replies += encoded
-
-    def _send_replies(self) -> None:
-        if self._replies:
-            replies, self._replies = self._replies, bytearray()
-            self.send_encoded(replies)
 
     def _fail(self, call_id: int, error: Exception) -> None:
         if isinstance(error, Expired):

@@ -94,6 +94,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
     stand_ins = {
         "time.time": lambda: current().host.time(),
         "time.monotonic": lambda: current().time(),
+        "time.sleep": lambda duration_s: current().sleep(duration_s),
         "aiohttp.connector.monotonic": lambda: current().time(),
         "secrets.token_bytes": timeline.rng.randbytes,
         "random.Random.seed": seed_from_timeline,
@@ -105,6 +106,7 @@ def sandbox(timeline: Timeline, audit: Audit) -> Iterator[None]:
         "asyncio.start_unix_server": _no_local_socket,
         "galewatch.node.children.run": _oversee,
         "galewatch.wire.instances._live": _PerProcess(),
+        "galewatch.wire.local._address": lambda *_: None,
         "gc.freeze": lambda: None,
         "sys.setswitchinterval": lambda _: None,
         "galewatch.log.server.process.Folder": open_folder,

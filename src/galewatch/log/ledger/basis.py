@@ -56,14 +56,14 @@ class _Configure(msgspec.Struct):
 
 
 def latest_after(latest: Latest, entry: Entry) -> Latest:
+    if (record := type_of(entry)) in (b"change", b"configure"):
+        policy = entry.index if record == b"configure" and _holds_policy(entry) else latest.policy
+        return msgspec.structs.replace(latest, edit=entry.index, policy=policy)
     if bears_on_tokens(entry):
         return msgspec.structs.replace(latest, tokens=entry.index)
-    if (record := type_of(entry)) in restraints.TYPES:
+    if record in restraints.TYPES:
         return msgspec.structs.replace(latest, restraints=restraints.after(latest.restraints, entry))
-    if record not in (b"change", b"configure"):
-        return latest
-    policy = entry.index if record == b"configure" and _holds_policy(entry) else latest.policy
-    return msgspec.structs.replace(latest, edit=entry.index, policy=policy)
+    return latest
 
 
 def _holds_policy(entry: Entry) -> bool:

@@ -18,6 +18,7 @@ from galewatch.log.entries import Batch, Entry, Head, Kind, Latest, Refused, Ret
 from galewatch.log.ledger import dormant, retention, tokens
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.basis import latest_after
+from galewatch.log.ledger.rounds import is_routine
 from galewatch.log.ledger.tokens import Tokens
 from galewatch.wire.frames import unpack
 
@@ -196,6 +197,16 @@ class Ledger:
         if entry.term != self.last.term:
             self._term_starts.append((entry.index, entry.term))
             del self._term_starts[:-_TERMS_REMEMBERED]
+        self.attested.apply(entry)
+        if entry.kind is Kind.EVENTS:
+            self._remember_batches(entry)
+        else:
+            self.latest = latest_after(self.latest, entry)
+            if not is_routine(entry.kind, entry.payload):
+                self._apply_rare(entry)
+        self.last = entry
+
+    def _apply_rare(self, entry: Entry) -> None:
         if entry.kind == Kind.MEMBERS:
             self.members = members_in(entry)
             if self.members.generation != self.latest.generation:
@@ -205,19 +216,18 @@ class Ledger:
             self.stop_index = entry.index
         elif entry.kind == Kind.ARCHIVE:
             self.archives = self.archives.after(change_in(entry.payload))
+        self.tokens = tokens.after(self.tokens, entry)
+        self.retention = retention.after(self.retention, self.attested, entry)
+        if self.retention.horizon.index > self.attested.expired:
+            self.attested.expire(self.retention.horizon.index)
+
+    def _remember_batches(self, entry: Entry) -> None:
         for producer, batch, first in numbered_batches(entry):
             self.producers[producer] = extend(self.producers.pop(producer, None), batch, first)
             if len(self.producers) > self._producers_max:
                 oldest, history = self.producers.popitem(last=False)
                 if last := _SEQ.unpack_from(history)[0]:
                     dormant.keep(self._dormant, oldest, last)
-        self.attested.apply(entry)
-        if entry.kind is not Kind.EVENTS:
-            self.latest, self.tokens = latest_after(self.latest, entry), tokens.after(self.tokens, entry)
-            self.retention = retention.after(self.retention, self.attested, entry)
-            if self.retention.horizon.index > self.attested.expired:
-                self.attested.expire(self.retention.horizon.index)
-        self.last = entry
 
     def includes(self, entry: Entry) -> bool:
         """Whether `entry` is known to be among the committed entries that this ledger sums up."""

@@ -13,7 +13,8 @@ declining them still means that they were not stored.
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from galewatch.log.entries import Batch, Entry, Kind
 from galewatch.log.ledger.basis import Basis
@@ -29,7 +30,7 @@ _GAP_S_MAX = 1.25
 """Less than a frame may wait, so that a lone sender is not declined for it."""
 
 
-class Write(NamedTuple):
+class Write(msgspec.Struct, frozen=True):
     request: int
     kind: Kind
     payload: bytes
@@ -37,6 +38,10 @@ class Write(NamedTuple):
     basis: Basis | None
     came_at: float
     is_modest: bool
+
+    @property
+    def is_large_frame(self) -> bool:
+        return len(self.payload) > SMALL_FRAME_BYTES and self.kind == Kind.EVENTS and not self.is_modest
 
 
 class Admission:
@@ -50,6 +55,17 @@ class Admission:
         """The sum of those."""
         self._last_large_index = 0
         self._last_large_at = self._gap_until = state.now
+
+    def takes_all(self, size: int) -> bool:
+        """Whether writes of this weight in all would be admitted at once, so that they need not be added."""
+        store = self._state.store
+        self._forget_old_commits()
+        queued = store.tail.weight_between(store.commit_index, store.tail.last.index)
+        return not self._waiting and queued + size <= self._room
+
+    def note_taken(self, write: Write) -> None:
+        if write.is_large_frame:
+            self._last_large_index, self._last_large_at = self._state.store.tail.last.index, self._state.now
 
     def add(self, write: Write) -> None:
         if self._waiting_bytes >= self._state.settings.uncommitted_bytes_max:
@@ -78,14 +94,13 @@ class Admission:
         self._waiting, self._waiting_bytes = [], 0
         self._forget_old_commits()
         for write in waiting:
-            is_small = write.is_modest or len(write.payload) <= SMALL_FRAME_BYTES
+            is_small = not write.is_large_frame
             producers = {batch.producer for batch in write.batches if batch.producer is not None}
             in_turn = (is_small or not large_waits) and producers.isdisjoint(producers_waiting)
             # Just after a pause, the leader would stamp events with the time at which the pause began.
             if in_turn and self._has_room(len(write.payload), is_small) and state.wall_clock():
                 yield write
-                if not is_small:
-                    self._last_large_index, self._last_large_at = state.store.tail.last.index, state.now
+                self.note_taken(write)
             elif state.now - write.came_at >= state.settings.admission_s:
                 state.requests.answer(write.request, OVERLOADED)
             else:
@@ -98,9 +113,12 @@ class Admission:
             self._state.requests.answer(write.request, declined)
         self._waiting, self._waiting_bytes = [], 0
 
+    @property
+    def _room(self) -> float:
+        return self._state.settings.admitted_bytes_min + self._committed_bytes * _QUEUED_S / _MEASURED_S
+
     def _has_room(self, size: int, is_small: bool) -> bool:
-        store, floor = self._state.store, self._state.settings.admitted_bytes_min
-        room = floor + self._committed_bytes * _QUEUED_S / _MEASURED_S
+        store, floor, room = self._state.store, self._state.settings.admitted_bytes_min, self._room
         if is_small:
             since = max(store.commit_index, self._last_large_index)
             return store.tail.weight_between(since, store.tail.last.index) <= room

@@ -38,7 +38,7 @@ from galewatch.log.raft.slow_leader import Sluggishness
 from galewatch.log.raft.state import READING_LASTS_S, State
 from galewatch.log.requests import Declined
 from galewatch.log.settings import SLOWEST_BYTES_PER_S
-from galewatch.log.storage.tail import SEGMENT_END
+from galewatch.log.storage.tail import SEGMENT_END, weight
 
 _DURABLE, _ROUND = attrgetter("durable"), attrgetter("round")
 _ERA_BYTES = 4
@@ -120,6 +120,13 @@ class Leader:
         return waited_s - uncommitted / SLOWEST_BYTES_PER_S
 
     @property
+    def awaits_replies(self) -> bool:
+        """Whether a follower's next message may commit an entry, or confirm a read."""
+        store = self._state.store
+        has_asked = bool(self._reads) and self._reads[0].round <= self._round
+        return has_asked or store.commit_index < store.tail.last.index
+
+    @property
     def times(self) -> tuple[float, float]:
         return self._sequencer.times()
 
@@ -147,8 +154,12 @@ class Leader:
 
     def _let_in(self) -> None:
         writes, is_last = self._door.open()
+        is_clear = self._takes_all(writes)
         for write in writes:
-            if write.kind == Kind.EVENTS and not self._obstacle(write.kind):
+            if is_clear:
+                self._sequence(write)
+                self._admission.note_taken(write)
+            elif write.kind == Kind.EVENTS and not self._obstacle(write.kind):
                 self._admission.add(write)
             else:
                 self._take_admitted()
@@ -157,6 +168,12 @@ class Leader:
         if is_last and self._round_is_open:
             self._append(Kind.TICK, b"")
         self._let_in_at = self._state.now
+
+    def _takes_all(self, writes: list[Write]) -> bool:
+        """Whether nothing can hold up any of these, which is usual, and then need not be asked for each."""
+        size = sum(map(weight, writes))
+        is_open = not self._obstacle(Kind.RECORD, ahead=size)  # Whatever holds up any kind holds up a record.
+        return is_open and self._admission.takes_all(size)
 
     @property
     def _is_busy(self) -> bool:
@@ -167,21 +184,28 @@ class Leader:
             self._take(write)
 
     def _take(self, write: Write) -> None:
-        state, (request, kind, payload, batches, basis, *_) = self._state, write
-        if declined := self._obstacle(kind) or self._sequencer.objection(kind, payload, basis):
+        if declined := self._obstacle(write.kind):
+            self._state.requests.answer(write.request, declined)
+        else:
+            self._sequence(write)
+
+    def _sequence(self, write: Write) -> None:
+        state, request, kind, payload = self._state, write.request, write.kind, write.payload
+        if declined := self._sequencer.objection(kind, payload, write.basis):
             state.requests.answer(request, declined)
         else:
-            state.requests.answer_on_commit(request, *self._append(kind, payload, batches))
+            state.requests.answer_on_commit(request, *self._append(kind, payload, write.batches))
 
     def _latest(self) -> Latest:
         return msgspec.structs.replace(self._sequencer.latest, generation=self._state.members.generation)
 
-    def read(self, request: int) -> None:
-        store = self._state.store
+    def read(self, request: int) -> bool:
+        """Returns whether `advance` has anything new to act on."""
+        store, is_first = self._state.store, not self._has_unasked_read()
         head = store.ledger.head if store.commit_index > self._opening.index else self._opening
         self._reads.append(_Read(request, head, self._round + 1, store.tail.last.index + 1))
-        if self._round_is_open and head.index >= self._round_began:
-            self._door.hurry(Haste.ROUND)
+        is_inside_round = self._round_is_open and head.index >= self._round_began
+        return (is_inside_round and self._door.hurry(Haste.ROUND)) or is_first
 
     def replace(self, old: str, new: Machine) -> bool:
         """Starts the replacement unless it is under way. Returns whether it is complete."""
@@ -347,7 +371,8 @@ class Leader:
         unsealed = store.tail.weight_between(store.tail.segment_starts[-1] - 1, store.tail.last.index)
         return unsealed > max(self._state.settings.backlog_bytes_max, len(store.snapshot))
 
-    def _obstacle(self, kind: Kind) -> Declined | None:
+    def _obstacle(self, kind: Kind, ahead: int = 0) -> Declined | None:
+        """`ahead` is the weight of the entries that will be appended first."""
         state, store = self._state, self._state.store
         if kind not in _FROM_RESERVE and self._needs_reserves():
             return Declined("the log's disks are full, so it takes nothing but a stop", overloaded=True)
@@ -359,9 +384,8 @@ class Leader:
         if kind in _DATED and not state.wall_clock():
             return Declined(f"{state.name} has yet to hear the time from a majority of the members")
         uncommitted = store.tail.weight_between(store.commit_index, store.tail.last.index)
-        if kind != Kind.STOP and (uncommitted >= state.settings.uncommitted_bytes_max or store.backlogged):
-            return OVERLOADED
-        return None
+        room = min(state.settings.uncommitted_bytes_max - uncommitted, store.unsynced_room)
+        return OVERLOADED if kind != Kind.STOP and ahead >= room else None
 
     def _append(
         self, kind: Kind, payload: bytes, batches: Sequence[Batch] = ()
@@ -372,10 +396,10 @@ class Leader:
         if kind != Kind.EVENTS and kind.takes_positions:
             self._marked_at = state.now
         entry, verdicts = self._sequencer.append(kind, payload, batches)
-        is_order = ends_round(entry) and kind != Kind.TICK
-        self._sends_to_all |= is_order or not self._is_busy
+        self._sends_to_all |= not self._is_busy
         if ends_round(entry):
             self._round_is_open = False
+            self._sends_to_all |= kind != Kind.TICK  # It is an order.
         elif entry.count and not self._round_is_open:
             self._round_is_open, self._round_began = True, entry.index
         return entry, verdicts

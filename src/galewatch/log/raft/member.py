@@ -10,7 +10,8 @@ before it; and a committed entry is on a majority of disks and in the log of eve
 import math
 import random
 from collections.abc import Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from galewatch.cluster.config import Machine
 from galewatch.errors import InvalidInput
@@ -38,7 +39,7 @@ from galewatch.log.storage.store import Job, Store
 from galewatch.log.storage.witness import Witness
 
 
-class Work(NamedTuple):
+class Work(msgspec.Struct):
     messages: list[tuple[str, Message]]
     answers: list[tuple[int, Answer]]
     """Each after the number that its request was given."""
@@ -84,6 +85,10 @@ class Member:
     def commit_overdue_s(self) -> float:
         """How long it has waited for a commit, beyond the time that its uncommitted entries take to send."""
         return self._role.commit_overdue_s if isinstance(self._role, Leader) else math.inf
+
+    @property
+    def awaits_replies(self) -> bool:
+        return isinstance(self._role, Leader) and self._role.awaits_replies
 
     @property
     def times(self) -> tuple[float, float] | None:
@@ -163,9 +168,10 @@ class Member:
             return self._not_leading()
         return self._role.ration.book(work_s, self.state.now, is_spent, key)
 
-    def barrier(self, request: int) -> None:
-        if leader := self._leader_for(request):
-            leader.read(request)
+    def barrier(self, request: int) -> bool:
+        """Returns False if it only joins others that wait for a heartbeat."""
+        leader = self._leader_for(request)
+        return leader is None or leader.read(request)
 
     def replace(self, old: str, new: Machine) -> bool | Declined:
         """Ask again until it returns True.

@@ -15,7 +15,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 import msgspec
 
@@ -34,6 +34,7 @@ from galewatch.log.segment import Segment, Span
 from galewatch.log.server.bad_sectors import despite_bad_sectors
 from galewatch.log.server.expiry import Expiry
 from galewatch.log.server.history import History
+from galewatch.log.server.naps import Naps
 from galewatch.log.server.start_check import StartCheck
 from galewatch.log.server.thread import DiskThread
 from galewatch.log.settings import Settings
@@ -74,7 +75,7 @@ async def serve(site: Site, settings: Settings | None = None) -> NoReturn:
     raise SystemExit(0)
 
 
-class _Caller(NamedTuple):
+class _Caller(msgspec.Struct):
     reply: asyncio.Future[api.FromLeader]
     came_at: float
     wants_members: bool
@@ -106,6 +107,7 @@ class _Process:
         self._numbers = itertools.count()
         self._callers: dict[int, _Caller] = {}
         self._stirred = False
+        self._server, self._naps = Server(site), Naps(self._idle_until)
         self._commits = Bell()
         self._commit_index, self._members = 0, self._member.members
         self._store_thread, self._upkeep_thread = DiskThread("store"), DiskThread("upkeep")
@@ -118,7 +120,7 @@ class _Process:
         self._history = History(self._member, disk, self._archiver, self._read_from_peer)
 
     async def run(self) -> None:
-        server = Server(self._site)
+        server = self._server
         server.dial_back.log_members = lambda: self._member.members.machines
         server.on_notice(api.PEER, self._on_peer)
         server.on_notice(api.ADDRESS, self._on_address)
@@ -174,6 +176,8 @@ class _Process:
         if self._members is not member.members:
             self._members = member.members
             self._drop_outdated_links()
+        if work.answers or self._commit_index != member.store.commit_index:
+            self._naps.on_output()
         for number, answer in work.answers:
             self._reply(number, answer)
         for name, message in work.messages:
@@ -195,6 +199,10 @@ class _Process:
                 self._alarm.cancel()
             wait_s = max(wake_at - time.monotonic(), _TIMER_STEP_S)
             self._alarm, self._alarm_at = self._loop.call_later(wait_s, self._guarded, self._wake), wake_at
+
+    def _idle_until(self) -> float:
+        is_busy = self._stirred or self._member.awaits_replies or self._server.is_sending()
+        return 0.0 if is_busy else self._alarm_at
 
     def _wake(self) -> None:
         self._alarm, self._alarm_at = None, math.inf
@@ -329,17 +337,20 @@ class _Process:
         self._callers[number] = _Caller(reply, self._loop.time(), isinstance(request, api.ListMembers))
         if isinstance(request, api.Write):
             self._write(number, request)
-        else:
-            member.barrier(number)
+        elif member.barrier(number):
             self._stir()
         return reply
 
     def _write(self, number: int, write: api.Write) -> None:
         member = self._member
+        if write.is_hurried:
+            self._naps.on_haste()
         if member.leads and (declined := self._start_check.objection(write)):
             self._reply(number, declined)
         elif member.append(number, *msgspec.structs.astuple(write)):
             self._stir()
+        else:
+            self._naps.on_queued()
 
     def _propose_archive(self, change: bytes) -> None:
         self._write(next(self._numbers), api.Write(Kind.ARCHIVE, change, []))
@@ -386,11 +397,14 @@ class _Process:
                 f"{self._site.machine.name} has yet to copy that part of the log from its peers"
             )
         if isinstance(found, Segment):
+            self._naps.on_haste()
             try:
                 return await self._history.read(found, span, read.own_disk_only)
             except Unavailable:
                 self._refuse_expired(span)  # It may have been deleted under the reader.
                 raise
+        if found and span.count is None and found[-1].index < member.store.commit_index:
+            self._naps.on_haste()  # The reader is catching up.
         return found if found or member.state.keeping_up else None
 
     def _refuse_expired(self, span: Span) -> None:

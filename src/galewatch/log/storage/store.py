@@ -122,7 +122,11 @@ class Store:
 
     @property
     def backlogged(self) -> bool:
-        return self._next.size >= self._settings.unsynced_bytes_max
+        return self.unsynced_room <= 0
+
+    @property
+    def unsynced_room(self) -> int:
+        return self._settings.unsynced_bytes_max - self._next.size
 
     @property
     def short_of_room(self) -> bool:

@@ -5,6 +5,8 @@ and copies the sealed segments in the background.
 """
 
 import bisect
+from collections.abc import Sized
+from typing import Protocol
 
 from galewatch.log.entries import Entry, Kind
 from galewatch.log.ledger.ledger import Members, members_in
@@ -16,7 +18,17 @@ SEGMENT_END = b"\x91\xabsegment_end"
 """The payload of a `Kind.MARK` entry with which the leader ends a segment early. Gates pass over it."""
 
 
-def weight(entry: Entry) -> int:
+class _Content(Protocol):
+    """An entry, or a write that will become one."""
+
+    @property
+    def payload(self) -> bytes: ...
+
+    @property
+    def batches(self) -> Sized: ...
+
+
+def weight(entry: _Content) -> int:
     """Roughly what an entry costs in memory. Segments end by this measure, so it is part of the format."""
     return len(entry.payload) + 256 + 128 * len(entry.batches)
 
