@@ -1,6 +1,7 @@
 """A worker goes on joining, whatever ended its last session, and paces its reports."""
 
 import asyncio
+import itertools
 from collections import deque
 from types import SimpleNamespace
 
@@ -8,7 +9,7 @@ import pytest
 
 from galewatch.bell import Bell
 from galewatch.errors import Unavailable
-from galewatch.gate.api import Session
+from galewatch.gate.api import BEHIND, Session
 from galewatch.replica.server import worker as serving
 from galewatch.replica.server.worker import Worker
 
@@ -53,6 +54,7 @@ class Eager(Worker):
         )
         self._gates = SimpleNamespace(append=self._append)
         self._name, self._session, self._unseen = "n1", Session("n1", "s"), deque()
+        self._seqs = itertools.count(1)
 
     async def _append(self, _):
         self.reported.append(self.rested_s)
@@ -75,6 +77,22 @@ def test_it_rests_between_reports_however_much_is_urgent_and_longer_behind_a_slo
     with pytest.raises(EOFError):
         asyncio.run(worker._keep_reporting())
     assert worker.reported == pytest.approx([0, gap_s, 2 * gap_s])
+
+
+def test_it_keeps_its_new_session_while_its_gate_is_behind_and_says_that_it_is_alive():
+    worker, reports = Eager(), []
+
+    async def ask(*_):
+        if len(reports) < 3:
+            raise Unavailable(f"n1's {BEHIND}")
+        return "its assignment"
+
+    async def append(report):
+        reports.append((report.session, report.seq, report.prefix))
+
+    worker._gates = SimpleNamespace(ask=ask, append=append)
+    assert asyncio.run(worker._first_assignment(Session("n1", "new"))) == "its assignment"
+    assert reports == [("new", seq, 0) for seq in (1, 2, 3)]
 
 
 @pytest.mark.parametrize(("gate_is_ahead", "another_is_ahead"), [(True, True), (True, False), (False, True)])

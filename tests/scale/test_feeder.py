@@ -128,6 +128,7 @@ def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins
     monkeypatch.setattr("galewatch.evidence.frames.samples.PACKED_ROWS_MIN", [0, 1000][seed % 2])
     monkeypatch.setattr("galewatch.replica.server.feeding.shares.CONSUMERS_MAX", [1, 64][seed // 2 % 2])
     monkeypatch.setattr(parcels, "PIECE_BYTES", [500, 10**6][seed // 4])
+    monkeypatch.setattr(parcels, "BUNDLE_BYTES", [700, 10**6][seed // 4])
     scene = Scene(seed)
 
     async def script():
@@ -180,6 +181,24 @@ def test_a_worker_that_stops_pulling_loses_its_share_and_no_other_does(limit, va
             await scene.catch_up(busy)
         with pytest.raises(Unavailable, match="closed"):
             await idle.next()
+
+    scene.play(script)
+
+
+def test_a_worker_that_waits_for_something_else_keeps_its_share_and_loses_no_event(monkeypatch):
+    monkeypatch.setattr("galewatch.replica.server.feeding.shares.QUEUED_BYTES_MAX", 20_000)
+    scene = Scene()
+
+    async def script():
+        worker = await scene.subscribe("a")
+        async with worker.reading_ahead():
+            for _ in range(60):
+                scene.chatter()
+                await scene.members[0].call(gate_api.REACH, len(scene.rig.entries))
+        assert worker._ahead_bytes > 20_000
+        scene.chatter()
+        wanted = scene.rows_for("a", worker.reached)
+        assert rows_in(await scene.catch_up(worker)) == wanted
 
     scene.play(script)
 

@@ -13,8 +13,7 @@ from galewatch.evidence.stored.observed import COMMON, Observed
 from galewatch.gate.api import EvidenceWanted, Opening, Update
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.feed import Feed
-from galewatch.policy.partitions import PARTITIONS, partition_of
-from galewatch.policy.slices.cutter import SHARED
+from galewatch.policy.partitions import PARTITIONS, partitions_of
 from galewatch.policy.world import World
 from galewatch.wire import parcels
 
@@ -52,12 +51,13 @@ def evidence(
     world, partitions = seen.world, sorted([COMMON, *own] if 0 in own else own)
     is_wanted = np.full(world.catalog.size, wanted.targets is None)
     is_wanted[split.of_targets(world, wanted.targets or {})] = True
-    is_own = {of: [partition_of(of, name) in own for name in world.catalog.names(of)] for of in SHARED}
     for signal, declared in world.policy.signals.items():
         if declared.of == "host" or declared.of == "tenant":
             series = world.series[signal]
             if declared.role == "sample":
-                is_wanted[series] &= np.array(is_own[declared.of], np.bool_)
+                slots = np.flatnonzero(is_wanted[series])
+                its = partitions_of(declared.of, world.named(declared.of, slots))
+                is_wanted[series[slots]] = np.isin(its, list(own))
             else:
                 is_wanted[series] = (is_wanted[series] | wanted.with_common) & (COMMON in partitions)
     capture, rooms = seen.capture(is_wanted), partitions if wanted.with_common else ()

@@ -24,7 +24,7 @@ from galewatch.gate.desks import (
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.listings import LIST, Listing, Row, Wanted
 from galewatch.wire.methods import Method, Rep, Req
-from galewatch.wire.parcels import PIECE, Parcels
+from galewatch.wire.parcels import PIECE, Bundle, Parcels
 
 RECOUNT_S = 0.9
 _DEALER = range(1)
@@ -74,14 +74,20 @@ class Desk(ABC):
         return Listing(total, rows)
 
     def _joined(self, by_line: list[api.Parcel]) -> api.Parcel:
-        async def pieces() -> AsyncIterator[bytes]:
-            for line, parcel in enumerate(by_line):
-                count = 0
-                while (piece := (await self._ask([line], PIECE, (parcel.ticket, count)))[0]) is not None:
-                    count += 1
-                    yield piece
+        """Each request queues behind the passes that have been dealt, so all lines are asked at once."""
 
-        return replace(by_line[0], ticket=self.parcels.relay(pieces()))
+        async def bundles() -> AsyncIterator[Bundle]:
+            tickets, count = {line: parcel.ticket for line, parcel in enumerate(by_line)}, 0
+            while tickets:
+                asked = (self._ask([line], PIECE, (ticket, count)) for line, ticket in tickets.items())
+                for line, (bundle,) in zip(list(tickets), await asyncio.gather(*asked), strict=True):
+                    if bundle.is_last:
+                        del tickets[line]
+                    if bundle.pieces or not tickets:
+                        yield Bundle(bundle.pieces, is_last=not tickets)
+                count += 1
+
+        return replace(by_line[0], ticket=self.parcels.relay(bundles()))
 
 
 class LoneDesk(Desk):

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import time
 from collections import deque
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import Protocol
 
@@ -21,6 +22,7 @@ from galewatch.replica.server.feeding.portions import (
     Delivery,
     Portion,
     delivered,
+    end_of,
     read_opening,
     take_delivery,
 )
@@ -34,6 +36,8 @@ PULL_S = WAIT_S + 4
 STARTING_S_MAX = 30.0
 """How long a worker waits for a feeder that says that it is starting or catching up."""
 GO_HOME_EVERY_S = 3.0
+READ_AHEAD_BYTES_MAX = 256 << 20
+"""Beyond this it leaves the rest with its feeder, which may close the share."""
 WHOLE_PASS_GAP_S = 0.08
 """A pass costs two calls and a wake-up, however little it brings. This saves over a quarter of a worker,
 and starts a call 40 ms later on average."""
@@ -52,6 +56,9 @@ class Stream(Protocol):
 
     async def next(self) -> Delivery | None:
         """None if nothing has come for a while."""
+
+    def reading_ahead(self) -> contextlib.AbstractAsyncContextManager[None]:
+        """Keeps the stream open while the worker waits for something else."""
 
 
 class WholeStream:
@@ -72,6 +79,10 @@ class WholeStream:
         self._due_at = time.monotonic() + WHOLE_PASS_GAP_S * (not is_midway)
         return Delivery(update, [run], [*update.edits])
 
+    def reading_ahead(self) -> contextlib.AbstractAsyncContextManager[None]:
+        """Its events wait in the log."""
+        return contextlib.nullcontext()
+
 
 class Subscriber:
     """Every feeder cuts the same slices, so any will do. It takes the nearest that answers, and moves to the
@@ -85,6 +96,10 @@ class Subscriber:
         self._home_token: str | None = None
         """Of a share that the nearest feeder has waiting."""
         self._index, self._is_midway, self._unread = 0, False, deque[bytes]()
+        self._ahead = deque[list[bytes]]()
+        """Answers that follow `_unread`."""
+        self._pulled_index = self._ahead_bytes = 0
+        self._pulling: asyncio.Task[None] | None = None
         self.is_drained = False
         """The last pull found no backlog, so the worker is as far as its feeder."""
 
@@ -98,6 +113,7 @@ class Subscriber:
                     read_opening, await parcels.fetch(ask, self._token)
                 )
                 self._reach(first)
+                self._pulled_index = self._index
                 return part, graph, delivered(first)
         raise Unavailable("no log member can feed this worker its events")
 
@@ -122,12 +138,49 @@ class Subscriber:
                 wanted = replace(self._wanted, index=self._index, with_opening=False)
                 self._home_token = self._home_token or await self._subscribe(self._home, wanted)
 
+    @contextlib.asynccontextmanager
+    async def reading_ahead(self) -> AsyncIterator[None]:
+        """A feeder keeps only a few seconds of a storm for it."""
+
+        async def read() -> None:
+            with contextlib.suppress(Unavailable):  # The next pull fails too.
+                while self._ahead_bytes < READ_AHEAD_BYTES_MAX:
+                    await self._pull()
+
+        reading = asyncio.create_task(read())
+        try:
+            yield
+        finally:
+            reading.cancel()
+
+    async def _pull(self) -> None:
+        """Waits for the pull that is in flight, or for a new one. Its answer outlasts whoever waits."""
+
+        async def pull() -> None:
+            if answer := await self.feeder.call(
+                api.PULL_SHARE, api.Pull(self._token, self._pulled_index), PULL_S
+            ):
+                self._ahead.append(answer)
+                self._pulled_index = end_of(answer[-1])
+                self._ahead_bytes += sum(map(len, answer))
+
+        if self._pulling is None or self._pulling.done():
+            self._pulling = asyncio.create_task(pull())
+            self._pulling.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
+        await asyncio.shield(self._pulling)
+
     async def next(self) -> Delivery | None:
-        if not self._unread:
-            if self._home_token and self.feeder is not self._home and not self._is_midway:
+        if not (self._unread or self._ahead):
+            may_move = not self._is_midway and (self._pulling is None or self._pulling.done())
+            if self._home_token and self.feeder is not self._home and may_move:
                 await self._try_home(self._home_token)
-            self._unread += await self.feeder.call(api.PULL_SHARE, api.Pull(self._token, self._index), PULL_S)
-            self.is_drained = len(self._unread) <= 1 and sum(map(len, self._unread)) < TAKEN_BYTES_MAX
+            await self._pull()
+        elif not self._unread:
+            await asyncio.sleep(0)  # Reports go out while it catches up.
+        if not self._unread:
+            self._unread += self._ahead.popleft() if self._ahead else ()
+            self._ahead_bytes -= (size := sum(map(len, self._unread)))
+            self.is_drained = not self._ahead and len(self._unread) <= 1 and size < TAKEN_BYTES_MAX
         if not self._unread:
             return None
         delivery, last = take_delivery(self._unread)

@@ -97,7 +97,7 @@ class Worker:
         self._stances = Stances(site.machine.zone)
         self._calls: dict[Seat, asyncio.Task[None]] = {}
         self._calls_made = 0
-        self._report_gap_s = REPORT_GAP_S
+        self._report_gap_s, self._seqs = REPORT_GAP_S, itertools.count(1)
         self._session, self._position = gate_api.Session(self._name, ""), 0
         """The second is the gate's, which a worker with no groups reports as its prefix."""
         self._unseen = deque[tuple[int, float]]()
@@ -151,7 +151,7 @@ class Worker:
     async def _join(self, crew: int = 0) -> gate_api.Assignment:
         join = Join(self._name, secrets.token_hex(6), crew)
         session = gate_api.Session(join.worker, join.session, (await self._gates.append(join)).index)
-        if (assignment := await self._gates.ask(gate_api.ASSIGNMENT, session)) is None:
+        if (assignment := await self._first_assignment(session)) is None:
             raise Unavailable(f"{self._name}'s session has ended")
         if self._crew and not crew and (wanted := self._crew.wanted(assignment)) != assignment.crew:
             return await self._join(wanted)
@@ -165,6 +165,17 @@ class Worker:
         self._stances.is_detailed = getattr(self._reasoner, "reads_text", False)
         self._stances.tell_again()
         return assignment
+
+    async def _first_assignment(self, session: gate_api.Session) -> gate_api.Assignment | None:
+        """It waits for a gate that is behind, since another join would be just as far ahead of that."""
+        deadline = time.monotonic() + LAGGING_S_MAX
+        while True:
+            try:
+                return await self._gates.ask(gate_api.ASSIGNMENT, session)
+            except Unavailable as error:
+                if gate_api.BEHIND not in str(error) or time.monotonic() > deadline:
+                    raise
+            await self._gates.append(Report(session.worker, session.session, next(self._seqs), prefix=0))
 
     async def _take(self, assignment: gate_api.Assignment) -> None:
         self._peers.meet(assignment.workers)
@@ -223,25 +234,28 @@ class Worker:
     async def _follow_stream(self, stream: Stream, tasks: asyncio.TaskGroup) -> NoReturn:
         stances = self._stances
         stances.beliefs.surroundings.has_peers = stances.options.grafting
-        await load(stances, stream, self._gates)
+        async with stream.reading_ahead():
+            await load(stances, stream, self._gates)
+            self._waiting_for = "its replicas' beliefs to be checked against their peers'"
+            await self._peers.obey_retractions(stances)
+            await self._peers.repair(stances)
         if isinstance(stream, Subscriber):
             tasks.create_task(stream.go_home())
             tasks.create_task(self._watch_feeder(stream))
-        self._waiting_for = "its replicas' beliefs to be checked against their peers'"
-        await self._peers.obey_retractions(stances)
-        await self._peers.repair(stances)
         self._waiting_for = None
         tasks.create_task(self._keep_comparing())
         tasks.create_task(self._keep_fetching())
         past, asks_at = None, 0.0
         while True:
             if stances.index >= self._session.index and stream.session != self._session.session:
-                if not (await self._join()).groups:
-                    raise Unavailable("its groups have moved to other workers")
+                async with stream.reading_ahead():
+                    if not (await self._join()).groups:
+                        raise Unavailable("its groups have moved to other workers")
                 stances.recheck()
             self._end_pass()
             if stances.beliefs.unseen and past is None and time.monotonic() >= asks_at:
-                past, asks_at = await fetch_past(stances, self._gates), time.monotonic() + PAST_EVERY_S
+                async with stream.reading_ahead():
+                    past, asks_at = await fetch_past(stances, self._gates), time.monotonic() + PAST_EVERY_S
             if delivery := await stream.next():
                 if past and past.position <= delivery.update.position + 1:
                     insort_left(delivery.changes, past, key=attrgetter("position"))
@@ -326,10 +340,10 @@ class Worker:
     async def _keep_reporting(self) -> None:
         stances = self._stances
         self._unseen.clear()
-        for seq in itertools.count(1):
+        while True:
             every_s = max(stances.report_every_s if self._is_voting else REPORT_IDLE_S, self._report_gap_s)
             is_urgent = await self._bell.wait(lambda: stances.urgent and self._is_voting, every_s)
-            began, heading = time.monotonic(), (self._name, self._session.session, seq)
+            began, heading = time.monotonic(), (self._name, self._session.session, next(self._seqs))
             is_idle = not (stances.groups or self._waiting_for)
             if self._is_voting:
                 report, self._mute_since = stances.report(*heading), math.inf

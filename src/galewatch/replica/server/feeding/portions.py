@@ -39,6 +39,21 @@ class Delivery(NamedTuple):
 _read_portion = msgspec.msgpack.Decoder(Portion).decode
 
 
+class _End(msgspec.Struct):
+    index: int
+
+
+class _Heading(msgspec.Struct, array_like=True):
+    """The start of a `Portion`."""
+
+    update: _End
+
+
+def end_of(portion: bytes) -> int:
+    """The index of its last entry."""
+    return msgspec.msgpack.decode(portion, type=_Heading).update.index
+
+
 def delivered(portion: Portion) -> Delivery:
     return Delivery(portion.update, list(map(Samples.unpack, portion.update.samples)), [*portion.steps])
 
