@@ -310,7 +310,7 @@ BUGS = [
         "system",
         "a prefix was restamped",
         "replica/voting/stances.py",
-        {"            for seat in seats:\n                self._withdraw(seat)\n": ""},
+        {"if not (found and seat in found.seats):": "if found and seat not in found.seats:"},
     ),
     Bug(
         "take any prefix as fresh",
