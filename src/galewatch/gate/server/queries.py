@@ -110,7 +110,7 @@ class Queries:
         await self._reach(wanted.index)
         return await self._desk.evidence(wanted)
 
-    async def _piece(self, wanted: tuple[str, int]) -> bytes | None:
+    async def _piece(self, wanted: tuple[str, int]) -> parcels.Bundle:
         return await self._desk.parcels.piece(wanted)
 
     async def _pull_feed(self, session: api.Session) -> api.Update:
