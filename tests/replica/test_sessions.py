@@ -50,7 +50,12 @@ class Eager(Worker):
     def __init__(self):
         self._waiting_for, self._bell, self._report_gap_s, self.reported = None, Bell(), 0, []
         self._stances = SimpleNamespace(
-            urgent=True, groups={"g"}, index=0, report_every_s=3600, report=lambda *_: None
+            urgent=True,
+            has_votes_to_tell=True,
+            groups={"g"},
+            index=0,
+            report_every_s=3600,
+            report=lambda *_: None,
         )
         self._gates = SimpleNamespace(append=self._append)
         self._name, self._session, self._unseen = "n1", Session("n1", "s"), deque()

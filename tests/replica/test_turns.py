@@ -8,6 +8,8 @@ import pytest
 
 from galewatch.cluster.config import ZONES, ReasonerSettings
 from galewatch.evidence.event import Event
+from galewatch.evidence.premises import Standing
+from galewatch.gate.api import Question, Update
 from galewatch.gate.records import Hold
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.policy.inventory import Inventory
@@ -95,6 +97,19 @@ def test_a_lagging_workers_reserves_wait_until_it_catches_up_or_time_is_short(ca
         stances.take_lag(0 if catches_up else 3)
     host.wait(0.1 if catches_up else 3.3)
     assert host.calls() == (5, 5)
+
+
+def test_a_reserve_whose_group_has_moved_away_lets_its_turn_pass():
+    host = Host(period_s=0.2)
+    think = host._reasoner.think
+    host._reasoner.think = lambda question: (20, think(question)[1])
+    host.reports(BAD, BAD, BAD)
+    for _, stances in host._replicas.values():
+        held = {"host:h5": Standing(free_at=host.time + 20, settled_at=1)}
+        stances.absorb(Update(stances.index, stances.prefix, host.time, [], held, [Question(DRAIN)]))
+        stances.absorb(Update(stances.index, stances.prefix, host.time, [], {}, [], groups=[]))
+        stances.absorb(Update(stances.index, stances.prefix, host.time + 4.5, [], {}, []))
+        assert not any(stances.calls.values())
 
 
 def test_the_reserves_join_a_split_before_the_slot_opens():

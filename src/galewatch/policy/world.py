@@ -466,9 +466,11 @@ class World(Needs):
                 rules |= {(signal, action.target, role): None for role in range(1 + action.second_group)}
         return list(rules)
 
-    def readers(self) -> Iterator[tuple[Numbers, Numbers]]:
+    def readers(self, signals: Collection[str] | None = None) -> Iterator[tuple[Numbers, Numbers]]:
         """Pairs of equally long arrays: present series, and the number of a group that reads each."""
         for signal, of, role in self._reading_rules:
+            if signals is not None and signal not in signals:
+                continue
             subject, groups = self.policy.signals[signal].of, self.topology.deciders(of)[role]
             live = self.topology.live(subject)
             yield (

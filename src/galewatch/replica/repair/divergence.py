@@ -103,36 +103,35 @@ class Fingerprints:
     def views(self, prefix: int, peers: Sequence[Collection[str] | None]) -> list[View]:
         """One for each peer: of the series that fall to its groups, or for None of all."""
         beliefs, held = self.beliefs, self._held()
-        series = np.flatnonzero(
-            held if beliefs.part.is_whole else held & beliefs.world.series_read_by(beliefs.groups)
-        )
+        series, owners = self._lasting(None if beliefs.part.is_whole else self._flags(beliefs.groups))
+        series, owners = series[is_held := held[series]], owners[is_held]
         turn = series[self._turn : self._turn + RETAKEN_PER_VIEW]
         self._turn = self._turn + len(turn) if len(turn) == RETAKEN_PER_VIEW else 0
         beliefs.revised.update(turn.tolist())
         self._retake()
         numbers = beliefs.part.fleet_numbers(series).astype("<u4")
-        prints, owners = (
-            self._prints[series],
-            self._owners(series) if any(peers) else np.full(len(series), BLANK),
+        prints, epoch_start = self._prints[series], beliefs.graph.epoch_start
+        shares = (... if groups is None else self._flags(groups)[owners] for groups in peers)
+        return [View(prefix, epoch_start, numbers[its].tobytes(), prints[its].tobytes()) for its in shares]
+
+    def _flags(self, groups: Collection[str]) -> NDArray[np.bool_]:
+        """By a group's number. One that its world does not have takes the last place."""
+        flags, numbers = (
+            np.zeros(len(self.beliefs.world.groups) + 1, np.bool_),
+            self.beliefs.world.topology.group_numbers,
         )
+        flags[[numbers.get(group, BLANK) for group in groups]] = True
+        return flags
 
-        def view_for(groups: Collection[str] | None) -> View:
-            # A blank group takes the last place.
-            its = (
-                ...
-                if groups is None
-                else np.array([*map(set(groups).__contains__, beliefs.world.groups), False])[owners]
-            )
-            return View(prefix, beliefs.graph.epoch_start, numbers[its].tobytes(), prints[its].tobytes())
-
-        return list(map(view_for, peers))
-
-    def _owners(self, series: Numbers) -> Numbers:
-        """The number of a group that reads each."""
-        groups = np.empty(self.beliefs.world.catalog.size, np.int64)
-        for its, readers in self.beliefs.world.readers():
-            groups[its] = readers
-        return groups[series]
+    def _lasting(self, read_by: NDArray[np.bool_] | None) -> tuple[Numbers, Numbers]:
+        """The lasting series that some groups read, or all, in order. And the group that owns each."""
+        world = self.beliefs.world
+        is_read, owners = np.zeros(world.catalog.size, np.bool_), np.empty(world.catalog.size, np.int32)
+        lasting = [name for name, signal in world.policy.signals.items() if signal.role != "sample"]
+        for series, groups in reversed(list(world.readers(lasting))):
+            owners[series] = groups
+            is_read[series if read_by is None else series[read_by[groups]]] = True
+        return (found := np.flatnonzero(is_read)), owners[found].astype(np.int64)
 
     def compare(self, view: View, prefix: int) -> Comparison | None:
         """For beliefs that have reached `prefix`. None if they cannot be compared with the view."""

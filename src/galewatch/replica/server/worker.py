@@ -49,7 +49,7 @@ from galewatch.replica.server.peers import Peers
 from galewatch.replica.server.source import Source
 from galewatch.replica.server.streams import Starved, Stream, Subscriber, WholeStream
 from galewatch.replica.voting.options import options_of
-from galewatch.replica.voting.stances import REPORT_IDLE_S, Stances
+from galewatch.replica.voting.stances import REPORT_BUSY_S, REPORT_IDLE_S, Stances
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Link, Server
 
@@ -338,11 +338,16 @@ class Worker:
         return is_current and not self._waiting_for
 
     async def _keep_reporting(self) -> None:
-        stances = self._stances
+        def has_news() -> bool:
+            """A vote that no slot waits for yet still spares the reserves their calls."""
+            is_vote_due = stances.has_votes_to_tell and time.monotonic() >= began + REPORT_BUSY_S
+            return (stances.urgent or is_vote_due) and self._is_voting
+
+        stances, began = self._stances, 0.0
         self._unseen.clear()
         while True:
             every_s = max(stances.report_every_s if self._is_voting else REPORT_IDLE_S, self._report_gap_s)
-            is_urgent = await self._bell.wait(lambda: stances.urgent and self._is_voting, every_s)
+            is_urgent = await self._bell.wait(has_news, every_s)
             began, heading = time.monotonic(), (self._name, self._session.session, next(self._seqs))
             is_idle = not (stances.groups or self._waiting_for)
             if self._is_voting:

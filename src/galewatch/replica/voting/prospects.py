@@ -4,6 +4,8 @@ A need is taken up a dozen times on its way to a decision, mostly because a call
 evidence is read again only if it has changed in a way that could matter.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
 from galewatch.evidence.premises import Plan
@@ -37,6 +39,9 @@ class Prospects:
 
     def __contains__(self, need: Need) -> bool:
         return need in self._kept
+
+    def __iter__(self) -> Iterator[Need]:
+        return iter(self._kept)
 
     def of(self, need: Need, time: float) -> Prospect | None:
         kept = self._kept.get(need)

@@ -105,8 +105,12 @@ class Stances:
     def report_every_s(self) -> float:
         settled = (need for need in self._open if self._asked[need][0].mood == "settled")
         stances = (self._stances.get(seat) for need in settled for seat in self._held(need))
-        is_busy = self._outbox.proposals or any(one and one.is_told for one in stances)
+        is_busy = self.has_votes_to_tell or any(one and one.is_told for one in stances)
         return REPORT_BUSY_S if is_busy else REPORT_IDLE_S
+
+    @property
+    def has_votes_to_tell(self) -> bool:
+        return bool(self._outbox.proposals)
 
     @property
     def presses_for_summaries(self) -> bool:
@@ -173,10 +177,13 @@ class Stances:
         if kinds is None or kinds:
             self._findings, self._prospects = Findings(), Prospects()
 
+    def _stir_all(self) -> None:
+        self.beliefs.stirred.update(self._asked, self._prospects, (seat.need for seat in self._stances))
+
     def _follow_policy(self, old: World) -> None:
-        world, self._prospects = self._world, Prospects()
+        world = self._world
         self.reconsider(world.changed_kinds(old))
-        self.beliefs.stirred.update(self._asked, (seat.need for seat in self._stances))
+        self._stir_all()
         for key in [*self._standings, *self._shadow_standings]:
             self.beliefs.stirred.update(world.needs_on(*split_key(key)))
 
@@ -242,7 +249,7 @@ class Stances:
         self, update: api.Update, events: list[Samples] | None = None, changes: Sequence[Change] | None = None
     ) -> None:
         """`events` and `changes` stand for the update's samples and edits, if they came apart from it."""
-        stirred, self.beliefs.surroundings.is_summarising = self.beliefs.stirred, self.options.summaries
+        self.beliefs.surroundings.is_summarising = self.options.summaries
         runs = list(map(Samples.unpack, update.samples)) if events is None else events
         for effect in self.beliefs.absorb(runs, update.edits if changes is None else changes):
             if isinstance(effect, Touched):
@@ -257,13 +264,13 @@ class Stances:
             self._load.count(samples)
         if update.groups is not None:
             self.beliefs.seat(update.groups)
-            stirred.update(self._asked, (seat.need for seat in self._stances))
+            self._stir_all()
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position)
         if update.unheeded is not None and update.unheeded != self._unheeded:
             self._unheeded = update.unheeded
-            stirred.update(self._asked, (seat.need for seat in self._stances))
+            self._stir_all()
         if update.is_whole:
             blank = dict.fromkeys([*self._standings, *self._shadow_standings], _UNTOUCHED)
             questions = [*map(api.Question, self._asked), *update.questions]
