@@ -64,7 +64,7 @@ ASK_EVERY_S, IDLE_ASK_EVERY_S = 1.0, 0.25
 RESIZE_TURN_S = 15.0
 PAST_EVERY_S = 0.25
 """Between requests for the past of targets that have moved to it. Each costs its gate a capture."""
-FETCH_GAP_S = 0.05
+FETCH_GAP_S, FETCH_GAP_PER_MATE_S = 0.05, 0.012
 """Between fetches of other workers' summaries, each of which wakes every worker of its zone. One that
 nothing presses for waits longer."""
 RESEND_GAP_S = 0.01
@@ -97,7 +97,7 @@ class Worker:
         self._stances = Stances(site.machine.zone)
         self._calls: dict[Seat, asyncio.Task[None]] = {}
         self._calls_made = 0
-        self._report_gap_s, self._seqs = REPORT_GAP_S, itertools.count(1)
+        self._report_gap_s, self._fetch_gap_s, self._seqs = REPORT_GAP_S, FETCH_GAP_S, itertools.count(1)
         self._session, self._position = gate_api.Session(self._name, ""), 0
         """The second is the gate's, which a worker with no groups reports as its prefix."""
         self._unseen = deque[tuple[int, float]]()
@@ -180,6 +180,8 @@ class Worker:
     async def _take(self, assignment: gate_api.Assignment) -> None:
         self._peers.meet(assignment.workers)
         self._report_gap_s = REPORT_GAP_S * len(assignment.workers)
+        mates = sum(machine.zone == self._site.machine.zone for machine, _ in assignment.workers) - 1
+        self._fetch_gap_s = max(FETCH_GAP_S, FETCH_GAP_PER_MATE_S * mates)
         if not assignment.groups or time.monotonic() - self._assigned_at > 5 * ASK_EVERY_S:
             self._mute_since = math.inf
         self._assigned_at, self._position = time.monotonic(), assignment.position
@@ -389,7 +391,7 @@ class Worker:
                 began = time.monotonic()
                 await self._peers.fetch_wanted(stances)
                 self._end_pass()
-                await asyncio.sleep(began + FETCH_GAP_S - time.monotonic())
+                await asyncio.sleep(began + self._fetch_gap_s - time.monotonic())
                 rest_s = began + FETCHED_EVERY_S - time.monotonic()
                 await self._bell.wait(lambda: stances.presses_for_summaries, rest_s)
 
