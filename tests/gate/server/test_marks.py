@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from galewatch.gate import records
 from galewatch.gate.history.cadence import Cadence, NewPeriod
 from galewatch.gate.history.rows import History
 from galewatch.gate.output import Output, Step
@@ -455,3 +456,39 @@ def test_an_abandoned_upgrade_leaves_no_trace_after_the_next_election():
     for one in log, untouched:
         one.attested.apply(msgspec.structs.replace(entry(99), term=2))
     assert log.attested == untouched.attested
+
+
+def test_a_second_mark_may_follow_a_small_one_that_is_on_its_way():
+    log = Log()
+    fold = start("a", log)
+
+    def decide():
+        log.append(Kind.RECORD)
+        for one in fold.read(log.entries[-1:]):
+            fold.apply(one)
+        return fold.confirmer.mark()
+
+    assert not fold.confirmer.may_mark_beside([])
+    first = decide()
+    assert fold.confirmer.may_mark_beside([])
+    assert not fold.confirmer.may_mark_beside([first])
+    second = decide()
+    assert fold.confirmer.may_mark_beside([first])
+    large = msgspec.structs.replace(first, rows=bytes(confirmer.REPEATED_ROWS_BYTES_MAX + 1))
+    assert not fold.confirmer.may_mark_beside([large])
+    decide()
+    assert not fold.confirmer.may_mark_beside([first, second])
+
+
+def test_a_patch_is_marked_although_every_pass_ends_in_mid_round(monkeypatch):
+    monkeypatch.setattr(ToyGate, "has_waiting", True)
+    monkeypatch.setattr(ToyGate, "is_awaited", False)
+    monkeypatch.setattr(ToyGate, "round_index", property(lambda gate: gate.clock.index - 1))
+    log = Log(ticks=1)
+    fold = start("a", log)
+    log.append(Kind.RECORD, records.pack_record(records.Change(b"", None, 0)))
+    log.tick(1)
+    log.append(Kind.RECORD)
+    for one in *fold.read(log.entries[:2]), *fold.read(log.entries[2:]):
+        fold.apply(one)
+    assert fold.confirmer.wanted == 3

@@ -6,7 +6,7 @@ returns, and shows nobody the gate's state at an index until `released` has reac
 
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import itemgetter
 
 from galewatch.gate import lasting, records
@@ -17,6 +17,8 @@ from galewatch.log.ledger.attestations import Attested, Digests, MarkWithRows, d
 DIGESTS_PER_MARK_MAX = 256
 ROWS_PER_MARK_BYTES_MAX = 1 << 20
 """Before compression. One step's rows are never split."""
+REPEATED_ROWS_BYTES_MAX = 32 << 10
+"""After compression."""
 UNMARKED_STEPS_MAX = 64
 """Steps that nobody awaits are marked once there are so many, so that no decision queues behind them."""
 
@@ -95,6 +97,17 @@ class Confirmer:
     def ask_for(self, index: int) -> None:
         """Gets an entry that has been folded confirmed, for one answer's sake. It holds back no other."""
         self._asked = max(self._asked, index)
+
+    def may_mark_beside(self, on_their_way: Sequence[MarkWithRows]) -> bool:
+        """Whether a mark is wanted, given this gate's own that it has yet to read.
+
+        A mark is read before its round is folded. If the next had to wait for that, a gate that was late once
+        would always mark a round late. But the next repeats its rows, so it follows only a small one.
+        """
+        if len(on_their_way) != 1:
+            return not on_their_way and self.wanted > 0
+        is_small = len(on_their_way[0].rows) <= REPEATED_ROWS_BYTES_MAX
+        return is_small and not self.is_reserve and self.wanted > on_their_way[0].through
 
     def mark(self) -> MarkWithRows | None:
         """None unless some member waits for output that this gate has folded and not yet marked."""

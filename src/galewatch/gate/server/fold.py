@@ -90,7 +90,8 @@ class Course:
         self.read_index, self._periods, self._cadence = view.clock.index, Periods(period), Cadence(period)
         self._stepwise = (0, attested.taken_over_at), *attested.stepwise
         self._set_aside = frozenset(attested.set_aside)
-        self._has_patch = False
+        self._last_patch = 0
+        """Its index, until marks have been asked for up to there."""
         self._unreleased: deque[int] = deque()
         """The index at which each decision was made, for those that were held when last asked."""
 
@@ -142,10 +143,10 @@ class Course:
         self._unreleased += [index for _, _, index in output.decided]
         self.confirmer.folded(view.round_index, output.steps)
         # A patch's answer waits for marks. Only one gate is asked for it, and it may not be one that marks.
-        self._has_patch |= any(type_of(entry) == b"change" for entry in one.entries)
-        if self._has_patch and not view.has_waiting:
-            self._has_patch = False
-            self.confirmer.ask_for(view.round_index)
+        patches = (entry.index for entry in reversed(one.entries) if type_of(entry) == b"change")
+        if last_patch := next(patches, self._last_patch):
+            self.confirmer.ask_for(view.round_index)  # In a storm, few passes end where a round does.
+        self._last_patch = last_patch if last_patch > view.round_index else 0
         if output.ordered or output.paged:
             self.confirmer.hold()
         return output

@@ -26,7 +26,7 @@ from galewatch.gate.view.feed import Feeds
 from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry, Kind
-from galewatch.log.ledger.attestations import Attestation
+from galewatch.log.ledger.attestations import Attestation, MarkWithRows
 from galewatch.log.settings import Settings
 
 BREATH_S = 0.001
@@ -58,6 +58,7 @@ class Follower(ABC):
         self.sound = True
         """False from the moment at which the gate's state may be wrong."""
         self._lull, self._lull_bell = Lull(fold.positions_max // 2), Bell()
+        self._on_their_way: list[MarkWithRows] = []
         self._sealer = Sealer(fold, files, repair, self.bell, self._attest)
 
     async def run(self) -> None:
@@ -123,27 +124,35 @@ class Follower(ABC):
         self.bell.ring()
 
     async def _mark(self) -> NoReturn:
-        """One mark is on its way at a time, so a gate writes at most one a round."""
         confirmer = self.fold.confirmer
-        while True:
-            await self.bell.wait(lambda: confirmer.wanted, api.WAIT_S)
-            if wanted := confirmer.wanted:
-                with contextlib.suppress(Unavailable):
-                    await self._mark_through(wanted)
-                    continue
-                await asyncio.sleep(UNREAD_S)
+        async with asyncio.TaskGroup() as sending:
+            while True:
+                if await self.bell.wait(partial(confirmer.may_mark_beside, self._on_their_way), api.WAIT_S):
+                    try:
+                        if mark := await self._next_mark(confirmer.wanted):
+                            self._on_their_way.append(mark)
+                            sending.create_task(self._send(mark))
+                    except Unavailable:
+                        await asyncio.sleep(UNREAD_S)
 
-    async def _mark_through(self, wanted: int) -> None:
+    async def _next_mark(self, wanted: int) -> MarkWithRows | None:
         confirmer = self.fold.confirmer
         if confirmer.is_reserve:
             await self._await_marks(lambda: confirmer.attested.confirmed >= wanted, RESERVE_AFTER_S)
         if wanted <= confirmer.attested.confirmed:
-            return
-        if mark := confirmer.mark():
-            await self._attest(mark, is_eager=self.fold.decisions_released < self.fold.history.total)
-        else:
+            return None
+        if (mark := confirmer.mark()) is None:
             standing = confirmer.wanted
             await self._await_marks(lambda: confirmer.wanted != standing, UNREAD_S)
+        return mark
+
+    async def _send(self, mark: MarkWithRows) -> None:
+        try:
+            await self._attest(mark, is_eager=self.fold.decisions_released < self.fold.history.total)
+        except Unavailable:
+            await asyncio.sleep(UNREAD_S)
+        self._on_their_way.remove(mark)
+        self.bell.ring()
 
     async def _attest(self, statement: Attestation, is_eager: bool = False) -> None:
         index = await attest(self._log, statement, is_eager)
