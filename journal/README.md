@@ -656,6 +656,7 @@ Redesigns and checks that came of them:
 | [897](bug-897-untraced-histories.md) | the checker objects to three more random histories, and it is not known who is right |
 | [901](bug-901-storm-waits-at-gateways.md) | a storm at ten times waits at the gateways, though no thread is full |
 | [902](bug-902-a-patch-overtakes-bad-samples.md) | the checker objects to a look-alike, if a patch overtook the old version's bad samples |
+| [903](bug-903-slow-first-start.md) | at ten times the size, a first start takes 85 to 109 s |
 | [910](bug-910-a-healthy-variant-masks-a-bad-one.md) | a healthy series makes a version seem well, though another had only bad samples |
 | [911](bug-911-a-new-approval-time-is-no-lift.md) | the checker takes a new time for approvals for a lift |
 | [912](bug-912-another-unit-ends-a-veto.md) | one unit's samples end another's veto |
@@ -666,3 +667,11 @@ Redesigns and checks that came of them:
 | [925](bug-925-why-misjudges-an-item.md) | `why TARGET` judges a unit or an instance by its whole target's evidence |
 | [930](bug-930-console-warnings-late-or-unseen.md) | the console's warnings came late, out of sight, or in the wrong words |
 | [935](bug-935-routed-lines-run-python.md) | a signal with `metric` runs Python for each JSON line |
+| [945](bug-945-marks-keep-a-full-leader.md) | a leader that reaches too few disks with room holds on while marks commit |
+| [965](bug-965-a-slice-votes-for-another-version.md) | workers with slices vote for another version than the gate's, and the rollback is missed |
+| [985](bug-985-a-restart-that-restarts-nothing.md) | a restart is done although no pod was replaced |
+| [986](bug-986-a-live-pod-is-called-gone.md) | `delete_pod` is done, saying "had gone already", while the pod runs |
+| [987](bug-987-a-scale-down-overshoots.md) | `scale` with `by: -1` takes 12 replicas to 3 |
+| [988](bug-988-a-brief-hold-ends-a-lasting-one.md) | a hold that expires lets a policy drop one that does not |
+| [989](bug-989-last-takes-no-unit.md) | `policy test --last 1d` is refused |
+| [990](bug-990-a-mistyped-selector-holds-nothing.md) | a mistyped selector holds nothing, and nothing says so |

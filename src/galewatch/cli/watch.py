@@ -34,6 +34,7 @@ def status(cluster: ClusterOption = HERE, token: TokenOption = None, json: JsonO
     if json:
         say_json({"machines": machines, "overview": overview, "last_heard": last_heard})
     else:
+        _say_ready(machines, can_decide)
         _say_unheard(last_heard or {})
         _say_machines(machines, can_decide)
         if overview:
@@ -90,6 +91,14 @@ async def _overview(client: Client, limit: int) -> Json | None:
     return None
 
 
+def _say_ready(machines: list[Json], can_decide: bool) -> None:
+    ready = f"{sum(machine['ready'] for machine in machines)} of {len(machines)} machines are ready"
+    say(
+        f"{ready}." if can_decide else f"{ready}, and nothing can be decided.",
+        style="" if can_decide else "bold red",
+    )
+
+
 def _say_machines(machines: list[Json], can_decide: bool) -> None:
     def row(machine: Json) -> list[object]:
         if "error" in machine:
@@ -105,11 +114,6 @@ def _say_machines(machines: list[Json], can_decide: bool) -> None:
             room += f", {days:,.1f} days"
         return [machine["node"], state, machine["leader"] or "none", *counts, room]
 
-    ready = f"{sum(machine['ready'] for machine in machines)} of {len(machines)} machines are ready"
-    say(
-        f"{ready}." if can_decide else f"{ready}, and nothing can be decided.",
-        style="" if can_decide else "bold red",
-    )
     say_table(
         "Machines",
         ["name", "state", "leader", "head", "decisions", "reasoner calls", "room"],
