@@ -28,7 +28,7 @@ from galewatch.log.client import LogClient
 from galewatch.log.entries import Batch, Kind
 from galewatch.log.ledger.basis import Basis
 from galewatch.log.ledger.orders import FORMAT
-from galewatch.node.children import _ENVIRONMENT
+from galewatch.node.children import _ENVIRONMENT, _ROLE_ENVIRONMENTS
 from tests.log.processes import Processes
 
 FRAMES_PER_S, PATCHES_PER_S = 200, 123
@@ -54,6 +54,7 @@ async def write(client, start, options):
     head = await client.barrier()
     basis = Basis(head.latest.generation, head.index)
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(check(client, start, options))
         while (due := due + rng.expovariate(options.scale * per_s / WRITERS)) < start + options.seconds:
             if due > time.monotonic():
                 await asyncio.sleep(max(due - time.monotonic(), DEPARTURE_S))
@@ -63,6 +64,13 @@ async def write(client, start, options):
                 batch = Batch(FRAME_EVENTS, str(os.getpid()), seq := seq + 1, seq)
                 tasks.create_task(send(due, Kind.EVENTS, frame, [batch]))
     return waits_s
+
+
+async def check(client, start, options):
+    """As an executor does before each of a storm's actions."""
+    await asyncio.sleep(start - time.monotonic())
+    while time.monotonic() < start + options.seconds:
+        await client.barrier()
 
 
 async def read(client, start, options):
@@ -77,7 +85,7 @@ def run(job, folder, name, start, options):
 
 
 async def main(options, folder):
-    os.environ.update(_ENVIRONMENT | {INSTANCE: folder.name})
+    os.environ.update(_ENVIRONMENT | _ROLE_ENVIRONMENTS["log"] | {INSTANCE: folder.name})
     cluster = Processes(folder, **options.settings)
     cluster.configure(msgspec.structs.replace(cluster.cluster, tls=True))
     prepare_certificates(folder, cluster.cluster)

@@ -136,6 +136,14 @@ def test_hurried_or_large_events_are_stored_at_once_and_reach_readers_when_the_r
     assert all(member.has_news(span) for member in stage.members.values())
 
 
+def test_a_storms_frames_wait_for_their_round_until_they_fill_a_quarter_of_a_window():
+    stage, _ = paced(message_bytes=4096, window_bytes=16 * 4096)
+    requests = [stage.submit(bytes(2048), [Batch(1)]) for _ in range(7)]
+    assert stage.answers.keys().isdisjoint(requests)
+    requests.append(stage.submit(bytes(2048), [Batch(1)]))
+    assert stage.answers.keys() >= set(requests)
+
+
 def test_a_read_inside_a_round_ends_it():
     stage, leader = paced()
     index = stage.answers[stage.submit(*EVENTS, is_hurried=True)].index

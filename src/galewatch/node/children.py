@@ -46,7 +46,9 @@ _ROLE_ENVIRONMENTS = {
         "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
         "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
         "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
-    }
+    },
+    # The log frees a whole segment's entries at once, and then needs as much again.
+    "log": {"MALLOC_MMAP_THRESHOLD_": str(16 << 20), "MALLOC_TRIM_THRESHOLD_": str(96 << 20)},
 }
 
 

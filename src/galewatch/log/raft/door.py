@@ -5,8 +5,9 @@ and go in together, once a round, in the order that they came.
 
 - A quiet cluster saves the rounds that it does not use, so a short chain of writes waits for none.
 - An order, or a record whose sender can do nothing until it is answered, starts a round at once.
-- Events from such a sender, or enough bytes to fill a message, are let in at once. Their round still ends at
-  its usual time, because their senders wait only for the sync.
+- Events from such a sender, a write that fills a message, or a quarter of a follower's window are let in at
+  once. Their round still ends at its usual time, because their senders wait only for the sync. A storm's
+  frames should not reach that bound: a read that follows such a sync has to end the round early.
 - An action waits for several rounds in turn. While actions are few, the *eager* writes on their way start
   rounds too. In a storm none does, since each round then carries many.
 """
@@ -65,7 +66,8 @@ class Door:
         """Returns whether that may have changed when the door opens."""
         self.waiting.append(write)
         self._bytes += len(write.payload)
-        is_full = self._bytes >= self._state.settings.message_bytes
+        settings = self._state.settings
+        is_full = len(write.payload) >= settings.message_bytes or self._bytes >= settings.window_bytes // 4
         return self.hurry(max(haste, Haste.SYNC) if is_full else haste) or len(self.waiting) == 1
 
     def spares_a_round(self) -> bool:
