@@ -6,7 +6,7 @@ import pytest
 
 from galewatch.actuators.receivers import setting
 from galewatch.gate import records
-from galewatch.gate.arbiter import notices
+from galewatch.gate.arbiter.paging import notices
 from galewatch.gate.state import pages
 from tests.gate.rig import Rig, refolded, small_inventory
 from tests.runbooks import test_outcomes
