@@ -191,3 +191,11 @@ def test_the_next_deploy_is_not_excused(shop):
     shop.bad_deploy("a0", "v3")
     shop.wait(0.1)
     assert shop.vote("rollback_deploy", "a0", params={"from": "v3", "to": "v1"}) == ["cause", "act"]
+
+
+def test_a_finding_whose_culprit_has_left_still_ends_its_replicas_earlier_yes(shop):
+    shop.bad_deploy("a0", "v2")
+    assert shop.answer("a0", "y") == []
+    assert shop.answer("a0", "n", Culprit("host", "departed"), shared=True) == []
+    assert shop.answer("a0", " y") == []
+    assert shop.answer("a0", "  y") == ["act"]

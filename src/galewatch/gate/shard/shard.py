@@ -321,7 +321,10 @@ class Shard:
             if is_own and is_current and (replica := self._replica(said, worker)):
                 cause = said.cause and self._cause_of(said)
                 if said.shared and cause is None:
-                    continue  # A finding about another need can only ever hold this one back.
+                    # A finding about another need can only ever hold this one back. With no cause it is no
+                    # vote, but it is still the replica's newest answer.
+                    self._needs.withdraw(said.need, replica)
+                    continue
                 vote = Vote(
                     replica,
                     report.worker,
