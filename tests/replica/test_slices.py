@@ -124,10 +124,10 @@ def test_each_knows_what_the_gate_does_while_services_and_groups_move(seed, monk
             }
             asked = {
                 need: its
-                for need, (its, _) in whole._asked.items()
+                for need, (its, _) in whole._docket.asked.items()
                 if its.need.target in set().union(*targets.values())
             }
-            assert asked.items() <= {need: its for need, (its, _) in stances._asked.items()}.items()
+            assert asked.items() <= {need: its for need, (its, _) in stances._docket.asked.items()}.items()
             ours, theirs = Fingerprints(stances.beliefs), Fingerprints(whole.beliefs)
             assert ours.compare(theirs.view(rig.head), rig.head).distance == 0
     assert moves > 3 and world.catalog.epoch_start

@@ -21,7 +21,6 @@ from msgspec.structs import replace
 from galewatch.evidence import premises
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.census import Census
-from galewatch.evidence.deploys.releases import Standard
 from galewatch.evidence.frames.samples import Samples
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Standing
@@ -40,6 +39,7 @@ from galewatch.replica.causes.suspects import Survey
 from galewatch.replica.reasoner import Conclusion, Question, Seat
 from galewatch.replica.voting import turns
 from galewatch.replica.voting.alarms import Alarms
+from galewatch.replica.voting.docket import Docket
 from galewatch.replica.voting.findings import Findings, Vigil, implicated
 from galewatch.replica.voting.head_starts import HeadStarts
 from galewatch.replica.voting.load import LoadMeter
@@ -59,7 +59,7 @@ LOOK_AGAIN_S = 0.5
 """For a need that waits only for more samples of the same, of which the fold says nothing."""
 BLAME_WITHIN_S = 8.0
 
-_UNTOUCHED, _DEFAULTS = Standing(), Options()
+_DEFAULTS = Options()
 
 
 class _Vouched(premises.Premises):
@@ -86,12 +86,7 @@ class Stances:
         self._stances: dict[Seat, Stance] = {}
         self._seconds: dict[Need, str] = {}
         """The group of each stance that is not the need's owner's."""
-        self._standings: dict[str, Standing] = {}
-        self._shadow_standings: dict[str, dict[str, Standing]] = {}
-        self._unheeded: dict[str, tuple[Standard, ...]] = {}
-        self._asked: dict[Need, tuple[api.Question, float]] = {}
-        """What the gate last said of a need, and when."""
-        self._open: set[Need] = set()
+        self._docket = Docket({})
         self.prefix, self._time = 0, 0.0
         self.index = 0
         """Of the entry that ends the prefix."""
@@ -103,7 +98,7 @@ class Stances:
 
     @property
     def report_every_s(self) -> float:
-        settled = (need for need in self._open if self._asked[need][0].mood == "settled")
+        settled = (need for need in self._docket.open if self._docket.question(need).mood == "settled")
         stances = (self._stances.get(seat) for need in settled for seat in self._held(need))
         is_busy = self.has_votes_to_tell or any(one and one.is_told for one in stances)
         return REPORT_BUSY_S if is_busy else REPORT_IDLE_S
@@ -146,8 +141,7 @@ class Stances:
         old, earlier, self.beliefs = self._world, self.beliefs.surroundings, beliefs
         beliefs.start_afresh(earlier)
         self._follow_policy(old)
-        self._standings, self._asked, self._open, self._vigil = {}, {}, set(), Vigil()
-        self._shadow_standings, self._load = {}, LoadMeter()
+        self._docket, self._vigil, self._load = Docket(self._docket.unheeded), Vigil(), LoadMeter()
         self.tell_again()
 
     def stand_down(self) -> None:
@@ -158,7 +152,7 @@ class Stances:
     def take_lag(self, lag_s: float) -> None:
         """How long a report now takes to come back in the updates."""
         if lag_s <= turns.LAGGING_S < self._lag_s:
-            self._due.update(self._open)
+            self._due.update(self._docket.open)
         self._lag_s = lag_s
 
     def tell_again(self) -> None:
@@ -178,13 +172,15 @@ class Stances:
             self._findings, self._prospects = Findings(), Prospects()
 
     def _stir_all(self) -> None:
-        self.beliefs.stirred.update(self._asked, self._prospects, (seat.need for seat in self._stances))
+        self.beliefs.stirred.update(
+            self._docket.asked, self._prospects, (seat.need for seat in self._stances)
+        )
 
     def _follow_policy(self, old: World) -> None:
         world = self._world
         self.reconsider(world.changed_kinds(old))
         self._stir_all()
-        for key in [*self._standings, *self._shadow_standings]:
+        for key in self._docket.targets():
             self.beliefs.stirred.update(world.needs_on(*split_key(key)))
 
     def _follow_patch(self, touched: Touched) -> None:
@@ -192,10 +188,9 @@ class Stances:
         world = self._world
         for of, target in touched.targets:
             if target not in world.targets[of]:
-                self._standings.pop(target_key(of, target), None)
-                self._shadow_standings.pop(target_key(of, target), None)
+                self._docket.take_standing(target_key(of, target))
                 self._vigil.follow(target_key(of, target), None)
-            elif (key := target_key(of, target)) in self._standings or key in self._shadow_standings:
+            elif self._docket.has_target(target_key(of, target)):
                 self.beliefs.stirred.update(world.needs_on(of, target))  # An undo may wait for other series.
         for need in filter(self._has_in_mind, world.needs_on_all(touched.targets)):
             self.beliefs.stirred.add(need)
@@ -211,39 +206,23 @@ class Stances:
             for seat in self._held(need):
                 self._withdraw(seat)
             self.beliefs.stirred.add(need)
-            self.urgent |= need in self._open
+            self.urgent |= need in self._docket.open
 
     def _follow_past(self, past: Past) -> None:
         """The gate may have spoken of these targets while it could take no stance on them."""
         for of, names in past.targets.items():
             for name in names:
-                is_known = (key := target_key(of, name)) in self._standings or key in self._shadow_standings
+                is_known = self._docket.has_target(target_key(of, name))
                 needs = self._world.needs_on(of, name)
-                self.beliefs.stirred.update(needs if is_known else self._asked.keys() & needs)
+                self.beliefs.stirred.update(needs if is_known else self._docket.asked.keys() & needs)
 
     def _follow_standing(self, key: str, standing: Standing, shadows: dict[str, Standing] | None) -> None:
-        (of, target), earlier = split_key(key), self._standings.pop(key, _UNTOUCHED)
-        had_shadows = self._shadow_standings.pop(key, None)
-        if shadows:
-            self._shadow_standings[key] = shadows
-        if standing != _UNTOUCHED:
-            self._standings[key] = standing
+        of, target = split_key(key)
         self._vigil.follow(key, next(iter(shadows.values())).excuse if shadows else standing.excuse)
         if self.is_detailed:
-            self._questions.outcomes.follow(target, earlier, standing)
-        stays_busy = earlier.unfinished and standing.unfinished and not (shadows or had_shadows)
-        if not stays_busy:
+            self._questions.outcomes.follow(target, self._docket.standing(key), standing)
+        if self._docket.take_standing(key, standing, shadows):
             self.beliefs.stirred.update(self._world.needs_on(of, target))
-
-    def _follow_question(self, question: api.Question) -> None:
-        blank = api.Question(need := question.need)
-        earlier, since = self._asked.pop(need, (blank, self._time))
-        if question != blank:
-            is_news = replace(question, rollback=earlier.rollback) != earlier
-            self._asked[need] = question, self._time if is_news else since
-        (self._open.add if question.open else self._open.discard)(need)
-        is_mere_progress = question.mood == "settled" and question.rollback == earlier.rollback
-        (self._due if is_mere_progress else self.beliefs.stirred).add(need)
 
     def absorb(
         self, update: api.Update, events: list[Samples] | None = None, changes: Sequence[Change] | None = None
@@ -268,17 +247,15 @@ class Stances:
         self.index = update.index
         self.prefix, self._time = update.position, update.time
         self.beliefs.catch_up(update.time, update.position)
-        if update.unheeded is not None and update.unheeded != self._unheeded:
-            self._unheeded = update.unheeded
+        if update.unheeded is not None and update.unheeded != self._docket.unheeded:
+            self._docket.unheeded = update.unheeded
             self._stir_all()
-        if update.is_whole:
-            blank = dict.fromkeys([*self._standings, *self._shadow_standings], _UNTOUCHED)
-            questions = [*map(api.Question, self._asked), *update.questions]
-            update = replace(update, standings=blank | update.standings, questions=questions)
+        update = self._docket.as_changes(update)
         for key, standing in update.standings.items():
             self._follow_standing(key, standing, update.shadow_standings.get(key))
         for question in update.questions:
-            self._follow_question(question)
+            is_on_new_grounds = self._docket.take_question(question, self._time)
+            (self.beliefs.stirred if is_on_new_grounds else self._due).add(question.need)
         if self._alarms.advance(self._time, bool(runs or update.edits), self._due):
             self._findings.sweep(self._time, self._is_asking)
             self._questions.outcomes.judge(self.beliefs.seen)
@@ -306,7 +283,7 @@ class Stances:
             if not world.knows(need):
                 self._drop(need)
                 continue
-            if (kept := prospects.of(need, self._time)) and (kept.holds or need not in self._open):
+            if (kept := prospects.of(need, self._time)) and (kept.holds or need not in self._docket.open):
                 self._take_stances(need, kept, self._standing(need), is_fresh=False)
             elif self._has_in_mind(need) or not self._is_far(need):
                 self._recheck(need)
@@ -326,7 +303,7 @@ class Stances:
 
     def _has_in_mind(self, need: Need) -> bool:
         has_stance = (need, "") in self._stances or need in self._seconds
-        return has_stance or need in self._asked or need in self._prospects
+        return has_stance or need in self._docket.asked or need in self._prospects
 
     def _is_far(self, need: Need) -> bool:
         """Whether it is plainly not worth a call: there is nothing to undo, the target is busy, or too few
@@ -338,7 +315,7 @@ class Stances:
 
     def _can_wait(self, need: Need) -> bool:
         """Whether it is a rollback on which there is nothing to withdraw, and the gate has not asked yet."""
-        is_asked = need in self._asked and not self._asked[need][0].parked
+        is_asked = need in self._docket.asked and not self._docket.question(need).parked
         if is_asked or need in self._seconds or Seat(need) in self._stances:
             return False
         return backlog.follows_a_deploy(need, self.beliefs.seen)
@@ -359,19 +336,16 @@ class Stances:
         """Its target or its kind has gone."""
         for seat in self._held(need):
             self._withdraw(seat)
-        self._asked.pop(need, None)
+        self._docket.take_question(api.Question(need), self._time)
         self._prospects.forget(need)
-        self._open.discard(need)
 
     def _standing(self, need: Need) -> Standing:
-        key = self._world.key_of(need)
-        standing = self._shadow_standings.get(key, {}).get(need.kind) or self._standings.get(key, _UNTOUCHED)
-        return replace(standing, unheeded=its) if (its := self._unheeded.get(need.kind)) else standing
+        return self._docket.standing(self._world.key_of(need), need.kind)
 
     def _take_stances(self, need: Need, found: Prospect, standing: Standing, is_fresh: bool) -> None:
         found.awaits_turn, time = False, self._time
-        asked, asked_at = self._asked.get(need) or (api.Question(need), time)
-        held_s, asked_s = standing.free_at - time, time - asked_at
+        asked = self._docket.question(need)
+        held_s, asked_s = standing.free_at - time, self._docket.asked_for_s(need, time)
         outlook = turns.Outlook(found.due_s, held_s, found.holds, asked, asked_s, self._lag_s)
         wants_prefix = found.holds and not asked.parked and (is_fresh or asked.mood == "settled")
         for seat in found.seats:
@@ -394,7 +368,7 @@ class Stances:
         seen, time, action = self.beliefs.seen, self._time, self._world.policy.actions[need.kind]
         if not (seats := self._seats(need)):
             return None
-        is_vouched_for = need in self._open and not self.beliefs.part.is_whole
+        is_vouched_for = need in self._docket.open and not self.beliefs.part.is_whole
         found = (_Vouched if is_vouched_for else premises.Premises)(need, seen, time)
         if has_items := need.kind in self._world.sources:
             if need.kind not in standing.turns:
@@ -402,7 +376,7 @@ class Stances:
             found = Items(found).for_a_vote(standing.turns[need.kind].item)
         plan = self._plans.of(need, action, standing, found.notices, time)
         if is_vouched_for:
-            plan = vouched(plan, self._asked[need][0].rollback, found.notices)
+            plan = vouched(plan, self._docket.question(need).rollback, found.notices)
         if plan is None or plan.look_alike or premises.explaining_fact(need, seen)[0] is not None:
             return None
         if symptoms := found.symptoms():
@@ -449,7 +423,7 @@ class Stances:
             del self._seconds[seat.need]
         if old.is_told:
             self._outbox.withdraw(seat)
-            self.urgent |= seat.need in self._open
+            self.urgent |= seat.need in self._docket.open
         if old.asking:
             self.calls[seat] = None
 
@@ -474,7 +448,7 @@ class Stances:
                 stance.survey_at = 0.0
                 self._awaiting.add(need)
                 return None
-            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._open)
+            is_pressing = stance.holds and (survey.awaits_s > 0 or need in self._docket.open)
             stance.survey, stance.survey_at = survey, self._pace.next_at(survey, is_pressing, self._time)
         self._alarms.look_again(need, stance.survey_at - self._time)
         if stance.survey.awaits_s and self._alarms.is_quiet:
@@ -483,7 +457,7 @@ class Stances:
 
     def _is_admitted(self, stance: Stance) -> bool:
         need, second = stance.seat
-        are_agreed = (is_open := need in self._open) and self._asked[need][0].mood == "waiting"
+        are_agreed = (is_open := need in self._docket.open) and self._docket.question(need).mood == "waiting"
         is_reserve = are_agreed and turns.is_reserve(need, self.zone, bool(second))
         return self._pace.admits(need, is_open, stance.is_held, is_reserve)
 
@@ -503,7 +477,7 @@ class Stances:
             self._hold_back(stance)
         elif stance.is_held and stance.proposal and not (survey.awaits_s and self._may_wait(stance)):
             stance.is_held, stance.is_told, self._outbox.proposals[stance.seat] = False, True, stance.proposal
-            self.urgent |= stance.seat.need in self._open
+            self.urgent |= stance.seat.need in self._docket.open
 
     def _hold_back(self, stance: Stance) -> None:
         """A yes does not stand while a witness is awaited. It is told again, with no new call."""
@@ -514,9 +488,9 @@ class Stances:
     def _may_wait(self, stance: Stance) -> bool:
         """A yes waits for every witness. A no that names a cause is cast before the slot is escalated."""
         need, proposal = stance.seat.need, stance.proposal
-        if proposal is None or proposal.cause is None or need not in self._open:
+        if proposal is None or proposal.cause is None or need not in self._docket.open:
             return True
-        return not self._alarms.is_time(need, self._asked[need][1] + BLAME_WITHIN_S - self._time)
+        return not self._alarms.is_time(need, BLAME_WITHIN_S - self._docket.asked_for_s(need, self._time))
 
     def fetched(self, is_unanswered: bool = False) -> None:
         """Other workers have been asked for summaries. For some, perhaps, none answered."""
@@ -583,7 +557,7 @@ class Stances:
                 second=second,
                 after=stance.after,
                 dated_from=max(stance.plan.dated_from, 0.0),
-                round=self._asked[need][0].round if need in self._asked else 0,
+                round=self._docket.question(need).round,
             ),
         )
         self._review(stance, is_urgent=answer.act and stance.holds)  # It may be the vote that decides.
