@@ -20,6 +20,7 @@ def test_a_silent_gateway_is_named_before_it_is_restarted(tmp_path):
         for _ in range(MISSED_REPORTS_MAX):
             await first.keep(2)
         well = mock.Mock(waiting_for=None, prefix=0, troubles=[], present=[], **{"committed.position": 0})
+        well.expired.position = 0
         backend, answer = mock.Mock(siblings=first), mock.AsyncMock(return_value=well)
         backend.log.status = backend.supervisor.status = backend.gates.ask = answer
         backend.executor.call = backend.replicas.call = answer
