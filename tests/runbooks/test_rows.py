@@ -45,3 +45,16 @@ def test_only_a_series_with_something_to_remember_has_a_record_and_the_next_gets
         assert records[["reset_position", "older_position", "recovered"]].tolist() == [(first + 1, 0, 0)] * 3
         table.forget(slots.tolist())
     assert table.native.records_used == 1 + 3
+
+
+def test_rows_that_are_loaded_take_the_places_of_dropped_ones():
+    """A worker drops and loads series whenever groups move."""
+    stage = Stage()
+    for variant in 1 << 16, 2 << 16:
+        stage.hardware(0, 50, 50, 50, variant=variant)
+    before, table = stage.saved(), stage.seen.tables.by_condition["host_faulty"]
+    for _ in range(3):
+        saved = stage.seen.save()
+        stage.seen.drop(np.array([stage.series()]))
+        stage.seen.restore(saved)
+    assert (stage.saved(), table.native.used) == (before, 1 + 2)

@@ -490,11 +490,13 @@ int64_t load_rows(struct table *t, const char *rows, int64_t count) {
         memcpy(&slot, rows + at * t->stride + offsetof(struct row, slot), sizeof slot);
         if (slot < before || slot >= t->slots || t->first[slot]) return false;
     }
+    struct row *row = NULL;
     for (int64_t at = 0; at < count; at++) {
-        const uint32_t number = t->used++;
-        struct row *row = memcpy(row_at(t, number), rows + at * t->stride, t->stride);
+        const uint32_t number = take_row_number(t);
+        struct row *before = row;
+        row = memcpy(row_at(t, number), rows + at * t->stride, t->stride);
         slot = row->slot, row->next = 0;
-        if (t->first[slot]) row_at(t, number - 1)->next = number, t->further++;
+        if (t->first[slot]) before->next = number, t->further++;
         else t->first[slot] = number;
         if (t->overrides) *choice_of(t, row) = t->choices[slot];
         t->firing[slot] += row->flags & FIRES, t->owing[slot] += !!(row->flags & OWES);

@@ -460,11 +460,17 @@ static inline void restart(struct table *t, struct row *row, int state, double t
 
 static inline bool has_room(const struct table *t) { return t->free || t->used < t->capacity; }
 
+static inline uint32_t take_row_number(struct table *t) {
+    const uint32_t number = t->free ? t->free : t->used++;
+    if (t->free) t->free = row_at(t, number)->next;
+    return number;
+}
+
 // At the end of the series' chain. The caller has checked `has_room`, and calls `restart`.
 static inline struct row *add_row(struct table *t, int64_t slot) {
-    const uint32_t number = t->free ? t->free : t->used++;
+    const uint32_t number = take_row_number(t);
     struct row *added = row_at(t, number);
-    t->free = t->free ? added->next : 0, t->further += t->first[slot] != 0;
+    t->further += t->first[slot] != 0;
     uint32_t *link = &t->first[slot];
     while (*link) link = &row_at(t, *link)->next;
     memset(added, 0, t->stride);
