@@ -45,7 +45,7 @@ class GateClient:
         self._shunned_until: dict[str, float] = {}
         self._watches: dict[str, asyncio.Task[None]] = {}
         self._lookouts: dict[Link, Lookout] = {}
-        self._patch_answers = PatchAnswers(partial(self.ask_any, api.PATCH_ANSWERS))
+        self._patch_answers = PatchAnswers(self._in_turn, partial(self._try, api.PATCH_ANSWERS))
 
     async def append(
         self,
@@ -109,24 +109,36 @@ class GateClient:
 
     async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
         """Asks this machine's gate or, if that is down or hangs, another."""
+        for gate in self._in_turn():
+            with contextlib.suppress(NotSent, Silent):
+                return await self._try(method, gate, request, timeout_s)
+        raise Unavailable("no gate can be reached")
+
+    def _in_turn(self) -> list[Machine]:
+        """This machine's gate comes first, and those that were lately silent or behind come last."""
         now = time.monotonic()
         gates = dict.fromkeys([self._current, *self._members])
         if self._current != self._members[0]:
             self._start_review()
-        for gate in sorted(
+        return sorted(
             gates, key=lambda gate: gate.name in self._watches or self._shunned_until.get(gate.name, 0) > now
-        ):
-            try:
-                return await self._ask_while_alive(gate, method, request, timeout_s)
-            except NotSent:
-                self._leave(gate)
-            except Silent:
-                self._start_watching(gate)
-            except Unavailable as error:
-                if api.BEHIND in str(error):  # The caller's next try goes to one that may be further.
-                    self._shunned_until[gate.name] = time.monotonic() + _SHUN_S
-                raise
-        raise Unavailable("no gate can be reached")
+        )
+
+    async def _try(
+        self, method: Method[Req, Rep], gate: Machine, request: Req, timeout_s: float = _ANSWER_S
+    ) -> Rep:
+        try:
+            return await self._ask_while_alive(gate, method, request, timeout_s)
+        except NotSent:
+            self._leave(gate)
+            raise
+        except Silent:
+            self._start_watching(gate)
+            raise
+        except Unavailable as error:
+            if api.BEHIND in str(error):  # The caller's next try goes to one that may be further.
+                self._shunned_until[gate.name] = time.monotonic() + _SHUN_S
+            raise
 
     def _start_watching(self, gate: Machine) -> None:
         """Keeps calls away from a silent gate until it answers, so that only the first of them is slow."""

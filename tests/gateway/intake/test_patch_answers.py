@@ -2,19 +2,29 @@
 
 import asyncio
 
+import pytest
+
 from galewatch.errors import Unavailable
 from galewatch.gate.api import Lookup
 from galewatch.gate.patch_answers import PatchAnswers
 from galewatch.gate.state.memory import Answer
 
 
-def stream():
-    def ask(lookups):
-        calls.put_nowait(([one.index for one in lookups], reply := asyncio.Future()))
-        return reply
+def stream(gates=("sound",)):
+    """Returns the calls to the sound gate too."""
 
-    calls = asyncio.Queue()
-    return PatchAnswers(ask), calls
+    async def ask(gate, lookups):
+        if gate == "down":
+            raise Unavailable("down")
+        if gate != "sound":
+            assert gate not in held
+            held.add(gate)
+            await asyncio.Future()
+        calls.put_nowait(([one.index for one in lookups], reply := asyncio.Future()))
+        return await reply
+
+    calls, held = asyncio.Queue(), set()
+    return PatchAnswers(lambda: gates, ask), calls
 
 
 def test_one_call_names_all_that_wait_and_none_waits_for_a_later_patch():
@@ -42,3 +52,32 @@ def test_each_patch_has_its_own_patience():
         assert (asked, (await patient).position) == ([2], 2)
 
     asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("nearer", [["behind"], ["behind", "behind too"], ["down", "behind"]])
+def test_a_patch_is_answered_by_whichever_gate_has_come_so_far(nearer):
+    async def scenario():
+        answers, calls = stream([*nearer, "sound"])
+        for index in 1, 2:
+            waiting = answers.wait_for(Lookup(index, index), 3600)
+            (await calls.get())[1].set_result([Answer(position=index)])
+            assert (await waiting).position == index
+
+    asyncio.run(asyncio.wait_for(scenario(), 20))
+
+
+def test_no_other_gate_is_asked_while_the_nearest_is_prompt(monkeypatch):
+    async def ask(gate, lookups):
+        asked.append(gate)
+        await asyncio.sleep(0.01)
+        return [Answer(position=one.index) for one in lookups]
+
+    async def scenario():
+        answers = PatchAnswers(lambda: ["near", "far"], ask)
+        for index in 1, 2:
+            await answers.wait_for(Lookup(index, index), 3600)
+
+    asked = []
+    monkeypatch.setattr("galewatch.gate.patch_answers.SECOND_GATE_AFTER_S", 3600)
+    asyncio.run(scenario())
+    assert asked == ["near", "near"]
