@@ -15,9 +15,9 @@ def sending():
     clock = SimpleNamespace(now=0.0)
     haste = Haste(lambda: clock.now)
 
-    def send(sender="a"):
+    def send(sender="a", work_s=SYNC_S):
         with haste.request(sender) as is_hurried:
-            clock.now += SYNC_S + (0 if is_hurried else -clock.now % ROUND_S)
+            clock.now += work_s + (0 if is_hurried else -clock.now % ROUND_S)
         return is_hurried
 
     return clock, haste, send
@@ -42,6 +42,13 @@ def test_a_sender_that_keeps_its_own_time_is_seldom_hurried_however_that_falls_i
         clock.now = max(clock.now, number * ROUND_S + (phase_ms + rng.random()) / 1000)
         count += send()
     assert count < 120
+
+
+@pytest.mark.parametrize(("work_s", "most"), [(0.3, 0), (0.1, 10)])
+def test_a_sender_is_not_hurried_while_something_else_makes_its_answers_slow(work_s, most):
+    _, _, send = sending()
+    assert sum(send(work_s=work_s) for _ in range(100)) <= most
+    assert sum(send() for _ in range(100)) > 80
 
 
 def test_requests_that_overlap_wait_however_long_that_goes_on():

@@ -2,6 +2,9 @@
 
 Writes wait for the log's next round, which would hold such a sender to 25 requests a second. So its requests
 are hurried. That costs a sync each, so a sender that only happens to be prompt must not pass for one.
+
+Once answers are slow, as in a storm, every sender falls behind its schedule and so is prompt. Hurrying them
+would save each a small part of its wait, and multiply the rounds that the busy log and gates have to work.
 """
 
 import contextlib
@@ -15,6 +18,8 @@ STREAK_MIN, STREAK_MAX = 2, 16
 """So many prompt requests in a row show that. Each time that it proves wrong, it takes twice as many."""
 PROOF = 8
 """It was right if so many more were prompt, although their answers were hurried."""
+SLOW_S, SLOW_IF_HURRIED_S = 0.2, 0.08
+"""An answer that took so long was not held up mainly by rounds. The request after it is not prompt."""
 SENDERS_MAX = 4096
 
 
@@ -45,8 +50,10 @@ class Haste:
                 sender.needed = STREAK_MIN if was_right else min(2 * sender.needed, STREAK_MAX)
             sender.streak = 0
         sender.in_flight += 1
+        is_hurried = sender.streak >= sender.needed
+        slow_at = self._now() + (SLOW_IF_HURRIED_S if is_hurried else SLOW_S)
         try:
-            yield sender.streak >= sender.needed
+            yield is_hurried
         finally:
             sender.in_flight -= 1
-            sender.answered_at = self._now()
+            sender.answered_at = now if (now := self._now()) < slow_at else -math.inf
