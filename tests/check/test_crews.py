@@ -71,3 +71,24 @@ def test_a_cause_is_over_when_a_second_machine_says_so(scene):
         scene.append("report", worker=worker, session="s", seq=1, prefix=1, recoveries=[{"culprit": culprit}])
     seconded = scene.time
     assert Log(scene.record(), 1, Findings()).recovered_at(culprit, 0) == seconded
+
+
+def withdraw(scene, worker, session):
+    gone = [{"need": ["drain_host", "h0"]}]
+    scene.append("report", worker=worker, session=session, seq=1, prefix=scene.head, withdrawals=gone)
+
+
+def test_a_groups_old_worker_cannot_withdraw_the_vote_of_its_new_one(scene):
+    backers = vote(scene, "n1#2"), vote(scene, "n2#2")
+    withdraw(scene, "n1#1", "s")
+    assert not broken_by_a_drain(scene, *backers)
+
+
+@pytest.mark.parametrize(("reads_on", "broken"), [(True, set()), (False, {"SUPPORTED"})])
+def test_a_later_session_takes_a_seat_only_if_the_voters_may_have_ended(scene, reads_on, broken):
+    backers = vote(scene, "n1#2"), vote(scene, "n2#2")
+    scene.append("join", worker="n1#1", session="next")
+    withdraw(scene, "n1#1", "next")
+    if reads_on:
+        scene.append("report", worker="n1#2", session="s", seq=scene.head, prefix=scene.head)
+    assert broken_by_a_drain(scene, *backers) == broken

@@ -1,7 +1,8 @@
 """Recounts the votes behind each of the agent's actions, from the reports in the log.
 
 A group has one replica in each zone. Where a zone has several workers, groups move between them, and that
-ends their sessions with no entry in the log. A report from a session that has ended is not heard.
+ends their sessions with no entry in the log. A report from a session that has ended is not heard. Nor is
+what a worker says for a group that it has lost, though a worker that is behind says that in its new session.
 """
 
 from collections import Counter, defaultdict
@@ -95,10 +96,15 @@ class _Ballots:
             votes = self._votes[answer.need]
             for worker, second in [k for k in votes if self.zone_of(k[0]) == zone and k[1] == answer.second]:
                 earlier = votes.pop((worker, second))
-                if worker != report.worker and not surely:
+                if worker != report.worker and not (surely and self._may_succeed(report.worker, earlier)):
                     votes[worker, second] = earlier._replace(surely_stands=False)
             if isinstance(answer, Proposal):
                 votes[report.worker, answer.second] = _Vote(report.worker, position, answer, surely)
+
+    def _may_succeed(self, worker: str, earlier: _Vote) -> bool:
+        """Whether the group can have moved to this worker since that vote. A move ends both sessions."""
+        joined_at, voters = self._joined_at[worker], self._sessions.get(earlier.worker, "")
+        return max(earlier.position, self._read_to[earlier.worker, voters]) < joined_at
 
     def on(self, kind: str, target: str) -> list[_Vote]:
         return [
@@ -128,7 +134,7 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
             _check_cause(decision, ballots.on(decision.kind or "", decision.about or ""), findings)
         elif (action := decision.action) and (episode := episodes.get(decision.number)):
             votes = ballots.on(action.kind, action.target)
-            backers = _check_backers(decision, votes, findings)
+            backers = _check_backers(decision, votes, ballots, findings)
             _check_calls(log, decision, episode, backers, findings)
             _check_majority(log, decision, episode, backers, votes, ballots, findings)
 
@@ -150,12 +156,16 @@ def _check_cause(decision: Decision, votes: list[_Vote], findings: Findings) -> 
     )
 
 
-def _check_backers(decision: Decision, votes: list[_Vote], findings: Findings) -> list[_Vote]:
+def _check_backers(
+    decision: Decision, votes: list[_Vote], ballots: _Ballots, findings: Findings
+) -> list[_Vote]:
     calls = {(voter.position, voter.call) for voter in decision.supporters}
     backers = [vote for vote in votes if vote.proposal.act and (vote.position, vote.proposal.call) in calls]
+    seats = {(ballots.zone_of(vote.worker), vote.proposal.second) for vote in backers}
     findings.expect(
         Check.SUPPORTED,
         len(backers) == len(decision.supporters) == len({voter.replica for voter in decision.supporters})
+        and len(backers) == len(seats)
         and len({machine_of(vote.worker) for vote in backers}) >= MACHINES_MIN,
         lambda: f"{decision.label} names {decision.supporters}, and the votes that stood are {votes}",
     )
