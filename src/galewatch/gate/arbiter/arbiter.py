@@ -192,7 +192,8 @@ class Arbiter:
                 self._lifecycle.claim(act, step)
             else:
                 self._lifecycle.result(act, step)
-            if (now := self.targets.live.get(act.id)) and _progress(now) != _progress(act):
+            now = self.targets.live.get(act.id)
+            if now and _progress(now) != _progress(act) and not self._lifecycle.is_prompt_claim(act, now):
                 self._due.add(act.key)
             self.review_targets()
 
@@ -259,9 +260,11 @@ class Arbiter:
         self.review_targets()
         while due := cases.take_due():
             for need in due:
-                self.slots.consider(need)
+                has_started = self.slots.consider(need)
                 if self.targets.changed:
                     self.review_targets()
+                if has_started:
+                    cases.due.discard(need)  # Its own commit is no news to it.
 
     def postpone(self) -> None:
         """In place of `settle`: leaves what is due to the next step."""

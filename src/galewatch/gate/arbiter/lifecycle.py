@@ -418,6 +418,16 @@ class Lifecycle:
                 )
                 self._targets.put_act(claimed)
 
+    def is_prompt_claim(self, before: Act, now: Act) -> bool:
+        """Whether a review would change nothing. The claim has just passed every check, nobody has been paged
+        for the wait, and the target's timer comes before the new deadline."""
+        time = self._clock.time
+        return (
+            (before.state, now.state) == ("pending", "claimed")
+            and time < before.waiting_since + UNCLAIMED_PAGE_S
+            and self._targets[now.key].wake_at <= time + self._timeout_s(now)
+        )
+
     def result(self, act: Act, result: Result) -> None:
         if act.ends_generation is not None or act.may_run_despite(result.outcome, result.attempt):
             return

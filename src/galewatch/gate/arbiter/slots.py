@@ -105,9 +105,13 @@ class Slots:
         found = (self._grounds(need, level) for need, level in levels if level.notices)
         return {grounds.need: grounds.plan for grounds in found if grounds}
 
-    def consider(self, need: Need) -> None:
+    def consider(self, need: Need) -> bool:
+        """Returns whether it has started an action, and the need then has nothing more to decide."""
         case = self._cases.by_need.get(need, NO_CASE)
-        level = case.level
+        level, source, has_started = case.level, f"need {need.kind}\n{need.target}", False
+        if level.symptoms is None and type(case.state) is Idle and self._is_over(need, level, source):
+            self._cases.put(need, None)
+            return False
         grounds = self._grounds(need, level) if level.symptoms or need.kind in self._outline.sources else None
         causes: list[Cause] = []
         if level.tally is not None and (grounds or case.slot):
@@ -129,7 +133,9 @@ class Slots:
             if case.level.notices and case.slot:
                 self.planned[need] = grounds.plan
             rest = case.rest
-            if type(rest) is Escalated:
+            if type(case.state) is Idle and not grounds.plan.item:
+                has_started = self._targets[self._outline.key_of(need)].unfinished is not None
+            elif type(rest) is Escalated:
                 summary = f"Decide whether {need.target} needs {need.kind}"
                 causes = [Cause(f"escalated {need.kind}", summary, {"target": need.target})]
             elif type(rest) is Dismissed and not level.notices:  # A rollback has its deploy's page.
@@ -142,9 +148,16 @@ class Slots:
             causes += more
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
-        self._pages.give(f"need {need.kind}\n{need.target}", causes)
+        self._pages.give(source, causes)
         is_kept = grounds and not self._actions[need.kind].undoes
         self._cases.put(need, case if is_kept or self._is_worth_keeping(need, level) else None)
+        return has_started
+
+    def _is_over(self, need: Need, level: Level, source: str) -> bool:
+        """Whether its target is well, and it has left no page, bad deploy or turn to see to."""
+        if not level.is_quiet or level.failing_since < NEVER or need.kind in self._outline.sources:
+            return False
+        return not (self._pages.has_source(source) or self._unremedied.has_row(need))
 
     def _tell_of_dismissal(self, need: Need, case: Case, since: float) -> tuple[Case, list[Cause]]:
         """The gate cannot tell a right dismissal from a wrong one, so one that lasts is for a person."""
@@ -223,9 +236,8 @@ class Slots:
 
         Most symptoms outlast their action for a while. A plan would rule it out too, at far more cost.
         """
-        if act := state.unfinished:  # No deploy can have followed a rollback that this very step committed.
-            is_new = act.by == AGENT and act.position == self._clock.position
-            return act.kind == kind and (is_new or act.reverts is None)
+        if act := state.unfinished:
+            return act.kind == kind and act.reverts is None
         if kind in self._outline.undos and (force := state.in_force.get(kind + item)):
             return not (force.shadow or force.half_undone)
         if not state.past or (last := state.past[-1]).shadow or last.finished is None:

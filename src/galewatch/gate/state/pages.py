@@ -227,6 +227,9 @@ class Pages:
             else:
                 self._withdraw(key, name, receivers[name].keeps_incidents)
 
+    def has_source(self, source: str) -> bool:
+        return source in self._state.sources
+
     def gives(self, source: str, key: str) -> bool:
         return key in self._state.sources.get(source, ())
 

@@ -54,6 +54,9 @@ class Unremedied:
         )
         self._plans, self._outages = plans, outages
 
+    def has_row(self, need: Need) -> bool:
+        return need in self._rows
+
     def review(self, need: Need, case: Case, is_paged: bool) -> tuple[list[Cause], float]:
         """Returns what a person should hear, and when to look again. `is_paged` is for some other cause."""
         level, time, row = case.level, self._clock.time, self._rows.get(need)
