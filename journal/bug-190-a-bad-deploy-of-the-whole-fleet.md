@@ -37,12 +37,20 @@ Samples come every 4.2 s, so the first symptoms hold about 9 s after the deploy.
 
 Nothing was changed that should speed the first unrelated drains, so that column shows the host's noise.
 
+**Why the budget still took 30 s.** All five zones worked through their surveys in the same order, though a need takes only two votes. A reserve's survey now waits
+for those of the first line. Each row is one run, after the gate and the workers had become cheaper, with a faulty host every 2.4 s.
+
+| | load | slowest unrelated decision | rollbacks a second, at best | the budget was spent by | escalated |
+|---|---|---|---|---|---|
+| Before | 38 | 3.0 s of 12 | 320 | 30 s | 389 |
+| After | 64 | 2.5 s of 12 | 500 | 26 s | 10 |
+| After | 67 | 2.4 s of 11. A twelfth was sent near the run's end, and had no decision yet | 480 | 26 s | 12 |
+
 **What is open.**
 
-- The first seconds are near the limit. The 40,000 notices are one entry, and the 120,000 series that then fire are each folded in
-  Python. Carrying those over would leave decisions to be taken on evidence that lacks part of the log, so it was not tried.
-- Failing services are looked at 250 a second, so the last of 40,000 has its slot after 150 s. Each costs a gate about a millisecond, so
+- The 40,000 notices are one entry, and the 120,000 series that then fire are each folded in Python. Machines are unready for a few seconds at each,
+  and one request for events took 3.8 s. Carrying that work over would leave decisions to be taken on evidence that lacks part of the log, so it was not tried.
+- Failing services are looked at 250 a second, and more in proportion in a larger fleet. So the last has its slot after 150 s. Each costs a gate about a millisecond, so
   all of them in 15 s would take several cores.
-- About 120 rollbacks a second commit, so half of the slots are escalated until the budget is spent.
 
 **Tests.** `tests/gate/test_storms.py` and `tests/replica/test_pace.py` for what is fixed, and `tests/known_bugs/test_storms.py` for the second point.
