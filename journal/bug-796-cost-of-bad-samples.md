@@ -18,7 +18,6 @@ CPU µs for a sample, from body to rows, of 16,000 series. Three alternating run
 | Healthy, either | 1.4 to 2.0 | 1.5 to 2.1 |
 | A series' first, either | 38 to 50 | 37 to 53 |
 
-Frames are as large as before. A bad sample still costs about 2.3 healthy ones, since its labels are unpacked into a `Detail`, and packing its frame takes 1.3 µs against 0.3.
-Passing the packed bytes straight into the frame was not tried.
+Frames are as large as before. The packed labels have since gone into the frame as they are, which was not timed by itself.
 
 **Test:** `tests/ingest/test_series.py` counts the readings, and compares the rows with those of a gateway that has kept nothing.

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -11,6 +12,8 @@ from galewatch.cluster.config import Port
 from galewatch.gateway.intake import pace as pacing
 from galewatch.gateway.intake.intake import FRAME_EVENTS_MAX
 from galewatch.gateway.intake.pace import WATCH_EVERY_S, WIDE_EVENTS, Pace, Window
+from galewatch.replica.server.worker import Worker
+from tests.wire.test_rpc import make_site
 
 STEP_S, STORM_AT_S, END_S = 0.02, 5, 25
 
@@ -50,6 +53,22 @@ def test_the_window_slides(slow, monkeypatch):
             assert waiting.done()
             pace.window.sending(quarter)
         running.cancel()
+
+    asyncio.run(scene())
+
+
+def test_gateways_wait_for_a_members_own_worker_while_it_follows_the_log(tmp_path):
+    async def scene():
+        worker = Worker(make_site(tmp_path), mock.Mock())
+        worker._stances = SimpleNamespace(index=1)
+        await worker._feeder._reach(5)
+        worker._is_following = True
+        waiting = asyncio.create_task(worker._feeder._reach(5))
+        await turns()
+        assert not waiting.done()
+        worker._stances.index = 5
+        worker._bell.ring()
+        await waiting
 
     asyncio.run(scene())
 

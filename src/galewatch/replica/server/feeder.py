@@ -8,6 +8,7 @@ are closed with it.
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -38,8 +39,14 @@ RESUME_S = 0.05
 
 
 class Feeder:
-    def __init__(self, gates: GateClient, log_client: LogClient) -> None:
-        self._gates, self._log = gates, log_client
+    def __init__(
+        self,
+        gates: GateClient,
+        log_client: LogClient,
+        await_worker: Callable[[int], Awaitable[None]] | None = None,
+    ) -> None:
+        """`await_worker` waits for the worker of the same process to reach an entry."""
+        self._gates, self._log, self._await_worker = gates, log_client, await_worker
         self.session: gate_api.Session | None = None
         """Its process's, while that has one."""
         self._shares: Shares | None = None
@@ -142,3 +149,5 @@ class Feeder:
 
         if not await self._bell.wait(is_there, gate_api.WAIT_S):
             raise Unavailable("the feeder is catching up with the log")
+        if self._await_worker:
+            await self._await_worker(index)

@@ -92,8 +92,11 @@ class Worker:
         self._tasks = asyncio.TaskGroup()
         self._bell = Bell()
         self._crew = None if site.number else Crew(site)
-        self._feeder = Feeder(self._gates, self._log) if self._crew and site.machine.holds_log else None
+        self._feeder = (
+            Feeder(self._gates, self._log, self._reach) if self._crew and site.machine.holds_log else None
+        )
         self._failed_feeder: Link | None = None
+        self._is_following = False
         self._stances = Stances(site.machine.zone)
         self._calls: dict[Seat, asyncio.Task[None]] = {}
         self._calls_made = 0
@@ -145,6 +148,7 @@ class Worker:
                 if has_groups:
                     tasks.create_task(self._follow(tasks))
         finally:
+            self._is_following = False
             if self._feeder:
                 self._feeder.session = None
 
@@ -244,7 +248,7 @@ class Worker:
         if isinstance(stream, Subscriber):
             tasks.create_task(stream.go_home())
             tasks.create_task(self._watch_feeder(stream))
-        self._waiting_for = None
+        self._waiting_for, self._is_following = None, True
         tasks.create_task(self._keep_comparing())
         tasks.create_task(self._keep_fetching())
         past, asks_at = None, 0.0
@@ -265,6 +269,13 @@ class Worker:
                 stances.take_lag(max(self._behind_for_s, self._round_trip_s))
                 stances.absorb(*delivery)
                 self._time_reports()
+
+    async def _reach(self, index: int) -> None:
+        """Gateways wait for this too, since a worker that is slower than its gate casts no fresh vote."""
+        if not await self._bell.wait(
+            lambda: not self._is_following or self._stances.index >= index, gate_api.WAIT_S
+        ):
+            raise Unavailable("the worker is catching up with the log")
 
     async def _watch_feeder(self, stream: Subscriber) -> NoReturn:
         """Leaves a feeder that is behind, but only for a gate and a feeder that are not. In an overload all
