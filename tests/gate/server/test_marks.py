@@ -492,3 +492,19 @@ def test_a_patch_is_marked_although_every_pass_ends_in_mid_round(monkeypatch):
     for one in *fold.read(log.entries[:2]), *fold.read(log.entries[2:]):
         fold.apply(one)
     assert fold.confirmer.wanted == 3
+
+
+def test_a_reserve_times_each_output_from_its_own_fold():
+    log = Log()
+    folds, marks = [start(member, log) for member in "abc"], []
+    for now in 10, 20, 30:
+        log.append(Kind.RECORD)
+        for fold in folds:
+            for one in fold.read(log.entries[-1:]):
+                fold.apply(one)
+        marks.append([fold.confirmer.mark() for fold in folds[:2]])
+        assert folds[2].confirmer.oldest_want(now) == (1, 10)
+    for pair, expected in zip(marks, [(2, 20), (3, 30), (0, 40)], strict=True):
+        log.say(*pair)
+        folds[2].note(log.entries[-2:])
+        assert folds[2].confirmer.oldest_want(40) == expected

@@ -17,10 +17,11 @@ from galewatch.log.ledger.attestations import Attested, Digests, MarkWithRows, d
 DIGESTS_PER_MARK_MAX = 256
 ROWS_PER_MARK_BYTES_MAX = 1 << 20
 """Before compression. One step's rows are never split."""
-REPEATED_ROWS_BYTES_MAX = 32 << 10
+REPEATED_ROWS_BYTES_MAX = 96 << 10
 """After compression."""
 UNMARKED_STEPS_MAX = 64
 """Steps that nobody awaits are marked once there are so many, so that no decision queues behind them."""
+WANTS_TIMED_MAX = 256
 
 
 class Restart(Exception):
@@ -43,6 +44,7 @@ class Confirmer:
         self._held: deque[int] = deque()
         """The indexes at which there is output that waits for confirmation."""
         self._asked = 0
+        self._wants: deque[tuple[int, float]] = deque()
         self._unchecked: deque[tuple[int, str]] = deque()
         """Confirmations that the fold has yet to reach."""
         self._note_confirmation()
@@ -62,6 +64,15 @@ class Confirmer:
         by_others = self.attested.wanted if self.attested.wanted <= self._index else 0
         wanted = max(by_others, self._asked, self._held[-1] if self._held else 0)
         return wanted if wanted > self.attested.confirmed else 0
+
+    def oldest_want(self, now: float) -> tuple[int, float]:
+        """The first unconfirmed index that was `wanted` at a call of this, and when. Call it at each pass."""
+        wants = self._wants
+        while wants and wants[0][0] <= self.attested.confirmed:
+            wants.popleft()
+        if self.wanted > (wants[-1][0] if wants else 0) and len(wants) < WANTS_TIMED_MAX:
+            wants.append((self.wanted, now))
+        return wants[0] if wants else (0, now)
 
     def read(self, entries: Iterable[Entry]) -> None:
         for entry in entries:
@@ -107,7 +118,7 @@ class Confirmer:
         if len(on_their_way) != 1:
             return not on_their_way and self.wanted > 0
         is_small = len(on_their_way[0].rows) <= REPEATED_ROWS_BYTES_MAX
-        return is_small and not self.is_reserve and self.wanted > on_their_way[0].through
+        return is_small and self.wanted > on_their_way[0].through
 
     def mark(self) -> MarkWithRows | None:
         """None unless some member waits for output that this gate has folded and not yet marked."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -121,6 +122,7 @@ class Follower(ABC):
     def _publish(self, output: Output) -> None:
         self.feeds.publish(output)
         self.on_output(output)
+        self.fold.confirmer.oldest_want(time.monotonic())
         self.bell.ring()
 
     async def _mark(self) -> NoReturn:
@@ -129,16 +131,19 @@ class Follower(ABC):
             while True:
                 if await self.bell.wait(partial(confirmer.may_mark_beside, self._on_their_way), api.WAIT_S):
                     try:
-                        if mark := await self._next_mark(confirmer.wanted):
+                        if mark := await self._next_mark():
                             self._on_their_way.append(mark)
                             sending.create_task(self._send(mark))
                     except Unavailable:
                         await asyncio.sleep(UNREAD_S)
 
-    async def _next_mark(self, wanted: int) -> MarkWithRows | None:
-        confirmer = self.fold.confirmer
+    async def _next_mark(self) -> MarkWithRows | None:
+        """A reserve's wait counts from the fold. So one that stays well ahead of the two marks each pass."""
+        confirmer, now = self.fold.confirmer, time.monotonic()
+        wanted, since = confirmer.oldest_want(now)
         if confirmer.is_reserve:
-            await self._await_marks(lambda: confirmer.attested.confirmed >= wanted, RESERVE_AFTER_S)
+            wait_s = max(0, since + RESERVE_AFTER_S - now)
+            await self._await_marks(lambda: confirmer.attested.confirmed >= wanted, wait_s)
         if wanted <= confirmer.attested.confirmed:
             return None
         if (mark := confirmer.mark()) is None:
