@@ -129,6 +129,7 @@ def test_each_worker_gets_exactly_its_events_up_to_each_update_whenever_it_joins
     monkeypatch.setattr("galewatch.replica.server.feeding.shares.CONSUMERS_MAX", [1, 64][seed // 2 % 2])
     monkeypatch.setattr(parcels, "PIECE_BYTES", [500, 10**6][seed // 4])
     monkeypatch.setattr(parcels, "BUNDLE_BYTES", [700, 10**6][seed // 4])
+    monkeypatch.setattr("galewatch.log.passes.THREAD_EVENTS_MIN", [0, 10**6, 0][seed % 3])
     scene = Scene(seed)
 
     async def script():

@@ -23,6 +23,8 @@ from galewatch.policy.world import World
 from galewatch.wire import parcels
 
 TRANSFER_S = 30.0
+SENDING_S = 0.001
+"""A request or a reply takes several turns of the loop to leave, and should not wait out a pass."""
 
 
 class Pass(NamedTuple):
@@ -42,6 +44,8 @@ class Source:
         self._gates, self._log, self._session = gates, log, session
         self._entries: list[Entry] = []
         """Those after `_index` that have been read already."""
+        self._ahead: asyncio.Task[list[Entry]] | None = None
+        """It reads those after them."""
         self._index, self._steady = 0, 0.0
         self._rest: api.Update | None = None
         """What the feed had brought beyond the world when it was opened."""
@@ -62,32 +66,44 @@ class Source:
         return await self._gates.ask(api.PULL_FEED, replace(self._session, index=after), TRANSFER_S)
 
     async def passes(self) -> AsyncIterator[Pass]:
-        """Until the feed is closed. One comes each second or so, even if the log stands still."""
+        """Until the feed is closed. One comes each second or so, even if the log stands still.
+
+        An update takes several only if the caller is behind. While it then works on one pass, a thread
+        unpacks the next, and the log sends the one after that.
+        """
         while True:
             update, self._rest = self._rest or await self._pull(self._index), None
-            while True:
-                entries = await self._read_towards(update.index)
-                try:
-                    run = Samples.read(entries)
-                except Malformed as error:
-                    raise Unavailable(f"an entry cannot be read, and will be set aside ({error})") from None
-                if self._index == update.index:
-                    yield Pass(update, run, self._steady, False)
-                    break
-                last = entries[-1]
+            run = _unpack(entries := await self._read_towards(update.index))
+            while self._index < update.index:
+                last, entries = entries[-1], await self._read_towards(update.index)
+                unpacking = passes.begin(partial(_unpack, entries), sum(entry.count for entry in entries))
+                await asyncio.sleep(SENDING_S)
                 due = bisect_right(update.edits, last.last, key=lambda edit: edit.position)
                 midway = api.Update(last.index, last.last, last.time, [], {}, [], update.edits[:due])
                 update = replace(update, edits=update.edits[due:])
-                yield Pass(midway, run, self._steady, True)
+                yield Pass(midway, run, last.steady, True)
+                run = await unpacking
+            yield Pass(update, run, self._steady, False)
 
     async def _read_towards(self, index: int) -> list[Entry]:
-        if self._index < index and not self._entries:
-            self._entries = await self._log.entries(
-                self._index + 1, passes.READ_WAIT_S, passes.READ_BYTES_MAX
+        if (read := self._index + len(self._entries)) < index:
+            ahead, self._ahead = self._ahead, None
+            more = (ahead and await ahead) or await self._log.entries(
+                read + 1, passes.READ_WAIT_S, passes.READ_BYTES_MAX
             )
-            if not self._entries:
+            if not more:
                 raise Unavailable("its log has not come as far as its gate")
+            self._entries += more
+            if more[-1].index < index:
+                self._ahead = asyncio.create_task(passes.read_after(self._log, more[-1].index))
         entries, self._entries = self._entries[: index - self._index], self._entries[index - self._index :]
         if entries:
             self._index, self._steady = entries[-1].index, entries[-1].steady
         return entries
+
+
+def _unpack(entries: list[Entry]) -> Samples:
+    try:
+        return Samples.read(entries)
+    except Malformed as error:
+        raise Unavailable(f"an entry cannot be read, and will be set aside ({error})") from None
