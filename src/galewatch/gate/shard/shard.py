@@ -48,7 +48,8 @@ from galewatch.policy.topology import Touched
 from galewatch.policy.world import Need, World
 
 HOSTS_EVERY_S = 1.0
-SILENCE_EVERY_S = 10.0
+SILENCE_EVERY_S, SILENCE_OFFSET_S = 10.0, 2.0
+"""The offset keeps this look out of the rounds of the fleet's surveys, which also read every series."""
 SUMMARY_CHARACTERS_MAX = 500
 AWAY_EVERY_S = 3600.0
 EVERY_PARTITION = range(PARTITIONS)
@@ -472,7 +473,7 @@ class Shard:
         news.health = self._count_health()
         if before // HOSTS_EVERY_S != time // HOSTS_EVERY_S:
             news.hosts = self._hosts_heard()
-            if before // SILENCE_EVERY_S != time // SILENCE_EVERY_S:
+            if (before - SILENCE_OFFSET_S) // SILENCE_EVERY_S != (time - SILENCE_OFFSET_S) // SILENCE_EVERY_S:
                 news.silence = self._silence()
             if (
                 before // AWAY_EVERY_S != time // AWAY_EVERY_S
