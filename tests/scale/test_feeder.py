@@ -3,6 +3,7 @@
 import asyncio
 import random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -16,8 +17,9 @@ from galewatch.gate import records
 from galewatch.gate.dealer import opening
 from galewatch.policy.world import Need
 from galewatch.replica import api
-from galewatch.replica.server import streams
+from galewatch.replica.server import feeder, streams
 from galewatch.replica.server.feeder import Feeder
+from galewatch.replica.server.source import Pass
 from galewatch.wire import parcels
 from tests.scale.test_shares import HOSTS, Zone
 
@@ -321,3 +323,26 @@ def test_a_feeder_goes_on_feeding_between_two_openings(monkeypatch):
         assert await scene.catch_up(first)
 
     scene.play(script)
+
+
+def test_a_feeder_rests_only_after_an_update_that_was_quick(monkeypatch):
+    class Dealt:
+        index, is_midway = 0, False
+
+        def __iter__(self):
+            return iter(())
+
+        def deal(self, update, run, steady, is_midway):
+            clock.now, self.is_midway = clock.now + update.work_s, is_midway
+
+    async def passes():
+        for work_s, is_midway in (0.2, True), (0.2, True), (0, False), (0, False):
+            yield Pass(SimpleNamespace(index=1, work_s=work_s), None, 0, is_midway)
+
+    clock, sleep = SimpleNamespace(now=100.0), AsyncMock()
+    monkeypatch.setattr(feeder, "Shares", Dealt)
+    monkeypatch.setattr(feeder, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    source = SimpleNamespace(open=AsyncMock(return_value=()), passes=passes)
+    asyncio.run(Member(None, "n1").feeder._feed(source))
+    assert [call.args[0] > 0 for call in sleep.await_args_list] == [False, False, False, True]

@@ -83,7 +83,8 @@ class Feeder:
         self._bell.ring()
         due_at = 0.0
         async for one in source.passes():
-            due_at = max(due_at, time.monotonic() - PASS_GAP_S / 2) + PASS_GAP_S * (not one.is_midway)
+            if not shares.is_midway:  # The gap counts from an update's start, so a busy feeder never rests.
+                due_at = max(due_at, time.monotonic() - PASS_GAP_S / 2) + PASS_GAP_S
             if one.update.index > shares.index:
                 shares.deal(*one)
             self._forget_closed(shares)
@@ -91,7 +92,7 @@ class Feeder:
                 self._wanted_until = time.monotonic() + IDLE_S
             elif not self._is_wanted:
                 return
-            await asyncio.sleep(due_at - time.monotonic())
+            await asyncio.sleep(0 if one.is_midway else due_at - time.monotonic())
 
     def _forget_closed(self, shares: Shares) -> None:
         if len(standing := set(shares)) != len(self._by_token):
