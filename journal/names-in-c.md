@@ -24,6 +24,7 @@ Bodies of up to 4 MiB now take the express path, large names are frozen against 
 
 - **Aliases for whoever began with a small fleet.** Every first gateway begins with an empty one, so they all went on following every alias.
 - **Freezing the heap after any slow collection.** That can also freeze uploads that are about to be cut off. It now happens only when large names are loaded.
+- **Trusting the freeze.** The thread that gives memory back thawed everything, so collections still took 60 to 134 ms at ten times. It now leaves a gateway's collector alone.
 - **Taking large bodies until 16 MiB had arrived.** 500 stalled uploads raised the peak by about 130 MB. A body now books the size that it announces.
 - **No TLS session tickets.** A handshake took 2.6 to 3.4 ms with them and 2.7 to 2.9 without.
 

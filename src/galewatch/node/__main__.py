@@ -29,7 +29,7 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
     if role != "machine":
         hint(role)
     threading.Thread(target=_end_with_parent, daemon=True).start()
-    threading.Thread(target=keep_giving_back, daemon=True).start()
+    threading.Thread(target=keep_giving_back, args=[role == "gateway"], daemon=True).start()
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent stops its children in order.
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(files_max, 65536), files_max))

@@ -19,8 +19,11 @@ class _Usage(ctypes.Structure):
     _fields_ = ("others", ctypes.c_size_t * 8), ("free", ctypes.c_size_t), ("at_the_top", ctypes.c_size_t)
 
 
-def keep_giving_back() -> None:
-    """Blocks. With a C library other than a recent glibc, it returns at once."""
+def keep_giving_back(collects_itself: bool = False) -> None:
+    """Blocks. With a C library other than a recent glibc, it returns at once.
+
+    A process that often `collects_itself` has no old free lists, and needs its frozen objects to stay so.
+    """
     libc = ctypes.CDLL(None)
     if not hasattr(libc, "mallinfo2"):
         return
@@ -34,7 +37,8 @@ def keep_giving_back() -> None:
         given_back = min(given_back, free[-1])
         is_past_a_peak = peaks[0] == peaks[-1] > last_peak + WORTH_BYTES
         if is_past_a_peak or min(free) - given_back > WORTH_BYTES:
-            _empty_free_lists()
+            if not collects_itself:
+                _empty_free_lists()
             libc.malloc_trim(0)
             given_back, last_peak = libc.mallinfo2().free, peaks[0]
 
