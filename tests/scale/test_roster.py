@@ -2,11 +2,16 @@
 
 from types import SimpleNamespace
 
+import numpy as np
+
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.gate.records import Enlist, Join, Report
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.roster import GONE_AFTER_S, TURN_S_MAX, Roster
 from galewatch.gate.support import is_seconded
+from galewatch.policy.slices.slice import Slice
+from galewatch.replica.voting.load import LoadMeter
+from tests.replica import outages
 
 GROUPS = [f"g{number:03}" for number in range(120)]
 
@@ -69,6 +74,26 @@ def test_hot_groups_that_share_a_worker_are_spread():
     scene.report("n5", loads=dict.fromkeys(GROUPS, 10) | dict.fromkeys(hot, 5000))
     scene.settle()
     assert [len(groups & set(hot)) for groups in scene.zone(0).values()] == [0, 2, 2, 2]
+
+
+def test_no_group_moves_because_one_worker_is_first_to_report_its_loads():
+    scene = Scene(20)
+    placements = scene.roster.placements
+    for name, worker in scene.roster.workers.items():
+        scene.report(name, loads=dict.fromkeys(worker.groups, 100))
+        scene.step()
+    assert scene.roster.placements == placements
+
+
+def test_a_group_s_load_is_the_same_in_a_storm_and_is_not_told_from_a_few_events():
+    world, told = outages.Scene().world, []
+    series = world.series["error_rate"][world.topology.live("instance")]
+    for count in 100, 6100, 61_000:
+        meter = LoadMeter()
+        meter.take(Slice.whole(world), {"g"}, 1000.0, 0)
+        meter.count(SimpleNamespace(series=np.resize(series, count)))
+        told.append(meter.take(Slice.whole(world), {"g"}, 1060.0, 2 * count))
+    assert told == [{}, {"g": 500_000}, {"g": 500_000}]
 
 
 def test_a_placement_that_is_in_order_is_checked_without_looking_at_any_group():

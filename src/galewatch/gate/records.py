@@ -118,7 +118,7 @@ class Report(Tagged, frozen=True):
     withdrawals: list[Withdrawal] = []
     proposals: list[Proposal] = []
     loads: dict[str, int] = {}
-    """Now and then, the events a second of each group."""
+    """Now and then, each group's events in a million entries. Up to 0.7.0 they were events a second."""
     recoveries: list[Recovery] = []
     grounds: bytes = b""
     """Each proposal's trace and lineage, compressed. They are most of a vote, and no gate reads them."""

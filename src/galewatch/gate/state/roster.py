@@ -62,7 +62,7 @@ class Worker(msgspec.Struct):
     """An ordered set."""
     load: int = 0
     peak_load: int = 0
-    """Its groups' events a second, and those of its busiest group."""
+    """The sum of its groups' loads, and the greatest."""
     mute_steady: float = math.inf
     """Since when it has been heard, and has not voted."""
     number: int = 0
@@ -97,7 +97,7 @@ class Worker(msgspec.Struct):
 class Roster(msgspec.Struct):
     workers: dict[str, Worker] = {}
     loads: dict[str, int] = {}
-    """Each group's events a second, as last reported."""
+    """Each group's, as last reported. 0 until it has been."""
     moved_steady: float = -math.inf
     placements: int = 0
     """Counts the changes to any worker's groups, and to any machine's crew."""
@@ -226,9 +226,10 @@ class Roster(msgspec.Struct):
         It looks at the groups one by one only for a zone whose totals show that some must move.
         """
         weights: dict[str, int] = {}
+        are_weighed = all(self.loads.values())
         for zone in range(ZONES):
             workers = [worker for worker in self.workers.values() if worker.machine.zone == zone]
-            if not workers or _is_in_order(workers, able := _able(workers, clock), len(groups)):
+            if not workers or _is_in_order(workers, able := _able(workers, clock), len(groups), are_weighed):
                 continue
             weights = weights or self._weights(groups)
             placed = dict(zip(map(id, able), _balance(able, weights), strict=True))
@@ -278,14 +279,17 @@ def _is_lopsided(carried: Collection[int], heaviest: int) -> bool:
     return max(carried) > max(fair * IMBALANCE_MAX, fair + heaviest)
 
 
-def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int) -> bool:
-    """Whether a zone's able workers have all the groups between them, and a fair share each."""
+def _is_in_order(workers: list[Worker], able: list[Worker], group_count: int, are_weighed: bool) -> bool:
+    """Whether a zone's able workers have all the groups between them, and a fair share each. Until all groups
+    `are_weighed`, whoever reported first would seem to carry everything, so only their number counts."""
     counts = [len(worker.groups) for worker in able]
     if not sum(counts) == sum(len(worker.groups) for worker in workers) == group_count:
         return False
     usual = _usual_load(sum(worker.load for worker in able), group_count)
     carried = [worker.load + usual * len(worker.groups) for worker in able]
     has_idle = not all(counts) and max(counts) > 1
+    if not are_weighed:
+        return not (has_idle or _is_lopsided(counts, 1))
     return not (has_idle or _is_lopsided(carried, usual + max(worker.peak_load for worker in able)))
 
 

@@ -1,4 +1,8 @@
-"""Estimates each group's events a second, by which the gate places groups."""
+"""Estimates each group's share of the log, by which the gate places groups.
+
+Workers report at different times. A share stays the same in a storm, where a rate would make whoever reported
+last seem overloaded.
+"""
 
 from collections.abc import Container
 
@@ -11,29 +15,33 @@ from galewatch.policy.slices.slice import Slice
 WINDOW_S = 30.0
 ONE_IN = 61
 """A prime, so that a sender's regular pattern is not sampled at one phase."""
+SAMPLES_PER_GROUP = 25
+"""On average. A window lasts until the log has grown enough for that."""
 
 
 class LoadMeter:
     def __init__(self) -> None:
         self._sampled: list[Integers] = []
         self._skip = 0
-        self._since: float | None = None
+        self._since: tuple[float, int] | None = None
+        """The log time and the position at which the window began."""
 
     def count(self, samples: Samples) -> None:
         if self._skip < len(samples.series):
             self._sampled.append(samples.series[self._skip :: ONE_IN].copy())
         self._skip = (self._skip - len(samples.series)) % ONE_IN
 
-    def take(self, part: Slice, groups: Container[str], time: float) -> dict[str, int]:
-        """Nothing, but once in each window."""
-        self._since = self._since or time
-        if time - self._since < WINDOW_S or not self._sampled:
+    def take(self, part: Slice, groups: Container[str], time: float, position: int) -> dict[str, int]:
+        """Nothing, but once in each window: each group's events in a million entries, and at least 1."""
+        world, (began, first) = part.world, self._since or (time, position)
+        self._since = began, first
+        if time - began < WINDOW_S or position - first <= ONE_IN * SAMPLES_PER_GROUP * len(world.groups):
             return {}
-        world, series = part.world, part.own_numbers(np.concatenate(self._sampled))
+        series = part.own_numbers(np.concatenate([np.zeros(0, np.int64), *self._sampled]))
         counts = np.bincount(series, minlength=world.catalog.size)
         totals = np.zeros(len(world.groups))
         for series, readers in world.readers():
             totals += np.bincount(readers, counts[series], len(world.groups))
-        rates = np.rint(totals * ONE_IN / (time - self._since)).tolist()
-        self._sampled, self._since = [], time
-        return {group: int(rate) for group, rate in zip(world.groups, rates, strict=True) if group in groups}
+        shares = np.rint(totals * ONE_IN * 1e6 / (position - first)).clip(1).tolist()
+        self._sampled, self._since = [], (time, position)
+        return {group: int(its) for group, its in zip(world.groups, shares, strict=True) if group in groups}

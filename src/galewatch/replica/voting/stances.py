@@ -242,6 +242,7 @@ class Stances:
         for samples in runs:
             self._load.count(samples)
         if update.groups is not None:
+            self._load = self._load if self.groups.issuperset(update.groups) else LoadMeter()
             self.beliefs.seat(update.groups)
             self._stir_all()
         self.index = update.index
@@ -564,7 +565,7 @@ class Stances:
 
     def report(self, worker: str, session: str, seq: int) -> Report:
         """The driver sends each report until it commits, and only then asks for the next."""
-        loads = self._load.take(self.beliefs.part, self.groups, self._time)
+        loads = self._load.take(self.beliefs.part, self.groups, self._time, self.prefix)
         report = self._outbox.report(worker, session, seq, self.prefix, loads)
         self.urgent = bool(self._outbox.proposals)
         return replace(report, is_loading=True) if self.beliefs.unseen else report
