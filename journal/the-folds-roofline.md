@@ -43,7 +43,17 @@ Half of the fold's time is spent waiting on prefetches, which is why fewer instr
 
 The gate's marks stayed the same. A worker cast the same 76 votes, two of them 0.1 s sooner or later.
 
-RESULTS
+`galewatch bench ordinary --scale 0.3 --duration 40` on four cores, in turns, at a load average of 60 to 130. Other work on the gate and the workers landed between the rows.
+
+| | cores: default, fifty | p99, s | MB a machine |
+|---|---|---|---|
+| [Before](example-runbooks.md) | 1.94, 3.70 (+91%) | 2.7, 12.9 | 673, 1,755 |
+| After the three cures, with a profiler on both | 1.73, 2.86 (+65%) | 3.0, 2.9 | 561, 1,178 |
+| At the end | 1.71, 2.37 (+39%) | 2.35, 2.59 | 541, 1,157 |
+| Another seed | 1.64, 2.48 (+51%) | 2.87, 2.38 | 543, 1,154 |
+
+Fifty idle runbooks took 1.90 cores (+11%) and 698 MB. Each p99 is of about 60 actions, so it is the slowest one.
+**The goal of +50% is for full size, which was not run,** since it needs about 15 GB. It is probably missed there: the extra rows grow with the fleet, and much of the default's cost does not.
 
 What is left follows the number of rows: folding them, clearing their pages, and sealing them. Conditions on one signal could share a buffer of samples, but each needs its own machine and trace, which are half of a row.
 Rows could be left out until a sample first fails a condition's `clears`, but with noise that is within minutes. Neither was built.
