@@ -29,7 +29,7 @@ just before folding the round that held it. Once it had been late, it sent the n
 | **A second mark may follow one whose rows are under 32 KiB** | Taken. It must repeat those rows, since the first may be lost |
 
 In one hard storm each, the median answer in the 14 s from 4 s after the burst went from 97–117 ms to 66–98. In the burst it stayed near 115, and marks took up to 510 KB a second in place of 280.
-A storm at ten times probably has larger marks than that limit, and so gains nothing.
+At ten times marks averaged up to 30 KB, so [the limit is now 96 KiB](the-chain.md).
 
 Marks for a patch were also asked for only by a pass that ended where a round did. Any later round's end now does.
 

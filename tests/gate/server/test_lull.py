@@ -53,6 +53,10 @@ def test_so_is_a_large_round():
     assert Rounds().is_folded(events=25_000)
 
 
+def test_so_is_the_small_rest_of_a_storms_round_that_took_two_reads():
+    assert Rounds(events=30_000).is_folded(PATCH, events=1000)
+
+
 def test_a_caller_ends_the_wait_whether_it_comes_before_its_entry_or_after():
     early, late = Rounds(), Rounds()
     assert not early.lull.hurry(early.index + 1)

@@ -34,7 +34,9 @@ class Lull:
         first, last, types = self._entries[0], entries[-1], set(map(type_of, entries))
         if is_new := (stretch := last.steady // PASS_S) != self._stretch:
             positions = last.last - self._stretch_began_at
-            self._is_steady = stretch == self._stretch + 1 and positions >= STEADY_POSITIONS_MIN
+            # Once each round fills a pass, a wait would only hold back the end of a round.
+            is_modest = STEADY_POSITIONS_MIN <= positions < 2 * self._positions_max
+            self._is_steady = stretch == self._stretch + 1 and is_modest
             self._stretch, self._stretch_began_at = stretch, last.last
         # The leader ends a round early for a claim, and for a patch whose sender waits for each answer.
         is_hurried = last.steady - self._ticked < _HURRIED_ROUND_S and not types <= {None, b"report"}
