@@ -136,9 +136,16 @@ class World:
             self._set_veto(remedy, taken.subject)
 
     def _set_veto(self, remedy: Remedy, subject: Subject) -> None:
-        standing = self.ledger.of[subject]
+        """The product casts none if the symptom has already gone, which a doubt can leave open."""
+        standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)
+        is_open = (
+            not kind.reverts_deploy_within_s
+            and self.epoch.fleet.knows(subject)
+            and self.evidence.lacking(kind, subject, surely=False)
+            and self.evidence.is_gone(kind, subject, surely=False)
+        )
         standing.vetoed.add(remedy)
-        standing.maybe_lifted.discard(remedy)
+        (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         standing.vetoed_at[remedy] = self._position()
         standing.recovered.pop(remedy, None)
 
