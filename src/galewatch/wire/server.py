@@ -35,7 +35,8 @@ class Server:
         self.generation = site.cluster.generation
         """Only callers of this generation are let in."""
         self.dial_back = DialBack(site)
-        self.methods: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
+        self.methods: dict[str, tuple[Method[Any, Any], Callable[[Any], Any]]] = {}
+        self.immediate: set[str] = set()
         self.topics: dict[str, tuple[Topic[Any], Callable[[Any], None]]] = {}
         self.connections: set[_Accepted] = set()
         self.answers: dict[asyncio.Future[Any], None] = {}
@@ -49,6 +50,11 @@ class Server:
 
     def on(self, method: Method[Req, Rep], handler: Callable[[Req], Awaitable[Rep]]) -> None:
         self.methods[method.name] = (method, handler)
+
+    def on_question(self, method: Method[Req, Rep], handler: Callable[[Req], Rep]) -> None:
+        """For a handler that never waits. Its reply leaves in the turn of the loop that read the call."""
+        self.methods[method.name] = (method, handler)
+        self.immediate.add(method.name)
 
     def on_notice(self, topic: Topic[Req], handler: Callable[[Req], None]) -> None:
         self.topics[topic.name] = (topic, handler)
@@ -173,6 +179,9 @@ class _Accepted(Connection):
             method, handler = self._server.methods[call.method]
             request = frames.unpack(method.request, call.body)
             try:
+                if call.method in self._server.immediate:
+                    self.send(Reply(call.id, handler(request)))
+                    return
                 answer = asyncio.ensure_future(handler(request))
             except Exception as error:
                 self._fail(call.id, error)

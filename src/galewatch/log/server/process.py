@@ -126,12 +126,12 @@ class _Process:
         server.on_notice(api.ADDRESS, self._on_address)
         server.on(api.LEADER, self._on_leader)
         server.on(api.READ, self._on_read)
-        server.on(api.VIEW, self._on_view)
-        server.on(api.STATUS, self._on_status)
+        server.on_question(api.VIEW, self._on_view)
+        server.on_question(api.STATUS, self._on_status)
         server.on(api.FEWEST_COPIES, self._on_fewest_copies)
-        server.on(api.HOLDINGS, self._on_holdings)
-        server.on(api.ATTESTED, self._on_attested)
-        server.on(api.TOKENS, self._on_tokens)
+        server.on_question(api.HOLDINGS, self._on_holdings)
+        server.on_question(api.ATTESTED, self._on_attested)
+        server.on_question(api.TOKENS, self._on_tokens)
         server.on(api.HAND_OVER, self._on_hand_over)
         terminated = asyncio.Event()
         self._loop.add_signal_handler(signal.SIGTERM, terminated.set)
@@ -420,37 +420,35 @@ class _Process:
             await link.call(api.READ, api.Read(span, 0, own_disk_only=True), _PEER_READ_S) if link else None
         )
 
-    async def _on_view(self, _: None) -> api.View:
+    def _on_view(self, _: None) -> api.View:
         member = self._member
         member.wake()
         leader = member.state.leader if member.state.hears_leader else None
         is_late = self._is_committing and self._longest_wait_s(self._loop.time()) > api.PATIENCE_S / 4
         return api.View(member.state.term, leader, member.members, member.waiting_for(), is_late)
 
-    async def _on_status(self, _: None) -> LogStatus:
+    def _on_status(self, _: None) -> LogStatus:
         status, archiver = self._member.status(), self._archiver
         troubles = status.troubles + archiver.troubles()
         return msgspec.structs.replace(status, troubles=troubles, archives=archiver.archive.archives)
 
     async def _on_fewest_copies(self, _: None) -> int:
         """A peer that does not answer now holds no copy that anybody should count on."""
-        census, told = self._member.census, list[messages.Holdings]()
-
-        async def ask(name: str) -> None:
+        census, calls = self._member.census, []
+        for name in census.in_touch:
             if link := self._link(name, "holdings"):
-                with contextlib.suppress(Unavailable):
-                    told.append(await link.call(api.HOLDINGS, None, _HOLDINGS_S))
+                with contextlib.suppress(NotSent):
+                    calls.append(link.start(api.HOLDINGS, None, _HOLDINGS_S))
+        told = await asyncio.gather(*calls, return_exceptions=True)
+        return census.fewest_copies([one for one in told if isinstance(one, messages.Holdings)])
 
-        await asyncio.gather(*map(ask, census.in_touch))
-        return census.fewest_copies(told)
-
-    async def _on_holdings(self, _: None) -> messages.Holdings:
+    def _on_holdings(self, _: None) -> messages.Holdings:
         return self._member.census.own_holdings
 
-    async def _on_attested(self, _: None) -> Attested:
+    def _on_attested(self, _: None) -> Attested:
         return self._member.store.ledger.attested
 
-    async def _on_tokens(self, _: None) -> tuple[int, Tokens | None]:
+    def _on_tokens(self, _: None) -> tuple[int, Tokens | None]:
         ledger = self._member.store.ledger
         return ledger.last.index, ledger.tokens
 
