@@ -3,6 +3,7 @@
 The side that dials opens with `Hello`, and says nothing more until it has read `Welcome`.
 """
 
+import struct
 from collections.abc import Iterator
 from typing import Generic, Literal, TypeVar
 
@@ -17,7 +18,8 @@ VERSION = 5
 FRAME_BYTES_MAX = 256 << 20
 GREETING_BYTES_MAX = 1024
 """The limit until the greeting has been accepted, so that a stranger cannot make us buffer anything."""
-_LENGTH_BYTES = 4
+_LENGTH = struct.Struct(">I")
+_LENGTH_BYTES = _LENGTH.size
 
 
 class Hello(msgspec.Struct, array_like=True, tag=0):
@@ -88,7 +90,7 @@ def encode(frame: Frame[T]) -> bytearray:
     length = len(data) - _LENGTH_BYTES
     if length > FRAME_BYTES_MAX:
         raise InvalidInput(f"a message of {length:,} bytes is over the limit of {FRAME_BYTES_MAX:,}")
-    data[:_LENGTH_BYTES] = length.to_bytes(_LENGTH_BYTES, "big")
+    _LENGTH.pack_into(data, 0, length)
     return data
 
 
@@ -97,25 +99,23 @@ class FrameReader:
 
     def __init__(self) -> None:
         self.limit = GREETING_BYTES_MAX
-        self._buffer = bytearray()
+        self._partial = bytearray()
 
-    def feed(self, data: bytes) -> Iterator[Received]:
-        length = len(data) - _LENGTH_BYTES
-        if not self._buffer and length == int.from_bytes(data[:_LENGTH_BYTES], "big") <= self.limit:
-            yield unpack(_decoder, memoryview(data)[_LENGTH_BYTES:])  # One whole frame needs no copy.
-            return
-        self._buffer += data
-        while len(buffer := self._buffer) >= _LENGTH_BYTES:
-            length = int.from_bytes(buffer[:_LENGTH_BYTES], "big")
+    def feed(self, chunk: bytes) -> Iterator[Received]:
+        """Frames are views of what they came in. Only one that is cut in two is copied."""
+        data: bytes | bytearray = chunk
+        if self._partial:
+            self._partial += data
+            data, self._partial = self._partial, bytearray()
+        start, size, view = 0, len(data), memoryview(data)
+        while (body := start + _LENGTH_BYTES) <= size:
+            (length,) = _LENGTH.unpack_from(data, start)
             if length > self.limit:
                 raise Malformed(f"a frame of {length:,} bytes is over the limit of {self.limit:,}")
-            end = _LENGTH_BYTES + length
-            if len(buffer) < end:
-                return
-            if 2 * end >= len(buffer):  # Copy whichever is smaller: the frame, or what follows it.
-                self._buffer = buffer[end:]
-                yield unpack(_decoder, memoryview(buffer)[_LENGTH_BYTES:end])
-            else:
-                body = buffer[_LENGTH_BYTES:end]
-                del buffer[:end]
-                yield unpack(_decoder, body)
+            if body + length > size:
+                break
+            start = body + length
+            yield unpack(_decoder, view[body:start])
+        if start < size:
+            self._partial = data if isinstance(data, bytearray) and not start else bytearray(view[start:])
+        view.release()  # A buffer cannot grow while it has a view.

@@ -109,10 +109,10 @@ class _Accepted(Connection):
 
     def on_frame(self, frame: Received) -> None:
         match frame:
-            case Notice() if self._greeted:
-                self._deliver(frame)
             case Call() if self._greeted:
                 self._start(frame)
+            case Notice() if self._greeted:
+                self._deliver(frame)
             case Pulse() if self._greeted:
                 pass
             case Hello() if not self._greeted:
@@ -182,7 +182,8 @@ class _Accepted(Connection):
                 if call.method in self._server.immediate:
                     self.send(Reply(call.id, handler(request)))
                     return
-                answer = asyncio.ensure_future(handler(request))
+                if not isinstance(answer := handler(request), asyncio.Future):
+                    answer = asyncio.ensure_future(answer)
             except Exception as error:
                 self._fail(call.id, error)
             else:

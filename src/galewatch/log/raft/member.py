@@ -424,5 +424,6 @@ def check_append(kind: Kind, payload: bytes, batches: Sequence[Batch]) -> None:
         change_in(payload)  # Every member's ledger will have to read it.
     if bool(batches) != (kind == Kind.EVENTS):
         raise InvalidInput("events come in one or more batches, and a record in none")
-    if not all(0 <= batch.count < 1 << 32 for batch in batches):
-        raise InvalidInput("a batch's count must be from 0 to 2**32 - 1")
+    for batch in batches:
+        if not 0 <= batch.count < 1 << 32:
+            raise InvalidInput("a batch's count must be from 0 to 2**32 - 1")

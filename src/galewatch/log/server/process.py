@@ -27,7 +27,7 @@ from galewatch.log.archive.archiver import Archiver
 from galewatch.log.entries import Appended, Entry, Head, Kind, LogStatus
 from galewatch.log.ledger.attestations import Attested
 from galewatch.log.ledger.tokens import Tokens
-from galewatch.log.raft.member import Member, check_append
+from galewatch.log.raft.member import Member
 from galewatch.log.raft.upkeep import Outcome
 from galewatch.log.requests import Answer, Declined, Unknown
 from galewatch.log.segment import Segment, Span
@@ -325,20 +325,31 @@ class _Process:
             and (link := self._link(leader, "requests"))
         ):
             return _pass_on(link, request)
+        if isinstance(request, api.Write):
+            return self._on_write(request)
         if isinstance(request, api.Replace):
             return self._replace(request)
         if isinstance(request, api.Book):
             return self._book(request)
         if isinstance(request, api.BeginGeneration):
             return self._begin_generation(request)
-        if isinstance(request, api.Write):
-            check_append(request.kind, request.payload, request.batches)
-        number, reply = next(self._numbers), self._loop.create_future()
-        self._callers[number] = _Caller(reply, self._loop.time(), isinstance(request, api.ListMembers))
-        if isinstance(request, api.Write):
-            self._write(number, request)
-        elif member.barrier(number):
+        number, reply = self._new_caller(wants_members=isinstance(request, api.ListMembers))
+        if member.barrier(number):
             self._stir()
+        return reply
+
+    def _new_caller(self, wants_members: bool = False) -> tuple[int, asyncio.Future[api.FromLeader]]:
+        number, reply = next(self._numbers), self._loop.create_future()
+        self._callers[number] = _Caller(reply, self._loop.time(), wants_members)
+        return number, reply
+
+    def _on_write(self, write: api.Write) -> Awaitable[api.FromLeader]:
+        number, reply = self._new_caller()
+        try:
+            self._write(number, write)
+        except InvalidInput:
+            del self._callers[number]
+            raise
         return reply
 
     def _write(self, number: int, write: api.Write) -> None:
