@@ -11,8 +11,8 @@ from unittest import mock
 import pytest
 from cryptography import x509
 
-from galewatch.cli.bundle import renew, secrets
 from galewatch.cli.init import init
+from galewatch.cli.machine.bundle import renew, secrets
 from galewatch.cluster.bundle import unpack_bundle
 from galewatch.cluster.config import Chart, Site
 from galewatch.cluster.rotation import Rotation

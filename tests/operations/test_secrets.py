@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from galewatch.cli.bundle import renew
+from galewatch.cli.machine.bundle import renew
 from galewatch.cluster.bundle import write_bundle
 from galewatch.cluster.config import Cluster, Site
 from galewatch.cluster.folder import parse_machines, write_cluster

@@ -22,7 +22,7 @@ COMMANDS = {
         "demo": ("lab.demo:demo", "Watch five machines handle a fleet, and lose their leader."),
         "backup": ("recover:backup", "Copy a log member's data as it is at one moment."),
         "recover": ("recover:recover", "Make a working cluster from the disks that are left."),
-        "machine": ("grow:app", "Add, remove and replace machines, and bundle or renew their keys."),
+        "machine": ("machine.grow:app", "Add, remove and replace machines, and bundle or renew their keys."),
     },
     "Use": {
         "send": ("send:send", "Store the events in a JSON Lines or CSV file."),

@@ -18,9 +18,9 @@ def plant_in_gate(name):
 
     from galewatch.cluster import sizing
     from galewatch.errors import Unavailable
-    from galewatch.gate import api, checkpoint, watchdog
+    from galewatch.gate import api, checkpoint
     from galewatch.gate.arbiter.slots import Slots
-    from galewatch.gate.crew import crew
+    from galewatch.gate.crew import crew, watchdog
     from galewatch.gate.dealer.dealer import Dealer
     from galewatch.gate.history import cadence, rows, snapshot
     from galewatch.gate.server import handover, layout

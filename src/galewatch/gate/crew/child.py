@@ -25,6 +25,7 @@ from galewatch.gate.crew import api
 from galewatch.gate.crew.api import Errand, Plumbing, Reply, Run
 from galewatch.gate.crew.board import Board
 from galewatch.gate.crew.streams import Stream
+from galewatch.gate.crew.watchdog import keep_watchdog_fed
 from galewatch.gate.dealer.dealer import Dealer
 from galewatch.gate.dealer.post import Post
 from galewatch.gate.desks import DealersDesk, Handlers, ShardsDesk
@@ -33,7 +34,6 @@ from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.parts import ArbiterPart, ShardPart
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.passes import SWITCH_INTERVAL_S
 from galewatch.native.arenas import use_huge_pages
 

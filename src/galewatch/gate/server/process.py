@@ -21,6 +21,7 @@ from galewatch.gate import api, checkpoint, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.crew.api import Start
 from galewatch.gate.crew.crew import Crew
+from galewatch.gate.crew.watchdog import keep_watchdog_fed
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import cadence, index
 from galewatch.gate.history.files import Files
@@ -38,7 +39,6 @@ from galewatch.gate.server.queries import HELD, UNHELD, Queries
 from galewatch.gate.server.suspects import Suspects
 from galewatch.gate.upgrade.old_folder import shut_out_earlier_releases
 from galewatch.gate.view.view import View
-from galewatch.gate.watchdog import keep_watchdog_fed
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal

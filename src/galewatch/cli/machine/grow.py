@@ -15,9 +15,9 @@ from rich.console import Console
 from rich.table import Table
 from typer import Argument, Option
 
-from galewatch.cli.bundle import bundle, renew, secrets
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect, folder_of
-from galewatch.cli.rotate import rotate
+from galewatch.cli.machine.bundle import bundle, renew, secrets
+from galewatch.cli.machine.rotate import rotate
 from galewatch.client import Client
 from galewatch.cluster.config import ZONES, Machine, ReasonerSettings, load_cluster
 from galewatch.cluster.folder import parse_machine, write_cluster, write_file
