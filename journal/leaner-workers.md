@@ -37,7 +37,7 @@ It is now 80 ms, which starts a call 40 ms later on average. A worker with a thi
 |---|---|---|
 | Whole, replayed: ordinary; storm, ms/s | 125; 746 | 77; 480 (0.62, 0.63 and 0.67 in the storm) |
 | Ten slices, replayed once | 1,379; 8,865 | 905; 6,057, with a third more votes cast |
-| Whole, live and ordinary, in runs at different times | 186 ms/s, 350 MB | 105 ms/s, 262 MB |
+| Whole, live and ordinary, in one run each of seed 9666 | 173 ms/s, 321 MB | 105 ms/s, 262 MB |
 | A zone on 15 machines: memory after a storm | 12 of 540 MB | 10 of 420 MB |
 
 `benchmarks/causes.py --storm`, as wrong rollbacks, guilty missed, and calls an action. Each row was run at the commit of its hour:
