@@ -54,4 +54,4 @@ I had expected the gate's parts and their wake-ups to take most of the time. The
 - In a storm an entry is 60 to 90 ms old when a prompt gate reads it, against 12 to 30 ordinarily, and a patch pays that twice. With the fold, that alone misses the goal.
 - Each survey takes a shard 40 to 60 ms, and in a storm the dealer's pass then takes up to 250.
 - Busy gateways stopped for 60 to 130 ms every 3 to 6 s to collect garbage.
-- Ordinarily gates read the log over 100 times a second at ten times, presumably because some of the hundreds of senders are always being hurried.
+- Ordinarily gates read the log about 100 times a second at ten times, presumably because some of the hundreds of senders are always being hurried.
