@@ -26,11 +26,22 @@ def _serving(folder, command, ready_path):
         yield address
 
 
-def prometheus(folder, config):
+def backfill(folder, lines):
+    """Gives the Prometheus of `folder` a history. Each line is `SERIES VALUE UNIX_TIME`."""
+    with (folder / "samples").open("w") as file:
+        file.writelines(f"{line}\n" for line in lines)
+        file.write("# EOF\n")
+    command = "tsdb create-blocks-from --max-block-duration=1000h openmetrics samples data"
+    subprocess.run([debian("prometheus") / "usr/bin/promtool", *command.split()], cwd=folder, check=True)
+
+
+def prometheus(folder, config, *options, program=None):
     folder.mkdir(exist_ok=True)
     (folder / "config.yml").write_text(yaml.safe_dump(config))
-    program = debian("prometheus") / "usr/bin/prometheus"
-    return _serving(folder, [program, "--config.file=config.yml", "--storage.tsdb.path=data"], "/-/ready")
+    program = program or debian("prometheus") / "usr/bin/prometheus"
+    return _serving(
+        folder, [program, "--config.file=config.yml", "--storage.tsdb.path=data", *options], "/-/ready"
+    )
 
 
 def node_exporter(folder, *more, under=()):

@@ -1,35 +1,26 @@
 """Plays hours of a fleet's metrics to an unchanged example, in a fraction of a second.
 
-Every story's samples are backfilled into one real Prometheus, which answers the example's own PromQL. Those
-answers, and the samples that remote write or discovery would bring, go through the gateway's decoders into a
-gate and five replicas, on a simulated clock. Every action succeeds, and a story says whether it cures.
+Every story's samples are backfilled into one real Prometheus, which answers the example's own PromQL. Its
+history is played by the code of `policy test --prometheus`, beside what discovery and people would do.
+Every action succeeds, and a story says whether it cures.
 """
 
-import json
-import re
-import subprocess
-from collections import defaultdict
+import asyncio
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
-from urllib.parse import urlencode
+
+from yarl import URL
 
 from galewatch.discovery.node_conditions import NodeConditions
 from galewatch.evidence.event import Event
 from galewatch.gate import records
-from galewatch.ingest.queries import Element, decode_answer
-from galewatch.ingest.recording_rules import RuleDetector
-from galewatch.ingest.remote_write import decode_remote_write
-from galewatch.ingest.series import SeriesReader
-from galewatch.lab.replay.rehearsal import Rehearsal
-from galewatch.lab.replay.reread import directory_of
+from galewatch.lab.replay.backtest import Backtest
+from galewatch.lab.replay.prometheus import Samples, read_history
 from galewatch.policy.inventory import Host, Instance, Inventory, Patch, Service, Tenant, Update
 from galewatch.policy.parse import parse_policy
-from galewatch.policy.schema import QUERY_EVERY_S
 from tests.examples.files import policy_text
-from tests.ingest.decoding import write_request
-from tests.monitoring import fetch, prometheus
-from tests.programs import debian
+from tests.monitoring import backfill, prometheus
 
 SCRAPE_S = 15
 STORED_FROM, STORED_APART_S = 1_700_006_400, 4 * 3600
@@ -87,65 +78,42 @@ def _seconds(story):
 def prometheus_with(stories, folder):
     """Yields a function that plays one of the stories, and returns the `Playback`."""
     lines = [
-        f"{series} {value} {STORED_FROM + number * STORED_APART_S + second}\n"
+        f"{series} {value} {STORED_FROM + number * STORED_APART_S + second}"
         for number, story in enumerate(stories)
         for second in _seconds(story)
         for series, values in story.metrics.items()
         if (value := _at(values, second)) is not None
     ]
-    (folder / "samples").write_text("".join(lines) + "# EOF\n")
-    backfill = "tsdb create-blocks-from --max-block-duration=1000h openmetrics samples data"
-    promtool = debian("prometheus") / "usr/bin/promtool"
-    subprocess.run([promtool, *backfill.split()], cwd=folder, check=True)
+    backfill(folder, lines)
     with prometheus(folder, {}) as address:
         yield lambda story: Playback(story, address, STORED_FROM + stories.index(story) * STORED_APART_S)
 
 
-class Playback(Rehearsal):
+class Playback(Backtest):
     def __init__(self, story, address, stored_from):
         self.policy = parse_policy(policy_text(story.runbook))
         self.began = datetime.fromisoformat(story.starts).timestamp()
         super().__init__(self.policy, FLEET, self.began)
         self.heard = 0
         """How many samples of the story reached a signal."""
-        self._directory = directory_of(self._gate.world.topology)
-        self._reader = SeriesReader(self.policy, self._directory)
-        self._rules, self._discovery = RuleDetector(), NodeConditions()
-        answers = self._ask(address, stored_from, story.minutes * 60)
+        self._discovery = NodeConditions()
+        history = asyncio.run(self._fetch(address, stored_from, story.minutes * 60))
         for second in _seconds(story):
             self.run_until(self.began + second)
             if step := story.steps.get(second / 60):
                 step(self)
-            self._write(story.metrics, second)
             self._discover(story.nodes, second)
-            for signal, elements in answers[second].items():
-                self._store(decode_answer(signal, elements, self._reader, self.time), len(elements))
+            while history and history[0].time <= self.time:
+                self.heard += self.play(history.pop(0)).sum()
 
-    def _ask(self, address, start, length_s):
-        """The elements of each answer, by second and signal."""
-        answers = defaultdict(dict)
-        for name, signal in self.policy.signals.items():
-            if not signal.query:
-                continue
-            step = round(signal.every_s or QUERY_EVERY_S)
-            for second in range(0, length_s + 1, step):
-                answers[second][name] = []
-            query = urlencode({"query": signal.query, "start": start, "end": start + length_s, "step": step})
-            for series in json.loads(fetch(f"http://{address}/api/v1/query_range?{query}"))["data"]["result"]:
-                for ts, value in series["values"]:
-                    answers[ts - start][name].append(Element(dict(series["metric"]), (ts, value)))
-        return answers
-
-    def _write(self, metrics, second):
-        read = {signal.metric for signal in self.policy.signals.values()}
-        sent = [
-            (name, dict(re.findall(r'(\w+)="([^"]*)"', series)), [_at(values, second)])
-            for series, values in metrics.items()
-            if (name := series.partition("{")[0]) in read
-        ]
-        if sent:
-            body = write_request(*sent, start=self.time)
-            self._store(decode_remote_write(body, self._reader, self._rules), len(sent))
+    async def _fetch(self, address, start, length_s):
+        """The story's history, moved to the time at which it is set."""
+        history, shift = [], self.began - start
+        async for one in read_history(URL(f"http://{address}"), [self.policy], start, start + length_s):
+            if isinstance(one, Samples):
+                one.points["ts"] += shift
+            history.append(one._replace(time=one.time + shift))
+        return history
 
     def _discover(self, nodes, second):
         if not nodes:
@@ -156,12 +124,10 @@ class Playback(Rehearsal):
             statuses[host][condition] = str(_at(values, second))
         self.send(self._discovery.due(statuses, self.time))
 
-    def _store(self, collected, count):
-        rows = collected.rows(self.series, self._directory)
+    def store(self, time, collected):
+        rows = super().store(time, collected)
         assert not rows.unmatched and not collected.notices
-        self.heard += count
-        collected.labelling.confirm(self.position + 1)
-        self.send_rows(rows)
+        return rows
 
     # What a person or Kubernetes does
 

@@ -1,6 +1,7 @@
 """`policy` and `inventory`: check a file, compare it with what is in force, try it, and apply it."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -10,12 +11,15 @@ import typer
 from rich.console import Console
 from rich.progress import Progress
 from typer import Argument, Option
+from yarl import URL
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.durations import duration_option
 from galewatch.cli.orders import ask
 from galewatch.cli.output import plain, say, say_json, say_table
 from galewatch.client.answers import as_answer_to
+from galewatch.lab.replay.backtest import backtest
+from galewatch.lab.replay.prometheus import base_url
 from galewatch.lab.replay.trial import Findings, Trial, last_seconds, read_entries, read_world
 from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
@@ -95,7 +99,10 @@ def apply_policy(
 @policy.command("test")
 def test_policy(
     file: File,
-    last: Annotated[float, duration_option("How much of the log to replay.")] = 900,
+    last: Annotated[float, duration_option("How much history to replay.")] = 900,
+    prometheus: Annotated[
+        str | None, Option(metavar="URL", help="Replay this server's history in place of the log's.")
+    ] = None,
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
     json: JsonOption = False,
@@ -105,21 +112,39 @@ def test_policy(
     if last < 1:
         raise typer.BadParameter("--last must be at least 1 s")
 
-    async def run() -> Findings:
+    errors = Console(stderr=True)
+    progress = Progress(console=errors, transient=True, disable=not errors.is_terminal)
+
+    async def from_log() -> Findings:
         async with connect(cluster, token) as client:
             window = await last_seconds(client, last)
             world = await read_world(client)
             check_new_names(candidate, world.policy)
-            trial, errors = Trial(world, candidate, window), Console(stderr=True)
-            with Progress(console=errors, transient=True, disable=not errors.is_terminal) as progress:
-                task = progress.add_task("Replaying", total=window.last - window.first + 1)
-                async for entry in read_entries(client, window):
-                    await trial.fetch_labels(client, entry)
-                    trial.replay(entry)
-                    progress.advance(task, entry.count)
+            trial = Trial(world, candidate, window)
+            task = progress.add_task("Replaying", total=window.last - window.first + 1)
+            async for entry in read_entries(client, window):
+                await trial.fetch_labels(client, entry)
+                trial.replay(entry)
+                progress.advance(task, entry.count)
             return trial.findings()
 
-    (say_json if json else _say_findings)(asyncio.run(run()))
+    async def from_prometheus(base: URL) -> Findings:
+        async with connect(cluster, token) as client:
+            world = await read_world(client)
+        check_new_names(candidate, world.policy)
+        task, now = progress.add_task("Replaying", total=last), round(time.time(), 3)
+        return await backtest(
+            base,
+            world,
+            candidate,
+            max(1, now - last),
+            now,
+            lambda done: progress.update(task, completed=done),
+        )
+
+    with progress:
+        found = asyncio.run(from_log() if prometheus is None else from_prometheus(base_url(prometheus)))
+    (say_json if json else _say_findings)(found)
 
 
 @inventory.command("show")
@@ -253,8 +278,9 @@ def _say_changes(changes: list[Change]) -> None:
 
 def _say_findings(found: Findings) -> None:
     first, last = found.window.first, found.window.last
-    say(f"Replayed {found.events:,} events over {found.seconds:,.0f} s (positions {first:,} to {last:,}).")
-    if first > 1:
+    source = f"positions {first:,} to {last:,}" if found.window.since is None else "from Prometheus"
+    say(f"Replayed {found.events:,} events over {found.seconds:,.0f} s ({source}).")
+    if first != 1:
         say("Facts, deploys and actions from before that are unknown to both sides.")
     say_table(
         "Decisions",
@@ -276,6 +302,10 @@ def _say_findings(found: Findings) -> None:
     )
     for doubt in found.doubts:
         say(f"{doubt}.")
-    if not (found.differences or found.doubts):
+    if found.unmatched:
+        say(f"{found.unmatched:,} samples counted for nothing: the present inventory lacks their subjects.")
+    if found.no_samples:
+        say(f"These signals had no samples, so what reads them is untested: {', '.join(found.no_samples)}.")
+    if not (found.differences or found.doubts or (found.no_samples and not found.events)):
         say()
         say("Both policies take the same actions.")

@@ -6,7 +6,7 @@ needs to remember nothing, and another machine can ask next.
 """
 
 from collections.abc import Iterator, Sequence
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -17,6 +17,8 @@ from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.series import Series, SeriesReader, traits_of
 from galewatch.native.library import Integers
+
+T = TypeVar("T")
 
 ANSWER_BYTES_MAX = 64 << 20
 
@@ -39,21 +41,32 @@ class _Answer(msgspec.Struct):
     warnings: list[str] | None = None
 
 
+_VECTOR = msgspec.json.Decoder(list[Element] | None)
+
+
 def elements_of(body: bytes) -> list[Element]:
     """Raises `InvalidInput` for an answer that may not be whole, or is no vector."""
+    try:
+        return result_of(body, "vector", _VECTOR)
+    except InvalidInput as error:
+        raise InvalidInput(str(error)[:500]) from None
+
+
+def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list[T] | None]") -> list[T]:
+    """The same for any type of result. The error quotes Prometheus at full length."""
     try:
         answer = msgspec.json.decode(body, type=_Answer)
         if answer.status == "error" or answer.data is None:
             cause = f"Prometheus says: {answer.error}"
         elif answer.warnings:
             cause = f"Prometheus warns: {answer.warnings[0]}"
-        elif answer.data.result_type != "vector":
-            cause = f"its answer is a {answer.data.result_type}, and not a vector"
+        elif answer.data.result_type != result_type:
+            cause = f"its answer is a {answer.data.result_type}, and not a {result_type}"
         else:
-            return msgspec.json.decode(answer.data.result, type=list[Element] | None) or []
+            return decoder.decode(answer.data.result) or []
     except (ValueError, RecursionError) as error:
         cause = f"the answer is not Prometheus's: {error}"
-    raise InvalidInput(cause[:500])
+    raise InvalidInput(cause)
 
 
 def decode_answer(

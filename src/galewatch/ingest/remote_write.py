@@ -3,8 +3,8 @@
 A series is stored alike in both, so a sender can change from one to the other in mid-run.
 """
 
-from collections.abc import Iterator
-from functools import cache
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache, partial
 from operator import itemgetter
 from typing import Any
 
@@ -85,40 +85,51 @@ def decode_remote_write(
     if proto not in MESSAGES:
         raise Unsupported(f"the message {proto[:100]!r} is unknown")
     collector = Collector(SOURCE, reader)
-
-    def read(rows: Integers) -> Iterator[Series]:
-        for labels in (_labels_in_1 if proto == VERSION_1 else _labels_in_2)(body, points[rows]):
-            if isinstance(labels, str):
-                yield wrong("", labels)
-                continue
-            name = labels.pop("__name__", "")
-            origin = (
-                Origin.RULE if ":" in name else Origin.SCRAPE
-            )  # The colon is reserved for recording rules.
-            yield collector.read(name, labels, origin, None, is_total(name))
-
     try:
         if snappy:
             check_size(cramjam.snappy.decompress_raw_len(body), REMOTE_WRITE_BYTES_MAX)
             body = bytes(cramjam.snappy.decompress_raw(body))
         if (scanned := scan(body, EVENTS_MAX, MESSAGES[proto])) is None:
             raise too_many_events()
-        points = scanned.points
-        series, traits = reader.look_up(points["key"], points["ts"], points["value"], read)
+        # Unlike 1.0, version 2.0 forbids a success for a request of which anything was not stored.
+        for count, what in (scanned.histograms, "a native histogram"), (scanned.exemplars, "an exemplar"):
+            if count:
+                collector.reject("", f"is {what}, and only plain samples are stored", count)
+        labels = partial(_labels_in_1 if proto == VERSION_1 else _labels_in_2, body)
+        detector = rules if agent.startswith(_RULE_EVALUATORS) else None
+        return collect_samples(collector, reader, detector, scanned.points, labels)
     except cramjam.DecompressionError as error:
         raise InvalidInput(f"the body is not in snappy's block format: {error}") from None
     except OtherMessage as error:
         raise Unsupported(f"the body is not a {proto}: {error}") from None
     except (Malformed, message.DecodeError) as error:
         raise InvalidInput(f"the body is not a remote write request ({proto}): {error}") from None
+
+
+def collect_samples(
+    collector: Collector,
+    reader: SeriesReader,
+    rules: RuleDetector | None,
+    points: Points,
+    labels_at: Callable[[Points], Iterable[dict[str, str] | str]],
+) -> Collected:
+    """`rules` is for a sender that evaluates recording rules. It takes over what `labels_at` gives."""
+
+    def read(rows: Integers) -> Iterator[Series]:
+        for labels in labels_at(points[rows]):
+            if isinstance(labels, str):
+                yield wrong("", labels)
+                continue
+            name = labels.pop("__name__", "")
+            # The colon is reserved for recording rules.
+            origin = Origin.RULE if ":" in name else Origin.SCRAPE
+            yield collector.read(name, labels, origin, None, is_total(name))
+
+    series, traits = reader.look_up(points["key"], points["ts"], points["value"], read)
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
-    if agent.startswith(_RULE_EVALUATORS):
+    if rules:
         rules.mark(variants, traits, points["ts"])
         traits["kinship"] |= provenance.MAY_BE_RULE
-    # Unlike 1.0, version 2.0 forbids a success for a request of which anything was not stored.
-    for count, what in (scanned.histograms, "a native histogram"), (scanned.exemplars, "an exemplar"):
-        if count:
-            collector.reject("", f"is {what}, and only plain samples are stored", count)
     return collector.collect(series, traits, points["ts"], points["value"], variants)
 
 

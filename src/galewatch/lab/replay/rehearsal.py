@@ -61,6 +61,7 @@ class Rehearsal:
         self._unapplied: list[Entry] = []
         self._index = self._position = self._reports = 0
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._warned = set[str]()
         self._ties = itertools.count()
         self._step_at = start
         self._found(policy, inventory)
@@ -83,6 +84,10 @@ class Rehearsal:
     def position(self) -> int:
         return self._position
 
+    @property
+    def policy_in_force(self) -> Policy:
+        return self._gate.world.policy
+
     # Inputs, in the order of their times
 
     def send(self, events: list[Event]) -> None:
@@ -96,6 +101,11 @@ class Rehearsal:
     def warn(self, key: str, summary: str) -> None:
         """As a gateway does."""
         self._record(records.Warn(key, summary))
+
+    def warn_once(self, notices: dict[str, str]) -> None:
+        for key in sorted(notices.keys() - self._warned):
+            self._warned.add(key)
+            self.warn(key, notices[key])
 
     def replay(self, entry: Entry) -> None:
         """Logs a stored entry's events again, at the time at which they were stored."""

@@ -37,6 +37,9 @@ class Window(msgspec.Struct, frozen=True):
     last: int
     is_cut_short: bool = False
     """It would begin earlier, but those entries have expired."""
+    since: float | None = None
+    until: float | None = None
+    """Prometheus's history has these Unix times, and 0 for both positions."""
 
 
 class Tally(msgspec.Struct, frozen=True):
@@ -66,6 +69,10 @@ class Findings(msgspec.Struct, frozen=True):
     pages: list[str]
     doubts: list[str]
     """Where the log lacks what the candidate would read, so that it may act otherwise than is shown."""
+    no_samples: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """The candidate's signals that got none from Prometheus."""
+    unmatched: int | msgspec.UnsetType = msgspec.UNSET
+    """How many of its samples from Prometheus named a subject that the inventory lacks."""
 
 
 async def read_world(client: Client) -> World:
@@ -122,7 +129,6 @@ class _Side(Rehearsal):
     def __init__(self, world: World, policy: Policy, start: float, book: LabelBook) -> None:
         super().__init__(policy, world.topology.inventory(), start, catalog=copy.deepcopy(world.catalog))
         self.rereader = Rereader(world, directory_of(world.topology), policy, self.series, book)
-        self._warned = set[str]()
 
     def replay(self, entry: Entry) -> None:
         if not (entry.kind is Kind.EVENTS and entry.count and entry.batches):
@@ -133,9 +139,7 @@ class _Side(Rehearsal):
         self.run_until(entry.time)
         for rows in batches:
             self.send_rows(rows)
-        for key in sorted(self.rereader.notices.keys() - self._warned):
-            self._warned.add(key)
-            self.warn(key, self.rereader.notices[key])
+        self.warn_once(self.rereader.notices)
 
 
 class Trial:
@@ -164,23 +168,26 @@ class Trial:
         self._events += entry.count if entry.kind is Kind.EVENTS else 0
 
     def findings(self) -> Findings:
-        for side, policy in zip(self._sides, self._policies, strict=False):
-            side.run_until(self._end + min(SETTLE_S, policy.unknown_after_s / 2))
-        old, new = (Counter((d.kind, str(d.outcome)) for d in side.decisions) for side in self._sides)
-        tallies = [Tally(*key, old[key], new[key]) for key in sorted(old | new)]
-        old, new = (Counter((a.kind, a.target) for a in side.actions.values()) for side in self._sides)
-        differences = [
-            Difference(*key, old[key], new[key]) for key in sorted(old | new) if old[key] != new[key]
-        ]
-        candidate = self._sides[1]
-        pages = [page.summary for page in candidate.pages]
-        return Findings(
-            self._window,
-            self._end - self._start,
-            self._events,
-            tallies,
-            differences,
-            candidate.decisions,
-            pages,
-            [*candidate.rereader.doubts.values(), *[CUT_SHORT] * self._window.is_cut_short],
-        )
+        current, candidate = self._sides
+        doubts = [*candidate.rereader.doubts.values(), *[CUT_SHORT] * self._window.is_cut_short]
+        return compare(current, candidate, self._window, self._start, self._end, self._events, doubts)
+
+
+def compare(
+    current: Rehearsal,
+    candidate: Rehearsal,
+    window: Window,
+    start: float,
+    end: float,
+    events: int,
+    doubts: list[str],
+) -> Findings:
+    """Lets both sides settle, once they have had all the evidence."""
+    for side in (sides := (current, candidate)):
+        side.run_until(end + min(SETTLE_S, side.policy_in_force.unknown_after_s / 2))
+    old, new = (Counter((d.kind, str(d.outcome)) for d in side.decisions) for side in sides)
+    tallies = [Tally(*key, old[key], new[key]) for key in sorted(old | new)]
+    old, new = (Counter((a.kind, a.target) for a in side.actions.values()) for side in sides)
+    differences = [Difference(*key, old[key], new[key]) for key in sorted(old | new) if old[key] != new[key]]
+    pages = [page.summary for page in candidate.pages]
+    return Findings(window, end - start, events, tallies, differences, candidate.decisions, pages, doubts)

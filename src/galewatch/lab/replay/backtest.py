@@ -1,0 +1,134 @@
+"""Prometheus's history, played under the policy in force and under a candidate, side by side."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+from yarl import URL
+
+from galewatch.evidence.frames.frame import Rows
+from galewatch.ingest.collector import Collected, Collector
+from galewatch.ingest.queries import decode_answer
+from galewatch.ingest.recording_rules import RuleDetector
+from galewatch.ingest.remote_write import SOURCE, collect_samples
+from galewatch.ingest.series import NAME, PLACED, SeriesReader
+from galewatch.lab.replay.prometheus import UP, Labels, Query, QueryAnswer, Samples, read_history
+from galewatch.lab.replay.rehearsal import Rehearsal
+from galewatch.lab.replay.reread import directory_of
+from galewatch.lab.replay.trial import Findings, Window, compare
+from galewatch.native.protobuf import Points
+from galewatch.policy.catalog import STRAY
+from galewatch.policy.inventory import Inventory
+from galewatch.policy.schema import Policy
+from galewatch.policy.world import World
+
+
+class Backtest(Rehearsal):
+    """A rehearsal with a gateway, which reads history as if remote write and its own queries brought it."""
+
+    def __init__(self, policy: Policy, inventory: Inventory, start: float) -> None:
+        super().__init__(policy, inventory, start)
+        self._directory = directory_of(self._gate.world.topology)
+        self._reader, self._rules = SeriesReader(policy, self._directory), RuleDetector()
+        self._askers = defaultdict[Query, list[str]](list)
+        for name, signal in policy.signals.items():
+            if signal.query:
+                self._askers[Query.of(signal)].append(name)
+        self._answered = set[Query]()
+        """Those whose last answer had series."""
+        self._labels, self._read_keys, self._up_keys = dict[int, Labels](), set[int](), set[int]()
+        """Of the piece of history that is being played."""
+        self._has_samples = np.zeros(self._gate.world.catalog.size, np.bool_)
+        self.unmatched = 0
+        self.offered = set[str]()
+        """The signals for which Prometheus had series, whether or not those named a subject."""
+
+    def play(self, one: Samples | QueryAnswer) -> NDArray[np.bool_]:
+        """Returns, for each of its samples, whether the policy reads it."""
+        if isinstance(one, Samples):
+            return self._write(one)
+        # An empty answer after another has no series left to end.
+        if one.elements or one.query in self._answered:
+            (self._answered.add if one.elements else self._answered.remove)(one.query)
+            for signal in self._askers[one.query]:
+                self.offered.add(signal)
+                self.store(one.time, decode_answer(signal, one.elements, self._reader, one.time))
+        return np.full(len(one.elements), bool(self._askers[one.query]))
+
+    def _write(self, samples: Samples) -> NDArray[np.bool_]:
+        if samples.labels is not self._labels:
+            self._sort_out(samples.labels)
+        points, keys = samples.points, samples.points["key"].tolist()
+        is_read = np.fromiter(map(self._read_keys.__contains__, keys), np.bool_)
+        is_up = np.fromiter(map(self._up_keys.__contains__, keys), np.bool_)
+        # An `up` that no signal reads is only heard of, as when it comes to another gateway.
+        for key, ts in points[is_up & ~is_read][["key", "ts"]].tolist():
+            self._reader.hear_up(self._labels[key])
+            self._rules.hear_up(self._labels[key], ts)
+        if is_read.any():
+            collector, labels = Collector(SOURCE, self._reader), partial(_copies_of, self._labels)
+            self.store(
+                samples.time, collect_samples(collector, self._reader, self._rules, points[is_read], labels)
+            )
+        is_read[points["has_ended"]] = False
+        return is_read
+
+    def _sort_out(self, labels: dict[int, Labels]) -> None:
+        self._labels, self._read_keys, self._up_keys = labels, set(), set()
+        for key, its in labels.items():
+            name = (sent := dict(its)).pop(NAME, "")
+            if signals := self._reader.matching(name, sent, None):
+                self._read_keys.add(key)
+                self.offered.update(signals)
+            if name == UP:
+                self._up_keys.add(key)
+
+    def store(self, time: float, collected: Collected) -> Rows:
+        self.run_until(time)
+        rows = collected.rows(self.series, self._directory)
+        collected.labelling.confirm(self.position + 1)
+        self.send_rows(rows)
+        self._has_samples[rows.series] = True
+        is_placed = collected.traits["flags"] & PLACED != 0
+        self.unmatched += int(np.count_nonzero(is_placed & (rows.series == STRAY)))
+        self.warn_once(collected.notices)
+        return rows
+
+    def no_samples(self) -> list[str]:
+        """The signals of which no subject has had a sample."""
+        heard = self._gate.world.catalog.names_of(np.flatnonzero(self._has_samples))[0]
+        return sorted(self.policy_in_force.signals.keys() - set(heard))
+
+
+def _copies_of(labels: dict[int, Labels], points: Points) -> list[Labels]:
+    return [dict(labels[key]) for key in points["key"].tolist()]
+
+
+async def backtest(
+    base: URL,
+    world: World,
+    candidate: Policy,
+    since: float,
+    until: float,
+    progress: Callable[[float], None] = lambda _: None,
+) -> Findings:
+    """`progress` is told how many seconds have been played. Raises `Unavailable` if Prometheus fails."""
+    policies, events = [world.policy, candidate], 0
+    current, new = (Backtest(policy, world.topology.inventory(), since) for policy in policies)
+    async for one in read_history(base, policies, since, until):
+        events += int(np.count_nonzero(current.play(one) | new.play(one)))
+        progress(one.time - since)
+    no_samples = new.no_samples()
+    doubts = [
+        f"Prometheus has series for {name}, but none gave a sample to a subject of the inventory"
+        for name in no_samples
+        if name in new.offered
+    ]
+    if unheard := [name for name in current.no_samples() if name not in no_samples]:
+        doubts.append(f"The policy in force was played without any evidence of {', '.join(unheard)}")
+    window = Window(0, 0, since=since, until=until)
+    found = compare(current, new, window, since, until, events, doubts)
+    return replace(found, no_samples=no_samples, unmatched=new.unmatched)
