@@ -204,20 +204,26 @@ int64_t renumber_rows(
     enum { CHUNK = 512 };
     const struct directory d = *directory;
     const struct target *targets[CHUNK];
+    const int32_t *places[CHUNK];
+    int32_t unchanged[CHUNK];
     for (; start < stop; start += CHUNK) {
         const int64_t end = stop - start < CHUNK ? stop : start + CHUNK;
-        // The slots are fetched in a loop of their own, in which no branch waits for one.
+        // The slots are too many for the cache, so this loop only asks for each. Signals come at random, so it
+        // does not branch on them.
         for (int64_t row = start; row < end; row++) {
             if (series[row] >= d.size) return -1;
             const struct source *source = &sources[block_of(&d, series[row])];
             const int64_t slot = series[row] - source->series_less_slot;
-            out[row] = source->slots ? source->slots[slot] : slot;
+            const uintptr_t either[] = {(uintptr_t)source->slots + slot * sizeof(int32_t), (uintptr_t)&unchanged[row - start]};
+            __builtin_prefetch(places[row - start] = (const int32_t *)either[!source->slots]);
+            unchanged[row - start] = slot;
             targets[row - start] = source->targets;
         }
         for (int64_t row = start; row < end; row++) {
             const struct target *target = targets[row - start];
-            while (target && out[row] >= target->stop) target++;
-            out[row] = target && out[row] >= 0 ? out[row] + target->series_less_slot : 0;
+            const int64_t slot = *places[row - start];
+            while (target && slot >= target->stop) target++;
+            out[row] = target && slot >= 0 ? slot + target->series_less_slot : 0;
         }
     }
     return 0;
