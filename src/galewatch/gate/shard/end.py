@@ -37,12 +37,15 @@ class ShardEnd:
                 clock.position, clock.time, clock.steady = cue.position, cue.time, cue.steady
             case cues.Votes(report):
                 shard.hear(report, self._roster.workers[report.worker])
-            case cues.Attendance() | cues.Seating():
+            case cues.Attendance():
                 cue.copy_to(self._roster)
             case cues.SendNews(with_levels):
                 self._send(shard.step() if with_levels else shard.news({}))
             case cues.Patched(cut):
                 shard.follow(part.follow(cut, clock.time))
+            case cues.Seating():
+                cue.copy_to(self._roster)
+                shard.forget_voters()
             case cues.Survey():
                 return Findings(surveys=[shard.seen.survey()])
             case cues.Share(view):

@@ -98,6 +98,8 @@ class Shard:
         self._lines, self._away = Lines(state.lines.values()), state.away
         self.asked = set(state.watches)
         """Needs whose round or mood the replicas have yet to hear of."""
+        self._voters: dict[str, int] = {}
+        """How many voting workers have each group, for the groups that have been asked about."""
         self._is_patching = False
         self.vetoed: dict[Need, float | None] | None = None
         """Set only while it is halted, and so works out no levels. For each need under a veto: from when a
@@ -164,10 +166,18 @@ class Shard:
         return self._needs.timers.next_at
 
     def electorate(self, need: Need) -> Electorate:
-        deciders = self.seen.world.deciders(need)
-        workers = [self._roster.workers[name] for name in self.sessions]
-        alive = [sum(group in worker.groups for worker in workers) for group in deciders]
-        return Electorate(ZONES * len(deciders), sum(alive), alive[0])
+        alive = list(map(self._voters_of, self.seen.world.deciders(need)))
+        return Electorate(ZONES * len(alive), sum(alive), alive[0])
+
+    def _voters_of(self, group: str) -> int:
+        if (count := self._voters.get(group)) is None:
+            workers = self._roster.workers
+            count = self._voters[group] = sum(group in workers[name].groups for name in self.sessions)
+        return count
+
+    def forget_voters(self) -> None:
+        """Call it when groups have moved, or other workers are voting."""
+        self._voters.clear()
 
     def owns(self, need: Need) -> bool:
         """Its slice also has the hosts and tenants of other shards, with their facts."""
@@ -466,6 +476,7 @@ class Shard:
             self.examine(self._lines.take(self.seen.rations, time))
         if (sessions := self._roster.sessions(self._clock)) != common.sessions:
             common.sessions = sessions
+            self.forget_voters()
             self._needs.count_again()
         levels, tallies = self._needs.step(position)
         news = self.news(levels)
