@@ -165,5 +165,7 @@ class Readings:
     def fleet_instances(self, own_slots: list[int]) -> list[int]:
         if self.numbers is SAME or not own_slots:
             return own_slots
+        if len(own_slots) <= FEW_SERIES:
+            return [self.numbers.fleet_slot("instance", slot) for slot in own_slots]
         slots: list[int] = self.numbers.fleet_slots("instance", np.array(own_slots, np.int64)).tolist()
         return slots

@@ -15,6 +15,8 @@ class FleetNumbers(Protocol):
 
     def own_numbers(self, fleet_series: Numbers, /) -> Numbers: ...
 
+    def fleet_slot(self, of: Subject, own_slot: int, /) -> int: ...
+
     def fleet_slots(self, of: Subject, own_slots: Numbers, /) -> Numbers: ...
 
     def own_slots(self, of: Subject, fleet_slots: Numbers, /) -> Numbers: ...
@@ -26,6 +28,9 @@ class _Same:
 
     def fleet_numbers(self, series: Numbers) -> Numbers:
         return series
+
+    def fleet_slot(self, of: Subject, slot: int) -> int:
+        return slot
 
     def fleet_slots(self, of: Subject, slots: Numbers) -> Numbers:
         return slots
