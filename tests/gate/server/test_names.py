@@ -19,6 +19,7 @@ from galewatch.gate import api, records
 from galewatch.gate.client import GateClient
 from galewatch.gate.dealer import names
 from galewatch.gate.dealer.names import RecentNames
+from galewatch.gate.gate import Gate
 from galewatch.gateway.backend.names import Names, read_whole
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head, Latest
@@ -75,6 +76,16 @@ def test_a_copy_that_follows_the_news_stays_equal_through_growth_and_epochs(rig,
             assert copy.index.are_absent(keys) == [False, True]
     assert rig.gate.world.catalog.epoch_start
     assert {bool(told.whole) for told in gates.told[1:]} == {asks_every == 20}
+
+
+def test_a_first_inventory_is_told_whole_so_that_the_gate_keeps_none_of_its_names(rig):
+    recent = RecentNames(gate := Gate(), epoch=0)
+    before = recent.after(api.Cursor(), 0).names.cursor
+    recent.publish(gate.apply(rig.entries))
+    told, _, whole = recent.after(before, gate.clock.index)
+    assert not told.aliases.hosts and not told.aliases.services
+    assert (sent := read_whole(whole())).aliases and sent.catalog == gate.world.catalog
+    assert recent.after(told.cursor, gate.clock.index).whole is None
 
 
 def test_a_pods_change_is_told_without_the_rest_of_its_service(rig, monkeypatch):

@@ -91,6 +91,11 @@ class RecentNames:
             for _, name in renamed:
                 self._renamed.append(name)
                 self._renamed_at.append(edit.time)
+            if touched and touched.is_first:
+                # Gateways get it whole. Its names lie all over the decoded inventory, and would keep that.
+                self._revisions.clear()
+                self._since, self.changed_index, self._weight = index, index, 0
+                continue
             numbering = self._renumbering(version, touched, edit)
             if touched and edit.patch:
                 subjects = list(touched.realiased)
@@ -116,8 +121,6 @@ class RecentNames:
             # Any policy may begin an epoch, by freeing the numbers of signals that an earlier one dropped.
             is_same &= self._source.world.catalog.epoch_start < max(1, version - 1)
             return api.Renumbering(version, [], {}, {}) if is_same else None
-        if touched.is_first:
-            return None
         reshape, choices = None, touched.numbering
         if touched.grew or touched.closed:
             epoch_start = touched.closed.last_version + 1 if touched.closed else 0
