@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from galewatch.errors import Malformed
+from galewatch.native.arenas import reserved
 from galewatch.native.deal import unfilled_bytes
 from galewatch.native.library import kernel
 
@@ -58,8 +59,8 @@ class Answers:
         """The names that a row gives count only if they begin with one of these signals."""
         self.is_known = np.empty(ANSWERS_MAX, np.bool_)
         """By the number of an answer. Clear one to have its question asked again."""
-        slots, answers = np.zeros(2 * ANSWERS_MAX, np.uint32), np.empty((ANSWERS_MAX, 4), np.int64)
-        self._arrays = slots, answers, self.is_known, np.empty(_QUESTIONS_BYTES, np.uint8)
+        slots, answers = np.zeros(2 * ANSWERS_MAX, np.uint32), reserved(4 * ANSWERS_MAX, np.dtype(np.int64))
+        self._arrays = slots, answers, self.is_known, reserved(_QUESTIONS_BYTES, np.dtype(np.uint8))
         names = msgspec.msgpack.encode(list(signals))
         sizes = len(names), ANSWERS_MAX, _QUESTIONS_BYTES, 1
         self.cursor = Cursor(*(one.ctypes.data for one in self._arrays), names, *sizes)
