@@ -97,25 +97,32 @@ def footer(entries: Sequence[Entry], offsets: Sequence[int]) -> bytes:
     """`offsets` holds where each entry's record starts, and then where the last one ends."""
     blocks: list[_Block] = []
     for entry, offset in zip(entries, offsets, strict=False):
-        if not blocks or offset - blocks[-1].offset >= _BLOCK_BYTES:
-            blocks.append(_Block(entry.index, entry.first, offset))
-    return records.encode(blocks) + offsets[-1].to_bytes(_TRAILER_BYTES, "little")
+        _begin_block_if_due(blocks, entry, offset)
+    return _footer(blocks, offsets[-1])
+
+
+def _begin_block_if_due(blocks: list[_Block], entry: Entry, offset: int) -> None:
+    if not blocks or offset - blocks[-1].offset >= _BLOCK_BYTES:
+        blocks.append(_Block(entry.index, entry.first, offset))
+
+
+def _footer(blocks: list[_Block], end: int) -> bytes:
+    return records.encode(blocks) + end.to_bytes(_TRAILER_BYTES, "little")
 
 
 def verify(data: bytes) -> Segment:
-    """Checks every byte of a sealed segment, and says which one it is."""
+    """Checks every byte of a sealed segment, and says which one it is. It keeps no entries meanwhile."""
     end = int.from_bytes(data[-_TRAILER_BYTES:], "little")
-    entries: list[Entry] = []
-    offsets = [0]
-    while offsets[-1] < end:
-        entry, offset = records.decode(ENTRY, data, offsets[-1])
-        if entries:
-            check_follows(entries[-1], entry)
-        entries.append(entry)
-        offsets.append(offset)
-    if not entries or data[offsets[-1] :] != footer(entries, offsets):
+    first_and_last, blocks, offset = list[Entry](), list[_Block](), 0
+    while offset < end:
+        entry, after = records.decode(ENTRY, data, offset)
+        if first_and_last:
+            check_follows(first_and_last[-1], entry)
+        _begin_block_if_due(blocks, entry, offset)
+        first_and_last[1:], offset = [entry], after
+    if not first_and_last or data[offset:] != _footer(blocks, offset):
         raise Malformed("the footer does not describe the entries")
-    return Segment.of(entries)
+    return Segment.of(first_and_last)
 
 
 def verify_is(expected: Segment, data: bytes) -> None:

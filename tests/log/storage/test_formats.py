@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import tracemalloc
 
 import msgspec
 import pytest
@@ -143,3 +144,14 @@ def test_a_harmed_folder_is_either_in_doubt_or_has_lost_nothing(stopped, data):
     file.data[:] = data.draw(harmed(bytes(file.data)))
     found = survey(disk, store.testimony, "test", stopped.settings)
     assert found.promises.doubt or (found.promises, found.tail.last) == (store.promises, store.tail.last)
+
+
+@pytest.mark.parametrize("count", [1, 2, 2000])
+def test_checking_a_segment_takes_no_second_copy_of_it(count):
+    data = sealed(entries_of([1] * count, bytes(2000)))
+    tracemalloc.start()
+    try:
+        assert segment.verify(data) == Segment(1, count, 1, count)
+        assert tracemalloc.get_traced_memory()[1] < 1 << 20
+    finally:
+        tracemalloc.stop()
