@@ -3,9 +3,11 @@
 import ctypes
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from galewatch.node import memory
 from galewatch.node.children import MODULES
 
 FREES_MOST = """
@@ -27,6 +29,18 @@ while resident() > 100:
 @pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="It needs a recent glibc.")
 def test_free_memory_in_the_middle_of_the_heap_is_given_back():
     subprocess.run([sys.executable, "-c", FREES_MOST], check=True)
+
+
+@pytest.mark.skipif(not hasattr(ctypes.CDLL(None), "mallinfo2"), reason="It needs a recent glibc.")
+def test_a_peak_has_passed_even_if_the_process_still_grows_a_little(monkeypatch):
+    peaks_kb, emptied = iter(range(1 << 30, (1 << 30) + 2000, 100)), []
+    monkeypatch.setattr(memory.resource, "getrusage", lambda _: SimpleNamespace(ru_maxrss=next(peaks_kb)))
+    monkeypatch.setattr(memory, "_empty_free_lists", lambda: emptied.append(True))
+    monkeypatch.setattr(memory, "WORTH_BYTES", 1 << 39)  # More than this process has ever freed.
+    monkeypatch.setattr(memory, "LOOK_EVERY_S", 0)
+    with pytest.raises(StopIteration):
+        memory.keep_giving_back()
+    assert emptied == [True]
 
 
 @pytest.mark.parametrize(

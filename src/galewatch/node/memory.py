@@ -11,6 +11,8 @@ from collections import deque
 
 LOOK_EVERY_S, LOOKS = 4.0, 3
 WORTH_BYTES = 24 << 20
+CREEP_BYTES = 4 << 20
+"""A peak that rose by less over those looks has passed. A working process always grows a little."""
 
 
 class _Usage(ctypes.Structure):
@@ -35,7 +37,7 @@ def keep_giving_back(collects_itself: bool = False) -> None:
         free.append(libc.mallinfo2().free)
         peaks.append(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10)
         given_back = min(given_back, free[-1])
-        is_past_a_peak = peaks[0] == peaks[-1] > last_peak + WORTH_BYTES
+        is_past_a_peak = peaks[0] + CREEP_BYTES > peaks[-1] > last_peak + WORTH_BYTES
         if is_past_a_peak or min(free) - given_back > WORTH_BYTES:
             if not collects_itself:
                 _empty_free_lists()
