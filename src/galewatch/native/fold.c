@@ -748,7 +748,7 @@ struct cursor {
     int64_t count;
     const struct span *spans;
     int64_t span_count;
-    int64_t before;  // The position to stop short of.
+    int64_t start, before;  // The sample at which this pass began, and the position to stop short of.
     int64_t next, span;  // The sample that it stopped at, or will go on from, and that sample's span.
 };
 
@@ -776,13 +776,13 @@ static inline struct table *const *prefetch_rows(struct table *const *t, int64_t
 // for a whole batch, one batch before the next is. The rest of a row is fetched just in time.
 HOT void prefetch(const struct cursor *c, int64_t at) {
     const struct route *route;
-    if (at % BATCH == 0) {
+    if ((at - c->start) % BATCH == 0) {
         const void *columns[] = {c->series, c->positions, c->ts, c->value, c->variants, c->pods, c->kinships};
         for (unsigned column = 0; column < sizeof columns / sizeof *columns; column++)
             for (int64_t one = at + 4 * BATCH; columns[column] && one < at + 5 * BATCH && one < c->count; one += 8)
                 __builtin_prefetch((const int64_t *)columns[column] + one);
-        // The first call has no batches before it to build on.
-        const int64_t ahead = at ? BATCH : 0, more = BATCH - ahead;
+        // A pass has no batches before it to build on: its series were only just resolved.
+        const int64_t ahead = at > c->start ? BATCH : 0, more = BATCH - ahead;
         for (int64_t one = at + 3 * ahead; one < at + 4 * BATCH; one++) __builtin_prefetch(route_of(c, one));
         FOR_TABLES(c, at + 2 * ahead, BATCH + 2 * more) __builtin_prefetch(&(*t)->first[route->slot]);
         FOR_TABLES(c, at + ahead, BATCH + more) prefetch_row(*t, route->slot, 1);

@@ -79,7 +79,7 @@ class _Cursor(ctypes.Structure):
         ),
         ("count", c_int64),
         ("spans", c_void_p),
-        *((name, c_int64) for name in ("span_count", "before", "next", "span")),
+        *((name, c_int64) for name in ("span_count", "start", "before", "next", "span")),
     )
 
 
@@ -105,7 +105,7 @@ class Fold:
         """It will stop short of this position."""
         self._routes, cursor = routes, self.cursor
         cursor.tables, cursor.routes = routes.addresses
-        cursor.series_count, cursor.before = len(routes.by_series), before
+        cursor.series_count, cursor.start, cursor.before = len(routes.by_series), cursor.next, before
 
     def go(self) -> int:
         """Goes on from sample `cursor.next`, and leaves that where it stopped. Returns why, or 0."""
