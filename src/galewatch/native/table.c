@@ -187,11 +187,17 @@ int64_t read_variants(const struct table *t, uint8_t *out, int64_t room, int64_t
     return w.size;
 }
 
+enum { ROWS_AT_ONCE = 128 };
+
 // The newest `ts` of each series, alerts aside, or -infinity. An ended row counts as dated `ended_ts` at most.
 // A row counts only if it has reported for `lasted_s` without a pause.
 int64_t read_sampled(const struct table *t, const int64_t *slots, int64_t count, double ended_ts, double lasted_s, double *out) {
     for (int64_t at = 0; at < count; at++) {
-        if (at + 8 < count) __builtin_prefetch(row_at(t, t->first[slots[at + 8]]));
+        // Rows that are asked for together wait for memory together.
+        for (int64_t one = at; at % ROWS_AT_ONCE == 0 && one < at + ROWS_AT_ONCE && one < count; one++) {
+            __builtin_prefetch(&t->record_of[slots[one]]);
+            prefetch_row(t, slots[one], lasted_s ? offsetof(struct row, since) : offsetof(struct row, born));
+        }
         out[at] = series_of(t, slots[at])->sampled && !lasted_s ? series_of(t, slots[at])->sampled : -INFINITY;
         FOR_ROWS(row, t, slots[at])
             if (ORIGIN(row->variant) != ALERT && (!lasted_s || row->heard >= row->resumed + lasted_s))
@@ -206,14 +212,14 @@ int64_t hear_owners(
     const struct table *t, const int64_t *owners, int64_t count, double ended_ts, double within_s, double time,
     double *newest, int64_t owner_count
 ) {
-    enum { BATCH = 64 };  // Rows that are read together wait for memory together.
-    int64_t slots[BATCH];
-    double sampled[BATCH];
+    int64_t slots[ROWS_AT_ONCE];
+    double sampled[ROWS_AT_ONCE];
     count = count < t->slots ? count : t->slots;
     for (int64_t slot = 0; slot < count;) {
         int64_t wanted = 0;
-        for (; slot < count && wanted < BATCH; slot++)
-            if (0 <= owners[slot] && owners[slot] < owner_count && newest[owners[slot]] + within_s < time) slots[wanted++] = slot;
+        // Owners that have been heard come at random, so no branch asks that.
+        for (; slot < count && wanted < ROWS_AT_ONCE; slot++)
+            if (0 <= owners[slot] && owners[slot] < owner_count) slots[wanted] = slot, wanted += newest[owners[slot]] + within_s < time;
         read_sampled(t, slots, wanted, ended_ts, 0, sampled);
         for (int64_t at = 0; at < wanted; at++) newest[owners[slots[at]]] = larger(newest[owners[slots[at]]], sampled[at]);
     }
