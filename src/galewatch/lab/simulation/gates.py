@@ -147,9 +147,10 @@ def first_difference(one: dict[str, Any], other: dict[str, Any]) -> str:
     def within(ours: object, theirs: object, path: str) -> str:
         if isinstance(ours, dict) and isinstance(theirs, dict):
             # The digest differs whenever anything else has. And equal values may have other types or orders.
+            # A NaN is unequal to itself, so only values that print differently count.
             keys = [key for key in ours | theirs if key != "digest"]
-            unequal = [key for key in keys if ours.get(key) != theirs.get(key)]
-            for key in unequal or [key for key in keys if repr(ours.get(key)) != repr(theirs.get(key))]:
+            keys = [key for key in keys if repr(ours.get(key)) != repr(theirs.get(key))]
+            for key in [key for key in keys if ours.get(key) != theirs.get(key)] or keys:
                 return within(ours.get(key), theirs.get(key), f"{path}/{key}")
         return f"{path}: {ours!r:.300} and {theirs!r:.300}"
 
