@@ -235,7 +235,7 @@ async def backup_misses_an_attempt(stage, nemesis):
 
 async def snapshots_are_put_back(stage, nemesis):
     """Every machine goes back to before a drain, which is then ordered again. Only the target remembers."""
-    disasters, start, ran = Disasters(stage, nemesis), MockTarget._start, []
+    disasters, start, ran, called_at = Disasters(stage, nemesis), MockTarget._start, [], []
 
     def copy_data(host, *, back):
         folders = stage.data(host), stage.folder / "snapshots" / host.name
@@ -246,11 +246,16 @@ async def snapshots_are_put_back(stage, nemesis):
 
     async def drain_and_wait():
         await nemesis.await_recovery()
+        called_at.clear()
         await _order_drains(stage, "h12")
         await asyncio.sleep(8)
+        if not called_at:  # The stage paused the executor before its call, so nothing can have been noticed.
+            await stage.demand("the drain's call", lambda: bool(called_at), stage.timeline.now + RECOVERY_S)
+            await asyncio.sleep(2)
 
     def start_and_count(target, order, quirk, now):
         status, runs_until = start(target, order, quirk, now)
+        called_at.append(now)
         ran.extend([order.id] * bool(runs_until))
         return status, runs_until
 
