@@ -16,7 +16,7 @@ from galewatch.lab.bench.ports import free_ports
 from galewatch.node.peers import ANSWER_S, REVIEW_EVERY_S, Peers
 from galewatch.wire import machine
 from galewatch.wire.fanout import Fanout
-from galewatch.wire.rpc import Server
+from galewatch.wire.rpc import Link, Server
 from tests.cluster import running_cluster
 from tests.programs import PATIENCE_S, eventually
 from tests.system.repairs import kill_all, new_ports
@@ -146,6 +146,23 @@ def test_a_peers_sighting_is_judged_by_the_newest_list(scene, own, wanted):
 
     asyncio.run(run())
     assert peers.superseded_by == wanted
+
+
+def test_while_all_peers_answer_alike_it_rests_until_one_has_seen_a_recovery(scene, monkeypatch):
+    peers, listed = Peers(scene.sites["n1"]), scene.listing(*FOUNDERS, "n6")
+    seen = machine.LaterGeneration(RECOVERED, scene.machines["n6"], 1, is_borne_out=True)
+    status, rests, wait = [machine.MachineStatus(roster=listed)], [], peers.bell.wait
+    monkeypatch.setattr(Link, "call", lambda *_: asyncio.sleep(0, status[-1]))
+    monkeypatch.setattr(peers.bell, "wait", lambda until, _: rests.append(until) or wait(until, 3600))
+
+    async def run():
+        watching = asyncio.create_task(peers.watch())
+        await until(lambda: rests)
+        status.append(machine.MachineStatus(roster=listed, sighting=seen))
+        await until(lambda: peers.superseded_by == RECOVERED)
+        assert len(rests) == 1 and not watching.done()
+
+    asyncio.run(run())
 
 
 def test_a_machine_that_was_added_counts_only_once_it_has_answered_as_this_clusters(scene, monkeypatch):

@@ -14,6 +14,7 @@ from typing import NoReturn
 
 import msgspec
 
+from galewatch.bell import Bell
 from galewatch.cluster import roster
 from galewatch.cluster.config import ZONES, Machine, Port, Site
 from galewatch.cluster.folder import write_json
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 ASK_EVERY_S = 1.0
 ANSWER_S = 4.0
 REVIEW_EVERY_S = 0.1
+"""While a peer is silent or there is a sighting. Otherwise it is as often as peers are asked."""
 
 
 class Peers:
@@ -37,6 +39,8 @@ class Peers:
         """This machine's own, which its gateway keeps."""
         self._links: dict[Machine, Link] = {}
         self._statuses: dict[Machine, machine.MachineStatus] = {}
+        self.bell = Bell()
+        """It rings when a call to a peer has ended, and when the sighting changes."""
         self._file = site.witness.with_name(f"{site.machine.name}.sighting")
         self.sighting: LaterGeneration | None = None
         """The weightiest that still stands."""
@@ -95,7 +99,21 @@ class Peers:
                     del self._links[peer]
                     self._statuses.pop(peer, None)
                 self._review(newest)
-                await asyncio.sleep(REVIEW_EVERY_S)
+                if self._is_calm():
+                    await self.bell.wait(lambda: not self._is_calm(), ASK_EVERY_S)
+                else:
+                    await asyncio.sleep(REVIEW_EVERY_S)
+
+    def _is_calm(self) -> bool:
+        """Whether all peers answer, which none of a later generation would, and all tell the same story."""
+        own, statuses = self.roster, self._statuses.values()
+        return (
+            not self.sighting
+            and len(statuses) == len(self._links)
+            and not any(one.sighting for one in statuses)
+            and all(one.roster and one.roster.machines == own.machines for one in statuses)
+            and not own.unmet
+        )
 
     def _has_moved(self, peer: Machine) -> bool:
         dialled = self._links[peer].machine
@@ -117,6 +135,7 @@ class Peers:
             found = msgspec.structs.replace(found, is_borne_out=True)
         if found != self.sighting:
             self.sighting = found
+            self.bell.ring()
             try:
                 self._file.parent.mkdir(exist_ok=True)
                 write_json(self._file, found)
@@ -146,4 +165,5 @@ class Peers:
                     self._statuses[peer] = await link.call(machine.STATUS, None, ANSWER_S)
                 except Unavailable:
                     self._statuses.pop(peer, None)
+                self.bell.ring()
                 await asyncio.sleep(ASK_EVERY_S)

@@ -26,7 +26,7 @@ from galewatch.log.archive import sightings
 from galewatch.node import children
 from galewatch.node.children import Child, Crew
 from galewatch.node.lookout import WorkersLookout
-from galewatch.node.peers import REVIEW_EVERY_S, Peers
+from galewatch.node.peers import ASK_EVERY_S, Peers
 from galewatch.node.stop_switch import StopSwitch
 from galewatch.recovery import install
 from galewatch.recovery.lock import locked
@@ -120,8 +120,8 @@ class Supervisor:
             await _first(self._until_superseded_is(True), self._switch.serve(), *running)
 
     async def _until_superseded_is(self, wanted: bool) -> None:
-        while self._is_superseded != wanted:
-            await asyncio.sleep(REVIEW_EVERY_S)
+        while not await self._peers.bell.wait(lambda: self._is_superseded == wanted, ASK_EVERY_S):
+            pass
 
     async def _say_why_down(self) -> NoReturn:
         while True:
