@@ -790,6 +790,41 @@ HOT void prefetch(const struct cursor *c, int64_t at) {
     if ((route = route_of(c, at + ROWS_AHEAD)) && route->table >= 0) prefetch_rows(&c->tables[route->table], route->slot, TABLES_AHEAD);
 }
 
+// Files the cursor's sample in each table of its signal, or in none if one has no room.
+HOT int take_routed(const struct cursor *c, const struct route *route, int64_t marked, int64_t pod, int64_t known) {
+    const int64_t at = c->next, position = c->positions[at];
+    const int mark = marked >> MARK_SHIFT & 3;
+    const double time = c->spans[c->span].time, sent_ts = c->ts[at];
+    const int64_t variant = marked & (((int64_t)1 << MARK_SHIFT) - 1);
+    struct sample sample = {
+        .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
+        .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
+        .time = time, .by_host = pod == NO_INSTANCE, .kinship = known, .scrape_ms = known >> SCRAPE_SHIFT & SCRAPE_MS_MAX,
+    };
+    int news = END;
+    struct table *const *tables = &c->tables[route->table];
+    struct table *const *end = tables;
+    for (; *end; end++) {
+        if (!has_room(*end)) return NO_ROOM;
+        before_write(*end, route->slot);
+    }
+    // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
+    const bool is_metered = (*tables)->rule.meter;
+    if (is_metered != (known >> METERED_SHIFT & 1)) return END;
+    const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
+    for (struct table *const *t = tables + is_metered; counts && *t; t++) {
+        if (end - t > TABLES_AHEAD) prefetch_rows(t + TABLES_AHEAD, route->slot, 1);
+        if ((*t)->rule.silent_for_s) {
+            news |= take_sign_of_life(*t, route->slot, &sample, mark);
+            continue;
+        }
+        struct row *row = find(*t, route->slot, &sample);
+        if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
+    }
+    if (known >> LABELLED_SHIFT & 1) news |= name_rows(tables, route->slot, &sample);
+    return news;
+}
+
 // Returns why it stopped, with `next` at the sample in question.
 int64_t fold(struct cursor *c) {
     for (; c->next < c->count && c->positions[c->next] < c->before; c->next++) {
@@ -803,35 +838,9 @@ int64_t fold(struct cursor *c) {
         if (route->table == DEPARTED && !mark) return LATECOMER;
         if (route->table < 0) continue;
 
-        const double time = c->spans[c->span].time, sent_ts = c->ts[at];
-        const int64_t variant = marked & (((int64_t)1 << MARK_SHIFT) - 1);
         const int64_t pod = c->pods ? c->pods[at] : 0, known = c->kinships ? c->kinships[at] : 0;
-        struct sample sample = {
-            .position = position, .variant = variant, .pod = pod == NO_INSTANCE ? 0 : pod, .stamp = hash_of(sent_ts),
-            .sent_ts = sent_ts, .value = c->value[at], .ts = sent_ts < time && !is_alert(variant) ? sent_ts : time,
-            .time = time, .by_host = pod == NO_INSTANCE, .kinship = known, .scrape_ms = known >> SCRAPE_SHIFT & SCRAPE_MS_MAX,
-        };
-        int news = END;
-        struct table *const *tables = &c->tables[route->table];
-        struct table *const *end = tables;
-        for (; *end; end++) {
-            if (!has_room(*end)) return NO_ROOM;
-            before_write(*end, route->slot);
-        }
-        // A gateway may lag behind an edit of the signal, and a counter must never be read as a level.
-        const bool is_metered = (*tables)->rule.meter;
-        if (is_metered != (known >> METERED_SHIFT & 1)) continue;
-        const bool counts = !is_metered || measure(tables, route->slot, &sample, mark, &news);
-        for (struct table *const *t = tables + is_metered; counts && *t; t++) {
-            if (end - t > TABLES_AHEAD) prefetch_rows(t + TABLES_AHEAD, route->slot, 1);
-            if ((*t)->rule.silent_for_s) {
-                news |= take_sign_of_life(*t, route->slot, &sample, mark);
-                continue;
-            }
-            struct row *row = find(*t, route->slot, &sample);
-            if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
-        }
-        if (known >> LABELLED_SHIFT & 1) news |= name_rows(tables, route->slot, &sample);
+        // Both calls do the same. For plain events the compiler leaves out all that is about labels and pods.
+        const int news = marked | pod | known ? take_routed(c, route, marked, pod, known) : take_routed(c, route, 0, 0, 0);
         if (news) return news;
     }
     return END;
