@@ -139,7 +139,9 @@ static inline struct row *row_at(const struct table *t, uint32_t number) {
 
 static inline void prefetch_row(const struct table *t, int64_t slot, int64_t bytes) {
     const char *row = t->rows + t->first[slot] * t->stride;
-    for (int64_t at = 0; at < bytes; at += 64) __builtin_prefetch(row + at);
+    int64_t at = 0;
+    for (; bytes > 384 && at <= 384; at += 64) __builtin_prefetch(row + at);
+    for (; at < bytes; at += 64) __builtin_prefetch(row + at);
     __builtin_prefetch(row + bytes - 1);
 }
 

@@ -470,14 +470,15 @@ class Table:
         """Some copies of its rows that owe no reset, with one more sample in the row of its variant. If that
         row is new, it follows this one of `rules`."""
         stride = self.row_type.itemsize
-        filed = np.frombuffer(rows + bytes(stride), np.uint8).copy()
+        filed = bytearray(rows + bytes(stride))
+        filed_at = ctypes.addressof(ctypes.c_char.from_buffer(filed))
         if choice:
-            filed.view(self.row_type)["choice"][-1] = range(len(self.rules))[choice]
+            np.frombuffer(filed, self.row_type)["choice"][-1] = range(len(self.rules))[choice]
         for start in range(0, len(filed), stride):
             is_new = start == len(rows)
-            if _file_late(self.address, filed.ctypes.data + start, is_new, variant, ts, value, position):
+            if _file_late(self.address, filed_at + start, is_new, variant, ts, value, position):
                 break
-        return filed[: len(rows) + stride * is_new].tobytes()
+        return bytes(filed[: len(rows) + stride * is_new])
 
     def records(self, slots: Integers) -> Records:
         """Copies of what these slots' series remember apart from their rows."""

@@ -17,6 +17,8 @@ STRANGERS_MIN = 6
 STRANGERS_FOR_S = 30.0
 """They must also go on for this long, since one scrape may well bring many new variants."""
 LONG_AGO = 1.0
+_PIECE = 8192
+"""Columns for so many instances stay in the cache, and need no fresh pages."""
 
 
 def hosts_heard(tables: Tables, time: float) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
@@ -82,18 +84,14 @@ def signs_of_life(tables: Tables) -> dict[Target, bytes]:
     reported for `resolved_for_s` without a pause, alerts aside. 0 if none has, and minus infinity if it has
     never sent a sample."""
     world, topology = tables.world, tables.world.topology
-    instances = topology.live("instance")
-    of_instances = _signs(tables, "instance", instances)
-    owners: dict[Target, Integers] = {
-        "host": world.catalog.instances["host"].take(instances),
-        "tenant": topology.columns["tenant"].take(world.catalog.instances["service"].take(instances)),
-    }
-    found = {}
-    for of, slots in owners.items():
-        signs = _signs(tables, of, np.arange(world.catalog.subjects(of)))
-        np.maximum.at(signs, slots, of_instances)
-        found[of] = signs.astype("<f8").tobytes()
-    return found
+    live, owners = topology.live("instance"), world.catalog.instances
+    hosts, tenants = (_signs(tables, of, np.arange(world.catalog.subjects(of))) for of in ("host", "tenant"))
+    for start in range(0, len(live), _PIECE):
+        of_instances = _signs(tables, "instance", instances := live[start : start + _PIECE])
+        np.maximum.at(hosts, owners["host"].take(instances), of_instances)
+        services = owners["service"].take(instances)
+        np.maximum.at(tenants, topology.columns["tenant"].take(services), of_instances)
+    return {"host": hosts.astype("<f8").tobytes(), "tenant": tenants.astype("<f8").tobytes()}
 
 
 def _signs(tables: Tables, of: Subject, slots: Integers) -> Floats:

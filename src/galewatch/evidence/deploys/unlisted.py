@@ -142,6 +142,8 @@ class Unlisted:
         rows = rows[are_named]
         bounds = samples.positions[rows].searchsorted([first for first, _ in samples.spans]).tolist()
         for (_, time), (first, end) in zip(samples.spans, pairwise([*bounds, len(rows)]), strict=True):
+            if first == end:
+                continue
             spent = set[int]()
             for row, name, host in _named(samples, rows[first:end].tolist(), signals, world):
                 if (partition := partition_of("service", name[1])) in spent:
