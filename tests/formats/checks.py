@@ -33,11 +33,15 @@ def check_filters(cluster, decisions):
 
 
 def check_the_past(cluster, told):
+    check_what_every_release_answers(cluster, told)
+    check_filters(cluster, [json.loads(line) for line in told["decisions"].splitlines()])
+
+
+def check_what_every_release_answers(cluster, told):
     for name in cluster.running:
         assert cluster.ask("GET", "/v1/decisions?limit=100000", on=name)[1].startswith(
             told["decisions"].encode()
         )
-    check_filters(cluster, [json.loads(line) for line in told["decisions"].splitlines()])
     assert digest(whole_log(cluster, told["head"])) == told["log"]
     for was in told["actions"]:
         now = cluster.json("GET", f"/v1/actions/{was['id']}")

@@ -162,7 +162,7 @@ def test_after_an_upgrade_that_cannot_finish_the_old_release_serves_again(
     assert seals <= set(folder.glob("data/*/seals/*"))
 
     with on(release, folder) as cluster:
-        checks.check_the_past(cluster, told)
+        checks.check_what_every_release_answers(cluster, told)
         assert not is_stopped(cluster)
         later = drain(cluster, "h25")
     with started(folder) as cluster:  # What the first try left in the log must not count now.
