@@ -8,6 +8,7 @@ The checker knows no seats, and took any worker's answer for the newest of its z
 
 **Fix.** A move ends both workers' sessions. So an answer replaces another worker's vote only if its session began after that vote, and after all that the voter's session read.
 Otherwise the vote may stand. To make up for that, an action's backers must now all differ in zone or role.
+The first fix forgot the same for noes that blame a cause, which a model-run review found.
 
 | record, with 2 shards and 3 workers a machine | actions | votes erased by another worker, before and after | alarms, before and after |
 |---|---|---|---|
@@ -21,4 +22,4 @@ The first guess, crews that change size, gave no alarm. In those two runs the ga
 **Cost.** When a patch gives a service to another group, no session ends. The checker no longer objects if the old group's yes then counts after the new group's no.
 Having workers drop such withdrawals would spare that, but not the reports that are already on their way.
 
-**Tests.** The last two in `tests/check/test_crews.py`.
+**Tests.** The last two in `tests/check/test_crews.py`, and `blamed_a_cause_that_only_one_zone_names` in `test_checks_can_fail.py`.

@@ -1497,10 +1497,10 @@ def failing_deploy_with_no_better_version_not_paged(scene):
     unpaged(scene)
 
 
-def blame_a_dependency(scene, named=True):
+def blame_a_dependency(scene, named=True, machines=MACHINES[:3]):
     bad_deploy(scene)
     cause = {"cause": {"kind": "dependency", "name": "pair"}} if named else {}
-    noes = [scene.vote(machine, "rollback_deploy", "web", act=False, **cause) for machine in MACHINES[:3]]
+    noes = [scene.vote(machine, "rollback_deploy", "web", act=False, **cause) for machine in machines]
     blamed = Culprit("dependency", "pair")
     scene.decide("rollback_deploy", "web", outcome="no_action", supporters=noes, rule="cause", cause=blamed)
 
@@ -1508,6 +1508,12 @@ def blame_a_dependency(scene, named=True):
 @breaks(Check.CAUSE_SUPPORTED)
 def blamed_a_cause_that_no_vote_names(scene):
     blame_a_dependency(scene, named=False)
+
+
+@breaks(Check.CAUSE_SUPPORTED)
+def blamed_a_cause_that_only_one_zone_names(scene):
+    scene.add_machines(n6=0)
+    blame_a_dependency(scene, machines=["n1", "n6"])
 
 
 @breaks(Check.OUTAGE_PAGES)

@@ -55,6 +55,10 @@ class _Ballots:
     def zone_of(self, worker: str) -> int | str:
         return self._zones.get(machine := machine_of(worker), machine)
 
+    def seats(self, votes: list[_Vote]) -> int:
+        """How many replicas they are of. Two workers' votes may stand for one, if either may be its."""
+        return len({(self.zone_of(vote.worker), vote.proposal.second) for vote in votes})
+
     def _crew(self, machine: str) -> list[str]:
         return [machine, *(f"{machine}#{number}" for number in range(1, self._crews.get(machine, 1)))]
 
@@ -131,7 +135,7 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
             ballots.read(*log.reports[read])
             read += 1
         if decision.rule == "cause":
-            _check_cause(decision, ballots.on(decision.kind or "", decision.about or ""), findings)
+            _check_cause(decision, ballots.on(decision.kind or "", decision.about or ""), ballots, findings)
         elif (action := decision.action) and (episode := episodes.get(decision.number)):
             votes = ballots.on(action.kind, action.target)
             backers = _check_backers(decision, votes, ballots, findings)
@@ -139,8 +143,9 @@ def check_votes(log: Log, history: History, episodes: dict[int, Episode], findin
             _check_majority(log, decision, episode, backers, votes, ballots, findings)
 
 
-def _check_cause(decision: Decision, votes: list[_Vote], findings: Findings) -> None:
+def _check_cause(decision: Decision, votes: list[_Vote], ballots: _Ballots, findings: Findings) -> None:
     noes = [vote for vote in votes if not vote.proposal.act]
+    named = [vote for vote in noes if vote.proposal.cause]
     newest = max((vote.proposal.reasoned_at for vote in noes), default=0)
     ayes = [
         vote
@@ -149,9 +154,10 @@ def _check_cause(decision: Decision, votes: list[_Vote], findings: Findings) -> 
     ]
     findings.expect(
         Check.CAUSE_SUPPORTED,
-        len({machine_of(vote.worker) for vote in noes if vote.proposal.cause}) >= MACHINES_MIN
+        len({machine_of(vote.worker) for vote in named}) >= MACHINES_MIN
+        and ballots.seats(named) >= MACHINES_MIN
         and any(vote.proposal.cause == decision.cause for vote in noes if decision.cause)
-        and len(noes) > len(ayes),
+        and ballots.seats(noes) > len(ayes),
         lambda: f"{decision.label} blames {decision.cause}, and the votes that stood are {votes}",
     )
 
@@ -161,11 +167,10 @@ def _check_backers(
 ) -> list[_Vote]:
     calls = {(voter.position, voter.call) for voter in decision.supporters}
     backers = [vote for vote in votes if vote.proposal.act and (vote.position, vote.proposal.call) in calls]
-    seats = {(ballots.zone_of(vote.worker), vote.proposal.second) for vote in backers}
     findings.expect(
         Check.SUPPORTED,
         len(backers) == len(decision.supporters) == len({voter.replica for voter in decision.supporters})
-        and len(backers) == len(seats)
+        and len(backers) == ballots.seats(backers)
         and len({machine_of(vote.worker) for vote in backers}) >= MACHINES_MIN,
         lambda: f"{decision.label} names {decision.supporters}, and the votes that stood are {votes}",
     )
