@@ -41,6 +41,9 @@ class ByName:
     def fleet_slots(self, of, slots):
         return self._slots(of, slots, self._own, self._whole)
 
+    def fleet_slot(self, of, slot):
+        return self.fleet_slots(of, [slot]).item()
+
     def own_slots(self, of, slots):
         return self._slots(of, slots, self._whole, self._own)
 
