@@ -15,7 +15,7 @@ _MAPPED_BYTES_MIN, _HUGE_BYTES_MIN = 1 << 18, 1 << 22
 
 
 def use_huge_pages() -> None:
-    """For a process that reads a large heap at random. `journal/the-arbiter-alone.md` has the gain."""
+    """For a process that reads a large heap at random, or wakes cold. See `journal/the-arbiter-alone.md`."""
     functions = (ctypes.cast(kernel(name), c_void_p) for name in ("take_arena", "give_back_arena"))  # type: ignore[arg-type]
     ctypes.pythonapi.PyObject_SetArenaAllocator((c_void_p * 3)(None, *functions))
 

@@ -18,6 +18,9 @@ from galewatch.node.logs import start_logging
 from galewatch.node.memory import keep_giving_back
 from galewatch.node.scheduling import hint
 
+ON_SMALL_PAGES = "machine", "log", "discovery"
+"""The log must never wait for the kernel to assemble a huge page, and the other two do little."""
+
 
 def _end_with_parent() -> None:
     """The parent holds the other end of standard input, and never writes."""
@@ -34,6 +37,10 @@ def main(role: str, folder: str, name: str, data: str, number: str = "0") -> Non
     _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(files_max, 65536), files_max))
     start_logging(name, label(role, int(number)))
+    if role not in ON_SMALL_PAGES:
+        from galewatch.native.arenas import use_huge_pages
+
+        use_huge_pages()  # Before the imports, so that their code is on those pages too.
     serve = importlib.import_module(MODULES[role]).serve
     # The hot paths make no cycles, and a full collection would walk the whole inventory.
     gc.freeze()

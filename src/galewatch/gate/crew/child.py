@@ -35,7 +35,6 @@ from galewatch.gate.history.files import Files
 from galewatch.gate.parts import ArbiterPart, ShardPart
 from galewatch.gate.state.clock import Clock
 from galewatch.log.passes import SWITCH_INTERVAL_S
-from galewatch.native.arenas import use_huge_pages
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +42,6 @@ _encode = msgspec.msgpack.encode
 
 
 async def serve(site: Site) -> None:
-    use_huge_pages()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     await _Child(site, msgspec.json.decode(os.environ[api.PLUMBING], type=Plumbing)).run()
 

@@ -43,7 +43,6 @@ from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import Attested, Failure, Mark, Seal
 from galewatch.log.passes import SWITCH_INTERVAL_S
-from galewatch.native.arenas import use_huge_pages
 from galewatch.trouble import Trouble
 from galewatch.wire.rpc import Method, Server
 
@@ -68,7 +67,6 @@ LET_GO_AFTER_S = 2.0
 
 
 async def serve(site: Site) -> NoReturn:
-    use_huge_pages()
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     await GateProcess(site).run()
 

@@ -18,7 +18,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate.client import GateClient
 from galewatch.log.client import LogClient
-from galewatch.native.arenas import keep_freed_blocks, use_huge_pages
+from galewatch.native.arenas import keep_freed_blocks
 from galewatch.replica import api
 from galewatch.replica.server.feeding.shares import Share, Shares
 from galewatch.replica.server.source import Source
@@ -76,7 +76,6 @@ class Feeder:
         return time.monotonic() < self._wanted_until
 
     async def _feed(self, source: Source) -> None:
-        use_huge_pages()
         keep_freed_blocks()
         self._shares = shares = await asyncio.to_thread(Shares, *await source.open())
         self._wanted_until = time.monotonic() + IDLE_S
