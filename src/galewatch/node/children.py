@@ -40,13 +40,12 @@ _ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
     "MALLOC_ARENA_MAX": "2",
 }
+_HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+"""The fleet's tables and large dictionaries are read at random, which is quicker on those."""
 _ROLE_ENVIRONMENTS = {
-    "gate": {
-        # The fold and the large dictionaries are read at random, which is quicker on huge pages.
-        "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
-        "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-        "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
-    },
+    "gate": _HUGE_PAGES | {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(128 << 20)},
+    "replicas": _HUGE_PAGES,
+    "gateway": _HUGE_PAGES,
     # The log frees a whole segment's entries at once, and then needs as much again.
     "log": {"MALLOC_MMAP_THRESHOLD_": str(16 << 20), "MALLOC_TRIM_THRESHOLD_": str(96 << 20)},
 }
