@@ -309,3 +309,39 @@ def test_a_hold_on_one_kind_in_a_rack_binds_no_person():
     assert not story.actions
     story.request("drain_host", "h7")
     assert story.taken() == [("drain_host", "h7")]
+
+
+def with_a_burst_and_one_healthy_sample(bad_before, bad_after, notice_is_late):
+    """Of v2, on which the hosts fire at once. The long gap after that says nothing of their run's length,
+    and v3's samples come in time to merge the run's start with v1's last samples."""
+    story = Story()
+    story.order(records.Stop(stopped=True))
+    story.errors(0.0, 5)
+    story.errors(0.1, bad_before)
+    story.wait(0.1)
+    notice = api.Event(ts=story.time, signal="deploy", service="web", text="v2")
+    if not notice_is_late:
+        story.send([notice])
+    story.errors(0.1, bad_after)
+    story.wait(0.2)
+    story.errors(0.0, 1)
+    story.wait(0.3)
+    errors = [
+        api.Event(ts=story.time - ago_s, signal="error_rate", value=0.1, service="web", host=host)
+        for ago_s in (0.003, 0.002, 0.001)
+        for host in WEB
+    ]
+    story.send([*[notice] * notice_is_late, replace(notice, ts=story.time - 0.004, text="v3"), *errors])
+    story.order(records.Stop(stopped=False))
+    return story
+
+
+@pytest.mark.parametrize(("bad_before", "bad_after", "good"), [(0, 3, "v1"), (1, 3, "v1"), (1, 2, "v2")])
+def test_one_healthy_sample_does_not_clear_a_version_that_has_fired(bad_before, bad_after, good):
+    story = with_a_burst_and_one_healthy_sample(bad_before, bad_after, notice_is_late=False)
+    assert story.taken() == [("rollback_deploy", good)]
+
+
+@pytest.mark.parametrize(("bad_after", "taken"), [(3, []), (2, [("rollback_deploy", "v2")])])
+def test_after_a_late_notice_a_run_that_may_be_the_versions_own_leaves_it_unknown(bad_after, taken):
+    assert with_a_burst_and_one_healthy_sample(1, bad_after, notice_is_late=True).taken() == taken

@@ -7,7 +7,7 @@ by themselves: after a rollback, one of them is the same version being deployed 
 import hashlib
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -478,6 +478,16 @@ def changes(notices: Sequence[Notice]) -> list[Notice]:
 def resets(notices: Sequence[Notice]) -> list[tuple[float, int]]:
     """The `ts` and position of each deploy that has a date."""
     return [(notice.ts, notice.position) for notice in changes(notices) if notice.sent_ts is not None]
+
+
+def positions_after_reset(notices: Sequence[Notice]) -> dict[tuple[float, int], range]:
+    """For each of `resets`: the positions at which it was known to be a deploy, and no later one was."""
+    moments = resets(notices)
+    known_by = dict(zip(places := [one.position for one in notices], accumulate(places, max), strict=True))
+    found, next_known = {}, 2**62
+    for moment in reversed(moments):
+        found[moment], next_known = range(known_by[moment[1]], next_known), min(next_known, moment[1])
+    return found
 
 
 def bounded(version: str) -> str:

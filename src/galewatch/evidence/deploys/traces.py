@@ -216,16 +216,23 @@ class Word(msgspec.Struct, frozen=True, gc=False):
 
 
 def word_of(
-    trace: Trace, rule: Rule, start: Moment, end: Moment, keeps_state: bool, retractions: Sequence[Retraction]
+    trace: Trace,
+    rule: Rule,
+    start: Moment,
+    end: Moment,
+    keeps_state: bool,
+    retractions: Sequence[Retraction],
+    after_reset: range = range(0),
 ) -> Word:
-    """With `keeps_state`, a failure from before `start` goes on, as a named pod's does."""
+    """With `keeps_state`, a failure from before `start` goes on, as a named pod's does. Samples at the
+    positions in `after_reset` met a machine that had been reset at `start`."""
     before = [one for one in trace.stretches if (one.first, one.position) < end]
     if trace.is_alert:
         word = _word_of_alert(before, end[0])
     elif before and (before[-1].last, before[-1].position) >= start:
-        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions)
+        word = _word_of_samples(trace, before, rule, start, end[0], keeps_state, retractions, after_reset)
     elif before and _fires_on(trace, before[-1], rule, end[0]):
-        word = _word_of_samples(trace, before, rule, start, end[0], True, retractions)
+        word = _word_of_samples(trace, before, rule, start, end[0], True, retractions, after_reset)
         word = replace(word, last=-math.inf)  # It is no sign that the version ran.
     else:
         is_retracted = start[0] < trace.heard < end[0]  # Or its newest sample would be in a stretch.
@@ -267,6 +274,7 @@ def _word_of_samples(
     end: float,
     keeps_state: bool,
     retractions: Sequence[Retraction],
+    after_reset: range,
 ) -> Word:
     fired, bad, calm_to, run, is_blurred = None, 0, -math.inf, 0, False
     for at, one in enumerate(before):
@@ -296,7 +304,8 @@ def _word_of_samples(
     last, run_s = min(before[-1].last, end), (rule.samples - 1) * min(gap_s, trace.interval_s or gap_s)
     if fired is not None:
         first = before[fired]
-        if keeps_state or bad >= rule.samples or first.first > start[0] + run_s:
+        is_own_run = fired > 0 and first.first > start[0] and first.position in after_reset
+        if keeps_state or is_own_run or bad >= rule.samples or first.first > start[0] + run_s:
             leading = [
                 one
                 for one in before[max(0, fired - rule.samples + 1) : fired]
@@ -307,9 +316,20 @@ def _word_of_samples(
             if fired == 0 and bad >= rule.samples and trace.heard > -math.inf:  # By a run of its own.
                 fired_ts = max(fired_ts, min(first.first, trace.born))
             return Word(Standing.FAILING, last, calm_to, run, fired_ts, proof, last - run_s)
+        if calm_to > -math.inf and _most_bad_samples(before, start) >= rule.samples:
+            return Word(Standing.UNCLEAR, last, run=run, is_forgotten=True)
     standing = Standing.WELL if calm_to > -math.inf else Standing.UNCLEAR
     return Word(
         standing, last, calm_to, run, is_forgotten=before[-1].state == FORGOTTEN, is_blurred=is_blurred
+    )
+
+
+def _most_bad_samples(stretches: list[Stretch], start: Moment) -> int:
+    """How many there may be since `start`. A stretch that spans it does not say how many came after."""
+    return sum(
+        one.count - (one.samples_within(-math.inf, start[0]) if one.first < start[0] else 0)
+        for one in stretches
+        if (one.last, one.position) >= start and one.leads in (FIRING, MIXED)
     )
 
 

@@ -26,6 +26,7 @@ from galewatch.evidence.deploys.releases import (
     Shares,
     Verdict,
     failures,
+    positions_after_reset,
 )
 from galewatch.evidence.deploys.stays import Pasts, all_traces, first_heard, opened
 from galewatch.evidence.deploys.traces import (
@@ -77,6 +78,7 @@ class Judge:
     ) -> None:
         self._seen, self._ledger, self._shares, self._time = seen, ledger, shares, time
         slots = seen.world.topology.instances_of("service", service).tolist()
+        self._after_resets = positions_after_reset(seen.notices(seen.world.catalog.services[service]))
         self._lists_instances = seen.world.topology.lists_instances(service)
         present = [
             replace(
@@ -458,9 +460,11 @@ class Judge:
         series, traces, rule = stay.series[condition], stay.traces[condition], table.rule
         retractions = [one for one in self._ledger.retractions if series in one.series]
         by_pod: defaultdict[int, list[tuple[Word, Trace]]] = defaultdict(list)
+        after_reset = self._after_resets.get(start, range(0))
         for trace in traces:
-            keeps_state = stay.version is None and (stay.is_named or trace.pod > 0)
-            word = word_of(trace, rule, start, end, keeps_state or not rule.is_reset_by_deploy, retractions)
+            is_pod = stay.version is None and (stay.is_named or trace.pod > 0)
+            keeps_state = is_pod or not rule.is_reset_by_deploy
+            word = word_of(trace, rule, start, end, keeps_state, retractions, after_reset)
             if word.standing > Standing.UNHEARD:
                 by_pod[trace.pod].append((word, trace))
         newest = max(traces, key=lambda trace: trace.heard, default=Trace(()))
