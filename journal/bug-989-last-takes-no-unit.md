@@ -8,4 +8,4 @@
 
 **Test.** `tests/operations/test_configuration.py` gives `15m`.
 
-**Cost.** An exponent, as in `1e9`, is no longer taken.
+**Cost.** An exponent, as in `1e9`, was refused until [bug 1040](bug-1040-an-exponent-in-a-duration.md) was fixed.

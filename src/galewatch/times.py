@@ -5,7 +5,8 @@ import re
 from datetime import datetime
 
 _UNITS_S = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
-_DURATION = re.compile(r"([0-9]{1,15}(?:\.[0-9]+)?|\.[0-9]+)([smhd]?)")
+_DURATION = re.compile(r"((?:[0-9]+(?:\.[0-9]+)?|\.[0-9]+)(?:[eE][+-]?[0-9]+)?)([smhd]?)")
+_TOO_LARGE = 1e15
 _RFC_3339 = re.compile(
     r"(\d{4}-\d\d-\d\d[T ]\d\d:\d\d):((?:[0-5]\d|60)(?:\.\d+)?)(Z|[+-]\d\d:[0-5]\d)", re.ASCII
 )
@@ -14,7 +15,7 @@ _RFC_3339 = re.compile(
 def duration_s(text: str) -> float | None:
     """None unless it is a number of seconds, or one that ends in s, m, h or d."""
     form = _DURATION.fullmatch(text.strip())
-    return float(form[1]) * _UNITS_S[form[2]] if form else None
+    return float(form[1]) * _UNITS_S[form[2]] if form and float(form[1]) < _TOO_LARGE else None
 
 
 def unix_time(text: str) -> float | None:

@@ -70,7 +70,7 @@ def check_the_past(cluster, told):
     assert sum(vote["counted"] for vote in why["votes"]) >= 2
     assert [sample["value"] for sample in why["evidence"][0]["series"][0]["samples"]] == [50] * 3
     assert {one["signal"] for one in cluster.json("GET", "/v1/retractions")} == {"burn_in", "hw_errors"}
-    words = "policy", "test", cluster.folder / "policy.yaml", "-c", cluster.folder, "--last", str(10**9)
+    words = "policy", "test", cluster.folder / "policy.yaml", "-c", cluster.folder, "--last", "1e9"
     subprocess.run([sys.executable, "-m", "galewatch", *words], check=True, capture_output=True)
 
 

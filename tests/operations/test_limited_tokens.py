@@ -65,6 +65,7 @@ def test_a_bad_lifetime_is_refused(cluster, expires_s):
 
 def test_durations():
     assert list(map(seconds_in, ["90", "90s", "1.5m", "2h", "30d"])) == [90, 90, 90, 7200, 2_592_000]
+    assert list(map(seconds_in, ["1e9", "2.592e+06", "5E-1"])) == [10**9, 2_592_000, 0.5]
     for text in "", "h", "1w", "-5", "1h30m", "nan":
         with pytest.raises(typer.BadParameter):
             seconds_in(text)
