@@ -111,6 +111,19 @@ services, and the *reference world* is that fleet under the default policy.
 | [Rows that hold less](rows-that-hold-less.md) | A row has a trace only if a rollback reads it | 360 bytes, from 520 | Nothing under the default policy |
 | [Rivals to free shards](rivals-to-free-shards.md) | Shards run ahead of one arbiter | No round waits for its slowest shard | One arbiter is the next limit |
 | [The roofline](roofline.md) | Measure against a skeleton of the data path | The costs are known: passes, rounds and requests, not events | 17 times the skeleton's CPU, and only one small gain so far |
+| [A cheaper `World`](a-cheaper-world.md) | Add the first inventory by columns, after choosing the shards | A first start at ten times from 94 s to under 60. Patches at about half | An epoch can still pass 0.1 s |
+| [Cheaper dealing](cheaper-dealing.md) | Resolve each stale name once, and deal rows in C | With stale names, a dealer from 1.88 cores to 0.50 | The feeder still repeats the dealer's work |
+| [Names in C](names-in-c.md) | A gateway's tables outlast growth, and take unknown names | With 3% unknown, an event from 4.0 µs to 0.42 | Each gateway has its own |
+| [Cheaper shards](cheaper-shards.md) | Judge well services at a glance, and read a need only if it could have changed | 0.69 of the CPU in a storm | In an outage, scraped versions are read in turn |
+| [One shard of five](shards-at-ten-times.md) | Specialize the fold for plain events | 7% in a storm | Nothing gained ordinarily |
+| [The fold's roofline](the-folds-roofline.md) | Prefetch in batches, and pass over calm conditions | A quarter less, and far more with many conditions | Still 4 to 5 times its floor |
+| [Packed rows](packed-rows.md) | Pack each row by itself | A seal needs a fifth of the memory | A live row is still 520 bytes |
+| [Seals out of storms](seals-out-of-storms.md) | A storm puts a seal off, by 30 s at most | Its CPU is not spent at the peak | A restart has more to replay |
+| [A straight path through the arbiter](a-straight-path-through-the-arbiter.md) | Shorten the common life of an action | 0.65 of the CPU | It only just holds a hard storm at ten times |
+| [Passes and marks](passes-and-marks.md) | Two routine rounds share a pass | A tenth of an ordinary gate | A routine round waits for the next |
+| [Leaner workers](leaner-workers.md) | Look, survey and wake less | About a third less CPU | A call starts 40 ms later |
+| [The log at ten times](the-log-at-ten-times.md) | Fewer questions and rounds, and a local socket | A follower's peak from 0.6 of a core to 0.4 | The leader gained little |
+| [The chain](the-chain.md) | Take a patch's answer from any gate, and end haste when answers are slow | Not measured apart | A patch still waits for two commits |
 
 ## In and out
 
@@ -144,6 +157,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Receivers](receivers.md) | The arbiter routes each message, and the log says who has taken it | Teams get only their own pages | Over 20,000 waiting notices, the oldest are dropped |
 | [A runner for commands](a-runner-for-commands.md) | A separate webhook server, which syncs an attempt before it starts the command | Nobody has to write a correct webhook | An attempt whose runner was killed is `unknown` |
 | [An actuator for each kind](an-actuator-for-each-kind.md) | Name actuators in the settings, and let a kind name one | Scripts beside Kubernetes | A kind is in shadow while its actuator is unset |
+| [The backtest](backtest.md) | Read Prometheus's history as if it had been sent | A policy can be tried before any evidence is stored | A week takes minutes, even for a small fleet |
 
 ## Knowing that it works
 
@@ -192,6 +206,9 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 Redesigns and checks that came of them:
 
 - [A series that fired owes a healthy run](a-debt-of-a-healthy-run.md)
+- [Testing holds, retention and Kubernetes's verbs](testing-holds-retention-and-verbs.md)
+- [Testing the work on speed](testing-the-speed-work.md), and [the checks that it changed](review-of-checks-changed-for-speed.md)
+- [Why the same storms required fewer actions](fewer-required-actions.md)
 - [A ledger of versions](a-ledger-of-versions.md)
 - [Partial lists of Prometheus's targets](partial-target-lists.md)
 - [A permit before each effect](permits.md)
@@ -513,7 +530,7 @@ Redesigns and checks that came of them:
 | [459](bug-459-labelled-series-takes-a-live-row.md) | after an upgrade, a healthy labelled series undrains a faulty host |
 | [460](bug-460-old-actions-lack-fields.md) | actions that 0.6.0 left in force act otherwise after the upgrade |
 | [461](bug-461-race-over-a-distance.md) | with zones 30 ms apart, a narrow leader never gave way |
-| [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail (partly fixed) |
+| [462](bug-462-scraped-versions-in-an-outage.md) | a scraper's versions swamp the gates when many services fail |
 | [463](bug-463-place-for-a-drain-that-never-ran.md) | a host that left kept its place for a drain that never ran |
 | [464](bug-464-notices-push-out-a-fact.md) | notices of unknown services pushed out the fact of a host that was about to join |
 | [465](bug-465-families-collide.md) | one new series in 8,191 paid the debt of a silent one with other labels |
@@ -628,6 +645,8 @@ Redesigns and checks that came of them:
 | [697](bug-697-returned-target-keeps-its-dismissal.md) | a target that leaves and returns within a round keeps its dismissal |
 | [698](bug-698-new-policy-drops-a-rounds-results.md) | a new policy drops the claims and results of the round that it ends |
 | [700](bug-700-a-brief-recovery-frees-no-budget.md) | a recovery on a short-lived instance frees no budget |
+| [705](bug-705-dealer-fills-a-core.md) | a hard storm at ten times fills the dealer's core |
+| [707](bug-707-a-gate-starts-over-at-each-seal.md) | a restarted gate starts over at each new seal |
 | [730](bug-730-stale-census-after-a-restore.md) | after a restore, a wide target's count of failing instances never changes |
 | [786](bug-786-up-at-one-gateway.md) | a machine's gateways read one series differently |
 | [796](bug-796-cost-of-bad-samples.md) | a bad scraped sample costs as much as a new series |
@@ -654,6 +673,7 @@ Redesigns and checks that came of them:
 | [895](bug-895-firing-through-a-version.md) | a rollback goes to a version through which its condition never stopped firing |
 | [896](bug-896-a-silent-pod-changes-version.md) | the checker blames a pod's new version for its old one's errors, if the pod was silent at the change |
 | [897](bug-897-untraced-histories.md) | the checker objects to three more random histories, and it is not known who is right |
+| [900](bug-900-a-slower-hard-storm.md) | a hard storm got slower after the gate could be divided |
 | [901](bug-901-storm-waits-at-gateways.md) | a storm at ten times waits at the gateways, though no thread is full |
 | [902](bug-902-a-patch-overtakes-bad-samples.md) | the checker objects to a look-alike, if a patch overtook the old version's bad samples |
 | [903](bug-903-slow-first-start.md) | at ten times the size, a first start takes 85 to 109 s |
@@ -668,10 +688,21 @@ Redesigns and checks that came of them:
 | [930](bug-930-console-warnings-late-or-unseen.md) | the console's warnings came late, out of sight, or in the wrong words |
 | [935](bug-935-routed-lines-run-python.md) | a signal with `metric` runs Python for each JSON line |
 | [945](bug-945-marks-keep-a-full-leader.md) | a leader that reaches too few disks with room holds on while marks commit |
+| [950](bug-950-a-reopening-dates-a-verdict-later.md) | a reopening dates a verdict later than the running gate did |
+| [955](bug-955-keyed-patches-slow-down.md) | after 262,144 patches with keys, each costs the dealer 100 µs more |
+| [960](bug-960-overload-outruns-workers.md) | an overload outruns the workers, and needs are escalated |
 | [965](bug-965-a-slice-votes-for-another-version.md) | workers with slices vote for another version than the gate's, and the rollback is missed |
+| [966](bug-966-workers-cannot-reopen.md) | under load at ten times, a zone's workers never open again |
+| [967](bug-967-groups-move-for-nothing.md) | groups move when traffic begins, though the workers are in balance |
+| [975](bug-975-workers-resized-in-a-storm.md) | a fleet of constant size makes every machine restart its workers |
+| [980](bug-980-a-yes-outlives-a-shared-no.md) | a replica's yes still counts after it has said no |
 | [985](bug-985-a-restart-that-restarts-nothing.md) | a restart is done although no pod was replaced |
 | [986](bug-986-a-live-pod-is-called-gone.md) | `delete_pod` is done, saying "had gone already", while the pod runs |
 | [987](bug-987-a-scale-down-overshoots.md) | `scale` with `by: -1` takes 12 replicas to 3 |
 | [988](bug-988-a-brief-hold-ends-a-lasting-one.md) | a hold that expires lets a policy drop one that does not |
 | [989](bug-989-last-takes-no-unit.md) | `policy test --last 1d` is refused |
 | [990](bug-990-a-mistyped-selector-holds-nothing.md) | a mistyped selector holds nothing, and nothing says so |
+| [1000](bug-1000-an-old-worker-erases-a-vote.md) | the checker lets a group's old worker erase its new worker's vote |
+| [1001](bug-1001-a-veto-that-was-never-cast.md) | the checker keeps a veto that the gate never cast |
+| [1040](bug-1040-an-exponent-in-a-duration.md) | `policy test --last 1e9`, which 0.7.0 took, is refused |
+| [1060](bug-1060-one-healthy-sample-clears-a-version.md) | a rollback goes to a version that was firing, after one healthy sample |
