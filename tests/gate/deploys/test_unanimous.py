@@ -73,6 +73,12 @@ def verdicts(seed):
     return [one.before for fold in churn(seed) for one in fold.seen.notices("s") if one.before]
 
 
+def test_the_next_versions_samples_do_not_make_a_version_fail():
+    """v1's failing host is replaced, and the new one becomes well. Under v5 its errors flicker."""
+    first = [one for one in verdicts(5304) if (one.version, one.end) == ("v1", 1458)]
+    assert first and not any(one.failing for one in first)
+
+
 def test_late_samples_say_the_same_whenever_they_are_filed(monkeypatch):
     lazy = list(map(verdicts, range(SEEDS // 2)))
     monkeypatch.setattr(stays, "UNFILED_MAX", 1)

@@ -44,7 +44,7 @@ from galewatch.evidence.deploys.traces import (
 )
 from galewatch.evidence.frames.variants import labels_of
 from galewatch.evidence.readings import Readings
-from galewatch.native.layouts import FORGOTTEN
+from galewatch.native.layouts import FORGOTTEN, MIXED
 from galewatch.native.table import Rule, Table
 
 _BAD = Standing.UNCLEAR, Standing.FAILING
@@ -318,8 +318,10 @@ class Judge:
         traces = [(name, trace) for name, its in stay.traces.items() for trace in its if not trace.is_alert]
         if stay.since <= start[0] or (not traces and any(trace.stretches for trace in stay.signs)):
             return False
-        if any(one.state == FORGOTTEN for trace in all_traces(stay) for one in trace.stretches):
-            return False
+        for one in (its for trace in all_traces(stay) for its in trace.stretches):
+            # Once the version's samples are merged with later ones, they may hide a whole run.
+            if one.state == FORGOTTEN or (one.leads == MIXED and one.first < end[0] <= one.last):
+                return False
         until = min(self._awaits_first_sample(stay, start[0], end[0]), stay.since + USUAL_SCRAPE_S + LATE_S)
         if until > self._time and end[0] - stay.since >= self._run_s:
             return False
