@@ -124,6 +124,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [Leaner workers](leaner-workers.md) | Look, survey and wake less | About a third less CPU | A call starts 40 ms later |
 | [The log at ten times](the-log-at-ten-times.md) | Fewer questions and rounds, and a local socket | A follower's peak from 0.6 of a core to 0.4 | The leader gained little |
 | [The chain](the-chain.md) | Take a patch's answer from any gate, and end haste when answers are slow | Not measured apart | A patch still waits for two commits |
+| [An ordinary day](an-ordinary-day.md) | Huge pages, and less that is kept for nothing | About 0.1 of a core | 700 MB would need fewer interpreters or smaller rows |
 
 ## In and out
 
@@ -704,5 +705,6 @@ Redesigns and checks that came of them:
 | [990](bug-990-a-mistyped-selector-holds-nothing.md) | a mistyped selector holds nothing, and nothing says so |
 | [1000](bug-1000-an-old-worker-erases-a-vote.md) | the checker lets a group's old worker erase its new worker's vote |
 | [1001](bug-1001-a-veto-that-was-never-cast.md) | the checker keeps a veto that the gate never cast |
+| [1002](bug-1002-later-samples-make-a-version-fail.md) | the next version's samples make a version that was well count as failing |
 | [1040](bug-1040-an-exponent-in-a-duration.md) | `policy test --last 1e9`, which 0.7.0 took, is refused |
 | [1060](bug-1060-one-healthy-sample-clears-a-version.md) | a rollback goes to a version that was firing, after one healthy sample |
