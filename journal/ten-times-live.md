@@ -85,3 +85,23 @@ Three more costs were in no replay. A seal fell in mid-storm, and took over a th
 And one growth of the catalog took every gateway 2 to 4 s.
 
 Bug 900 is real. Run alternately on one quiet host, `8ab0d52` took 5.1, 5.3 and 4.3 s at p99, and `0ae629ce` 8.2, 6.7 and 5.5. Calls an action were 10 to 14, and 19 to 21.
+
+## From 36 s to 3
+
+Each part was then reworked by itself, and 15 machines ran the plain storm after each batch of changes. The question each time was which limit had come next.
+The machines differed from run to run, and many changes lie between two rows, so no row gives one change's gain. The parts' own entries do.
+
+| commit | gauge, ms | p50, p99 s | events' acknowledgement, p99 s | GB a zone | what held it back |
+|---|---|---|---|---|---|
+| `ed918e7` | 65 | 8.5, 35.6 | 36 | 24 | The gateways' window, and behind it the circle of stale names |
+| `32e84ded`, with profilers | 107 | 3.8, 9.8 | 7.0 | 15.5 | The new window closed on pauses that were no queue. A growth of the catalog resized every machine's workers in mid-run |
+| `1cfccb96`, with profilers | 103 | 2.4, 5.1 | 2.2 | 11.2 | Members used 7.3 of their 8 cores. Senders that were behind multiplied the rounds |
+| `bb8b729b` | 72 and 77 | 1.8, 3.4 and 1.6, 3.1 | 0.49 and 0.41 | 10.3 and 10.6 | All 6 million events a second got in. A patch took 0.2 to 0.5 s |
+
+**The hard storm does not hold.** It kept up for six seconds. Then the arbiters reached a whole core, and stayed there for about 14 s while gateways let in as little as a tenth of the load.
+So the arbiter is what gives out next, although its replays had just kept up. Throttling events does not relieve it, since its work is on the needs that are already open.
+The remedy on paper is to decide single targets in several processes, behind `Commons.ask`. It is not built.
+
+**Two runs were void.** The second load machine missed its start, so the cluster got half of the load. I first took that storm for a success, and only the checker's refusal of the record showed it.
+
+The checker took 175 s for a storm and 217 s for the hard storm, on 8 cores.
