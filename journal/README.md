@@ -708,3 +708,4 @@ Redesigns and checks that came of them:
 | [1002](bug-1002-later-samples-make-a-version-fail.md) | the next version's samples make a version that was well count as failing |
 | [1040](bug-1040-an-exponent-in-a-duration.md) | `policy test --last 1e9`, which 0.7.0 took, is refused |
 | [1060](bug-1060-one-healthy-sample-clears-a-version.md) | a rollback goes to a version that was firing, after one healthy sample |
+| [1070](bug-1070-a-spike-leaves-a-version-unknown.md) | one spike leaves a version unknown, if another instance first reports after the next notice |
