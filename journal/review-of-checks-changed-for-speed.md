@@ -4,8 +4,8 @@ Model-run, by a reviewer who wrote none of the three.
 
 | commit | what changed | verdict |
 |---|---|---|
-| `a75f576d` | A worker without the seat erases no vote in the checker | Right, but it loosened CAUSE_SUPPORTED. `a913de60` mends that |
-| `b0d0bcb5` | The checker leaves a veto open if its symptom may have gone first | Right. It came with no test |
+| `274889a8` | A worker without the seat erases no vote in the checker | Right, but it loosened CAUSE_SUPPORTED. `e2c5a0ce` mends that |
+| `525e21e1` | The checker leaves a veto open if its symptom may have gone first | Right. It came with no test |
 | `c5bcb709` | The pacing test's limits on lag rose to 1.8 and 1.1 s | Weaker. It risks late decisions, and no wrong ones |
 
 ## Votes of a worker without the seat
@@ -13,7 +13,7 @@ Model-run, by a reviewer who wrote none of the three.
 A move ends both workers' sessions, so a worker that joined before the vote cannot have taken its seat. The old rule was wrong to drop that vote.
 But two votes of one seat can now both stand, and only actions got a guard against counting both.
 
-| a scene that must be refused | before | with `a75f576d` |
+| a scene that must be refused | before | with `274889a8` |
 |---|---|---|
 | An action backed by two machines of one seat | Refused | Refused |
 | An action whose backer withdrew its own vote | Refused | Refused |

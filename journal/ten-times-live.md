@@ -95,8 +95,8 @@ The machines differed from run to run, and many changes lie between two rows, so
 |---|---|---|---|---|---|
 | `ed918e7` | 65 | 8.5, 35.6 | 36 | 24 | The gateways' window, and behind it the circle of stale names |
 | `32e84ded`, with profilers | 107 | 3.8, 9.8 | 7.0 | 15.5 | The new window closed on pauses that were no queue. A growth of the catalog resized every machine's workers in mid-run |
-| `1cfccb96`, with profilers | 103 | 2.4, 5.1 | 2.2 | 11.2 | Members used 7.3 of their 8 cores. Senders that were behind multiplied the rounds |
-| `bb8b729b` | 72 and 77 | 1.8, 3.4 and 1.6, 3.1 | 0.49 and 0.41 | 10.3 and 10.6 | All 6 million events a second got in. A patch took 0.2 to 0.5 s |
+| `c2f9bb14`, with profilers | 103 | 2.4, 5.1 | 2.2 | 11.2 | Members used 7.3 of their 8 cores. Senders that were behind multiplied the rounds |
+| `aa3ec0a0` | 72 and 77 | 1.8, 3.4 and 1.6, 3.1 | 0.49 and 0.41 | 10.3 and 10.6 | All 6 million events a second got in. A patch took 0.2 to 0.5 s |
 
 **The hard storm does not hold.** It kept up for six seconds. Then the arbiters reached a whole core, and stayed there for about 14 s while gateways let in as little as a tenth of the load.
 So the arbiter is what gives out next, although its replays had just kept up. Throttling events does not relieve it, since its work is on the needs that are already open.
