@@ -125,6 +125,11 @@ services, and the *reference world* is that fleet under the default policy.
 | [The log at ten times](the-log-at-ten-times.md) | Fewer questions and rounds, and a local socket | A follower's peak from 0.6 of a core to 0.4 | The leader gained little |
 | [The chain](the-chain.md) | Take a patch's answer from any gate, and end haste when answers are slow | Not measured apart | A patch still waits for two commits |
 | [An ordinary day](an-ordinary-day.md) | Huge pages, and less that is kept for nothing | About 0.1 of a core | 700 MB would need fewer interpreters or smaller rows |
+| [Lag must not make work](lag-must-not-make-work.md) | Judge a slot again only when two of its voters' machines are fresh | With slowed arbiters, 2 actions missed or escalated in place of 109 | The arbiter is hardly cheaper when it is not behind |
+| [Marks between rounds](marks-between-rounds.md) | Sync marks as soon as two members' have come | A change's p99 in a hard storm from 0.42 s to 0.30 | The logs take 0.70 cores in place of 0.63 |
+| [A decision's hops](a-decisions-hops.md) | A deciding vote ends the gate's lull, and workers follow the gate's beat | The median action from 37 ms behind 0.7.0 to 1 | Ordinary CPU was not lowered |
+| [Beside VictoriaMetrics](beside-victoriametrics.md) | Keep the gateways as they are | About 0.3 s from a sample to its webhook at p99, against over 4 | 10 to 25% more CPU than the rival at one incident a second, and 44% at five |
+| [Memory over hours](memory-over-hours.md) | Pack what has not changed for 90 s | In a replay, a gate and a worker grow 134 MB from minute 15 to 45, in place of 198 | 1.2% of CPU, and memory is still not level |
 
 ## In and out
 
@@ -175,6 +180,7 @@ services, and the *reference world* is that fleet under the default policy.
 | [The audit](audit.md) | Test the checker too, offer three times the capacity, and give orders while machines fail | Eight gaps in the checker, a loose memory bound, two bugs that left a need undecided for 27 s, and over 30 more around orders, vetoes, edits and clocks | Retractions, tokens and the rules among shadow actions are judged on no record |
 | [The audit of 0.5.0](audit-0.5.0.md) | Follow every repair in the manual under load, and cut the power, with a second checker | Nothing lost or repeated; a minority that stayed ready too long, and a late page | Repairs ran only at small scale, and the checker keeps some loose allowances |
 | [The audit of 0.6.0](audit-0.6.0.md) | Cut the power of one machine and of all five at the Today row, and follow the repairs and upgrades | P1 to P6 kept | One wrong rollback, from telemetry that lagged the inventory, which neither checker saw |
+| [The audit of 0.8.0](audit-0.8.0.md) | Run `chaos` whole and divided, and ladders with a second recorder | Within the faults that the guarantees allow, nothing was lost, repeated or read out of order | It found two faults of the product and one of the checker |
 | [Earlier fault runs](earlier-fault-runs.md) | Keep only the last audit's figures in the manual | A record of the larger runs before 0.1.0, and of an overload | They were not repeated at that size |
 | [Noise and rollouts](noise-and-rollouts.md) | Hash each sample's noise, and roll out named instances | The benchmark shows 0.5.0 failing | Its figures cannot be compared with earlier ones |
 | [Checking instances](checking-instances.md) | Keep every instance's whole history, and remove three allowances | A second method for every rule on versions | Some answers are left open where the rules can be read two ways |
@@ -186,6 +192,15 @@ services, and the *reference world* is that fleet under the default policy.
 | [Faults across layouts](faults-across-layouts.md) | A model-run test in which each member divides its gate differently | No gate diverged | Late actions on a crowded host |
 | [A review of checks changed for slices](review-of-checks-changed-for-slices.md) | A model-run review of each changed expectation | Five checks are as strict as before | Its own changes were not reviewed |
 | [Scoring outages](scoring-outages.md) | Judge guilt by the checker, on shapes that were held back | Rates of innocent rollbacks and of misses, with each part turned off | Most of it runs in one process, in virtual time |
+| [Faults at ten times](faults-at-ten-times.md) | Ask on separate machines what a fault costs | Power cuts and a size that one host cannot give | A borrowed cluster |
+| [The figures of 0.8.0](figures-of-0.8.0.md) | Measure and check the release | What holds is known | Mostly single runs |
+| [An hour of random faults](an-hour-of-faults.md) | Run `chaos` for an hour | It showed that memory grows, and that members rejoin more slowly with age | It failed at minute 46 on a slow rejoin, and the other promises got no verdict |
+| [A slow part beside a dead one](slow-parts.md) | Starve and kill each part before a storm | With a starved leader, p99 from 16.6 s to 3.5 | A starved or narrow leader is still worse than a dead one |
+| [Twice the load](twice-the-load.md) | Overload a cluster on a few cores, and stop it | Nothing acknowledged was lost | Nothing paces patches, so a resume can take 40 s |
+| [Growing under load](growing-under-load.md) | Go from 5 machines to 15 and back, and double the fleet | Every promise kept, with no change to the system | The added services sent nothing |
+| [Upgrading under load](upgrading-under-load.md) | Upgrade ten machines from 0.7.0, and cut the upgrade short | Nothing lost or repeated | No action for 13 to 28 s on a crowded host, against a goal of 15 |
+| [A manual that teaches](the-manual.md) | Rewrite it for a user, and leave the inner rules to the source | About half the words, and a glossary | Maintainers find the finer rules in docstrings and here |
+| [Reading the manual](readers-of-0.8.0.md) | A model-run reader writes a runbook from the manual alone | Five gaps mended, and 1,800 lost words restored | The restored steps were not tried again |
 
 ## Replaced
 
@@ -662,8 +677,11 @@ Redesigns and checks that came of them:
 | [828](bug-828-clear-items.md) | one unit's healthy samples speak for another |
 | [829](bug-829-an-untold-cause.md) | a host stayed drained for another kind's symptom, and nobody was paged |
 | [835](bug-835-ready-with-a-hung-first-gateway.md) | a machine says it is ready while its first gateway hangs |
+| [836](bug-836-a-hung-first-gateway.md) | a first gateway that hangs is never restarted |
 | [855](bug-855-edit-of-a-pattern.md) | an edit of a pattern passes for a recovery |
+| [856](bug-856-an-edit-pages-an-item-as-silent.md) | an edit of a signal pages a reporting target as silent |
 | [857](bug-857-a-teams-incident-outlives-its-targets.md) | a team's incident stays open while another team's target keeps the page standing |
+| [858](bug-858-an-incident-under-an-old-routing-key.md) | an incident stays open when its receiver gets another routing key |
 | [860](bug-860-notices-omit-parameters.md) | a notice does not say which unit or instance was acted on |
 | [861](bug-861-undone-step.md) | a step that is undone before it is judged leaves a fault with no action and no page |
 | [862](bug-862-a-host-that-is-back-is-escalated.md) | a ladder on `silent_for_s` takes its next step on a host that is reporting again |
@@ -708,4 +726,15 @@ Redesigns and checks that came of them:
 | [1002](bug-1002-later-samples-make-a-version-fail.md) | the next version's samples make a version that was well count as failing |
 | [1040](bug-1040-an-exponent-in-a-duration.md) | `policy test --last 1e9`, which 0.7.0 took, is refused |
 | [1060](bug-1060-one-healthy-sample-clears-a-version.md) | a rollback goes to a version that was firing, after one healthy sample |
+| [1061](bug-1061-gates-a-second-behind.md) | an overload keeps the gates a second behind (open) |
 | [1070](bug-1070-a-spike-leaves-a-version-unknown.md) | one spike leaves a version unknown, if another instance first reports after the next notice |
+| [1071](bug-1071-two-timers-in-a-row.md) | ordinary decisions came later than in 0.7.0 |
+| [1090](bug-1090-late-samples-of-a-replaced-pod.md) | the checker overlooks a replaced pod whose samples all came late |
+| [1091](bug-1091-fifty-runbooks.md) | fifty runbooks take over half as much CPU again |
+| [1110](bug-1110-senders-stay-with-a-starved-machine.md) | senders stay with a starved machine through a storm |
+| [1111](bug-1111-reads-wait-for-a-lagging-gate.md) | a machine keeps going back to its gate while that is behind |
+| [1113](bug-1113-an-unread-refusal.md) | a log that was put back goes on, if nobody reads the refusal |
+| [1131](bug-1131-an-election-ends-a-conversion.md) | an election in a hand-over makes every member convert again |
+| [1140](bug-1140-withheld-actions.md) | actions that the gate withholds, with bugs 1141, 1142 and a case of 157 |
+| [1143](bug-1143-a-round-stayed-open.md) | the simulator says that a stalled leader left a round open |
+| [1150](bug-1150-two-histories-with-rivals.md) | the checker objects to an action in two random histories |

@@ -91,3 +91,24 @@ On a shared host at a load average of 70 to 90. The first three rows are CPU tim
 
 The two benchmarks ran once each, side by side, and "now" includes the release's other fixes. 160 of a row's 200 new bytes are its
 trace. A step judges at most 200 services, those that fail first. Nothing was measured at full size.
+
+## When an instance is in doubt
+
+A version is unknown if its verdict depends on an instance in doubt. One whose last samples may still come is in doubt for two minutes or, if it has left and they could be filed under another, until they come. It is in doubt for good if:
+
+- All its samples on that version were bad, and too few to fire.
+- Its merged samples no longer show whether it had a healthy run, or whether its bad run began before a late notice's date.
+- It sent nothing that is not retracted, and another instance was failing or is in doubt. Too few bad samples count for that only if no instance was well. Where errors come only as alerts, silence means well.
+- It was listed so late that none of its samples found it, or they were past their ration (`evidence/rations.py`), unless all the others were well.
+
+A version that has served once needs no new proof when it returns, unless it was failing or unknown when it was last replaced.
+If a rollback's executor dies, its result does not say when it ended. A notice of the undone version between the claim and the result then counts as a new deploy.
+
+## Finer rules and bounds
+
+- A new instance with no whole run does not outweigh its version's past. The one that it replaced is judged instead, if all the others stood as that one did.
+- A version that was failing and returns is unknown until it sends a sample that is not bad.
+- Past twelve repeated notices, the closest are merged into spans. A return within a span needs that sample to be no older than the span's last notice.
+- A series remembers five stretches in one state. Older ones are merged, and a version whose end they blur is unknown.
+- Instances that have left are kept for five to ten minutes: 64 of a service, or twice its size.
+- An instance's samples from before it was listed fire nothing, but count in its version's verdict. The last 128 of up to 20,000 such instances are kept, for five minutes. Alerts are not.

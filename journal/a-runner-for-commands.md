@@ -37,3 +37,8 @@ Fences are one row for each target and are never dropped, so they alone grow, wi
 ## A wrong guess
 
 I compared passwords as UTF-8. The executor's HTTP client sends Latin-1, so `blåbær` got 401, and it cannot send `пароль` at all. The runner now refuses a password that is not ASCII when it starts.
+
+## Speed
+
+`python benchmarks/runner.py DIR` ran on 2 cores that the client shared, at a load average of 45. The median time to a 202 was 6.5 ms one at a time, and 57 ms with 32 at once.
+After a million attempts on 100,000 targets it was 10.7 and 94 ms, and the record took 96 MB. The runner started in 0.6 s, and held about 100 MB.

@@ -70,7 +70,7 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 59 | Twice the fleet is past the gate | Tried, open | That is beyond the brief. Its own size on a busy host is [436](bug-436-storm-on-a-busy-host.md) |
 | 60 | Overload holds evidence back | Impossible | No finite machine takes every rate. What is not acknowledged stays with its sender, and what is stored is decided in time ([116](bug-116-bulky-senders-jam-the-log.md), [188](bug-188-floods-of-facts.md)) |
 | 61 | Three fast clocks | Not tried, open | [235](bug-235-clocks-full-disks-and-gates-down.md) reasons through options, and none was built. It pages |
-| 62 | Memory grows | Tried, open | Two leaks are fixed ([121](bug-121-bodies-stay-in-memory.md), [199](bug-199-vetoes-outlive-their-hosts.md)). In [40 minutes with churn](../docs/beliefs.md#figures) a machine grew 5% in the second half. The replicas\' steps were not traced |
+| 62 | Memory grows | Tried, open | Two leaks are fixed ([121](bug-121-bodies-stay-in-memory.md), [199](bug-199-vetoes-outlive-their-hosts.md)). In [40 minutes with churn](flat-memory.md#earlier-soaks) a machine grew 5% in the second half. The replicas\' steps were not traced |
 | 63 | A stop waits for room | Tried, open | [235](bug-235-clocks-full-disks-and-gates-down.md). A larger reserve would fix it wherever the file system keeps one. [123](bug-123-full-members-cannot-store-a-stop.md) is fixed |
 | 64 | An entry that gates fail on stops all actions | No broken promise | It is the safe answer to a fault in the gate's own code. The gates stay up and page ([114](bug-114-stricter-undo-stops-the-gates.md)). One gate alone is no majority |
 | 65 | With the gates down, a patch stops evidence | Fixed | [235](bug-235-clocks-full-disks-and-gates-down.md), `test_with_no_gate_an_alias_is_refused_at_once_and_events_go_by_their_names` |
@@ -102,13 +102,13 @@ An item with several parts has the verdict of its main one, and the rest is name
 | 91 | A pod's version may be either of two | Not tried, open | Where the checker doubts when a pod began to fire, it still accepts either version. Bug 432 mended another fault in the same code |
 | 92 | A dismissal is dropped in doubt | Not tried, open | A dismissal is still dropped when the symptom only may have gone, so four fifths are not demanded then |
 | 93 | Any no counts towards a cause | Not tried, open | `CAUSE_SUPPORTED` needs a named cause from two machines but counts any no towards the majority, and an earlier deploy may still vouch for a version |
-| 94 | Either answer is allowed | No broken promise | In the cases that `docs/chaos.md` lists, no promise picks an answer, and what is required or forbidden outside them is checked. The checker is no independent witness there |
+| 94 | Either answer is allowed | No broken promise | In the cases that [its entry](checking-any-policy.md#where-the-rules-leave-room) lists, no promise picks an answer, and what is required or forbidden outside them is checked. The checker is no independent witness there |
 | 95 | Input that the checker does not know | Tried, open | Labelled series and retractions are judged (`tests/check/test_random_policies.py`), and now `updates` and a former follower's patches. Stale markers, alerts, unlisted pods, refused edits, reviews, later attempts' approval and rules among shadows are not. `tests/known_bugs/test_unjudged_input.py` |
 | 96 | Missed actions fail nothing | Fixed | `NEED_MET` fails `check`, `bench` and `chaos`, and has a deadline after an outage too: `tests/check/test_misses.py` |
 | 97 | The checker follows the product | Not tried, open | Where the checker was changed to follow the product it is still not independent. `journal/review-of-changed-checks.md` lists those points |
 | 98 | The simulator drops checks | Fixed | The simulator ignores no check, and runs the checker after a restore and under discovery: `tests/simulation/test_disasters.py`, and the planted "take what a backup shows as pending for never sent". Chaos runs on real processes still use only their own checks after a restore |
 | 99 | The simulator's allowances | No broken promise | An entry that is set aside counts for nothing, which is item 9's matter. The guard's holding back of a large loss, and `inventory accept`, are documented behaviour, and the check bounds both. The planted "doubt every loss" tests that |
-| 100 | What is not simulated | Not tried, open | The simulator lacks all that `docs/simulation.md` lists under Limits. `chaos --orders` has policy changes, holds and approvals under faults |
+| 100 | What is not simulated | Not tried, open | The simulator lacks all that [its entry](simulation.md#limits) lists under Limits. `chaos --orders` has policy changes, holds and approvals under faults |
 | 101 | Rare planted bugs are left out | Fixed | Each of the four has an aimed storm: `tests/simulation/test_planted_bugs.py::test_every_planted_bug_is_caught` |
 | 102 | A planted bug survived | Fixed | It is back on the list as "take what a backup shows as pending for never sent", with a scripted storm, and `STATE_IS_TRUE` catches it in the same test. Old failing seeds still drift |
 | 103 | Flaky tests were changed | Not tried, open | The SDK's test still dates its samples a second apart, and so avoids item 28. The other three were not read again |

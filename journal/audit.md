@@ -257,7 +257,7 @@ checker do not. So 803's dismissal was no chance error.
 ## The fourth round: the feeder, and edits
 
 Six model-run audits on one host followed [the feeder](feeder.md), each by a model that had written none of it. Each of the first
-five found a wrong answer. The last two are in [Chaos](../docs/chaos.md). No run lost evidence, ran an
+five found a wrong answer. The last two are in [Chaos](../docs/testing.md). No run lost evidence, ran an
 action twice or committed a conflict. **No check caught any of the bugs in this table**, and all are fixed.
 
 | | bug | found by |
@@ -390,7 +390,7 @@ under faults at once, since the two find different things. Reviews found the sto
 | `1fa210d` | 7 | The product broke no promise. 163 failing services were still rolled back, with their first run cut off by an edit. Seed 2302 **failed** P3: the checker took a refused cancellation for a veto. The review broke the new veto in two ways, and found that a merged undo cast none |
 | `4a8e897` | 4 | 0 of 80 such deploys rolled back. Seeds 2401 and 2402 **failed** P5 by my fix to the checker, which took a claim that the gate had ignored for a real one. The review had rejected that change minutes earlier. It also ran two vetoed actions across the switch of rules |
 | `2d12729` | 12 | Every promise kept, and the three failed records pass. 3 of 39,000 required actions missed, in an outage and then a stop. A probe lost a `vetoed` page |
-| `45e4044` | [12, and 33,000 seeds](../docs/chaos.md) | Every promise kept, and nothing missed |
+| `45e4044` | [12, and 33,000 seeds](../docs/testing.md) | Every promise kept, and nothing missed |
 
 The auditor of 2302 had proposed the right fix to the checker. It failed an existing test, whose scene was unrealistic, and I wrote another
 fix so as to leave that test alone. Mine was looser, and cost two runs. The present one takes either as a veto, and a second model approved it.

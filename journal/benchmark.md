@@ -79,3 +79,9 @@ At commit `303c973`, `surface.py plain read --seconds 3`, in turn with 0.1.0, re
 
 On a quiet host, in turn with 0.2.0 (`b26f4dd` against `3d1ac55`, seeds 9741 to 9743), the restart at 400,000 services took 7.6, 7.5 and 8.5 s
 against 7.9, 7.2 and 6.9. Acknowledgement p99 at 60,000 events/s was 13.2, 10.2 and 9.3 ms against 8.6, 9.5 and 10.2. The 13.2 met some CPU steal.
+
+## The mix of incidents
+
+A hard storm has 2.05 incidents for each group, none of them brief. The extra ones start in three waves of a second each, and two thirds of them are bad deploys. Budgets, conflicts and moves excuse about one incident in five.
+In ordinary traffic one symptom in ten lasts only 2 to 12 s, and one declared look-alike in three outlasts its excuse, and then needs the action.
+Nine changes in ten move an instance, and half of the bad deploys have all their instances moved within 20 s. A seed has the same incidents with any churn, or none.

@@ -33,4 +33,15 @@ more round trip to the leader.
 
 **What is left.** One body is still folded whole, since a batch is stored whole. Small requests of facts or repeats do not pay
 for a slow host, so a flood of them would fill a gate that is three to five times slower than the estimates.
-The delay by one body has no test: it is the fold's CPU time on a busy host, which no simulated clock or count shows.
+Both have an expected failure in `tests/known_bugs/test_overload.py`. That of one body goes by the estimates above, and times nothing.
+
+**It still shows on a busy host.** These are the slowest drains in the two cases, in seconds, on six cores. Over 15 fails. The older code is `66303155`, from before the fixes for [slow parts](slow-parts.md).
+
+| code | load | facts | notices |
+|---|---|---|---|
+| `591cfd73` | 81 to 88 | **17.3**, 10.3, 14.6 | 12.7, **18.7**, **17.0** |
+| Older | 56 to 67 | 13.8, 9.2, 7.8 | 12.1, 11.6, 10.9 |
+| `591cfd73`, at the same time as the next row | 42 to 54 | | 7.1, 11.9, 9.4 |
+| Older | 42 to 54 | | 8.4, 11.0, 9.5 |
+
+Four more runs of the older code were void, since its native library had not built.

@@ -4,7 +4,7 @@ The manual and the tests' history admitted it. At a load of 80 on 32 cores, a fu
 
 | now | planted in `tests/check/` |
 |---|---|
-| `NEED_MET`: a required action commits within 15 s, counted from when a majority is back. Only a reasoner's error or latency that the log shows [excuses](../docs/chaos.md#missed-and-late-actions) it | Five ayes and no action; a late one; one after an outage; a starved worker; a call that began late |
+| `NEED_MET`: a required action commits within 15 s, counted from when a majority is back. Only a reasoner's error or latency that the log shows [excuses](../docs/testing.md#missed-and-late-actions) it | Five ayes and no action; a late one; one after an outage; a starved worker; a call that began late |
 | `MISS_PAGES`: an excused miss that lasts has paged | A dismissal with no page |
 | `SCRIPTED`: an action against the fleet's script fails `check` and `chaos`, as it did `bench` | A drain with no cause; a rollback to another version |
 | An outage excuses a deploy's page only while its own stands | A failing deploy five minutes later |

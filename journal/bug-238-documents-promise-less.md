@@ -14,7 +14,7 @@ The others are among [the admitted failures](admitted-failures.md), where each h
 | A refusal uses up a key, but not an action's | It binds that very request, on every route |
 | 15 s, but floods delay decisions by 40 s | The system was fixed ([188](bug-188-floods-of-facts.md)) |
 | No vote on a partial view, but a lone worker votes | The system was fixed ([233](bug-233-votes-on-a-partial-view.md)) |
-| Memory never grows with the log, but did | That is said of beliefs. [Beliefs](../docs/beliefs.md#figures) has each process's growth |
+| Memory never grows with the log, but did | That is said of beliefs. [A soak](flat-memory.md#earlier-soaks) has each process's growth |
 | 12 bytes an event, or 16 to 26 | The event takes 12. The sizing now allows for the rest of the log |
 | One way to lose an entry, or two | The second was fixed ([226](bug-226-admitted-losses.md)) |
 | A stop is taken on full disks, or waits | Still open ([235](bug-235-clocks-full-disks-and-gates-down.md)) |

@@ -97,3 +97,8 @@ Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to
 ## Three seeds of each fault, on a quiet host
 
 `benchmarks/slow_leader.py` stages these runs, and [Performance](../docs/performance.md#a-slow-leader) has their figures. No slow run missed an action or committed one late.
+
+## An heir that turns slow
+
+An heir that was free of debt for a fifth of its trial, and 4 s at least, has shown that the race was right. It may now give way at once. The next trial is still three times as long.
+Its test is in `tests/log/test_slow_leaders.py`. A leader whose followers' writes take over 0.1 s still stays. The script is now `benchmarks/faults/slow.py`.

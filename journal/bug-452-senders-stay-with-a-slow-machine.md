@@ -17,3 +17,6 @@ there too, the next gets 503 unread, and the client moves on. The client and the
 
 **What is left.** A lone slow producer is not moved, and nor are senders with no `producer`, such as Prometheus.
 Both have a test in `tests/known_bugs/test_slow_machines.py` that is expected to fail.
+
+**Since then** a lone producer is moved too, if no body has arrived quickly since its own turned slow. At first that took 10 s, which is a whole storm. One whose own link is slow gets a 503 a minute for it.
+A starved machine needed [another rule](bug-1110-senders-stay-with-a-starved-machine.md). Prometheus has one URL, so a refusal would not move it.

@@ -23,3 +23,12 @@ Closed:
 | 305 `rivals`, 302 `bare` | They no longer occur, and were never traced. The history of the second has changed |
 | A look-alike in the simulator's upgrade test | The checker's. It called a version failing that only the inventory had told of, and whose every sample was healthy. The condition still fired for the version before. The checker now demands the rollback there |
 | 422 | The checker's. Four replicas vote no before the run is whole, so the decision lists them under `others`. The checker knew a dismissal only by its `supporters`, and wanted a decision before the review was due. It now knows both, and `test_overturning.py` has the case |
+
+## The fix of 620
+
+A late notice now explains the inventory's next version, if that names the same version within 15 minutes. The record of 108 `rivals` had three violations, and has none.
+
+The record of 107 `items` lacks the order's answer, so the checker cannot go by that. It leaves the veto open only if one of the target's series fell silent at that very log time, and the premises no longer hold.
+That record had one violation, and has none. Both tests are now in `tests/check/test_recorded.py`.
+
+Seeds 7100 to 7111, plain and with `rivals` and `holes`, give the same counts before and after this fix and that of bug 686: 411 required actions, 4 missed, and the three violations of [bug 1150](bug-1150-two-histories-with-rivals.md).

@@ -2,10 +2,10 @@
 
 **Found by** [a model-run tester](testing-holds-retention-and-verbs.md), on a real cluster. It was in no release.
 
-**Cause.** `hold --select rakc=r1` and `--select role=db,rack=r1` (one matcher, with a comma in its value) both answer that those hosts "are on hold". Only `rack=` is checked, since the arbiter keeps no list of what a selector covers.
+**Cause.** `hold --select rakc=r1` and `--select role=db,rack=r1` (one matcher, with a comma in its value) both answered that those hosts "are on hold". Only `rack=` was checked, since the arbiter keeps no list of what a selector covers.
 
-**Fix.** Open. The answer could say how many subjects match now, counted outside the arbiter.
+**Fix.** Once the hold is in force, the gateway asks a dealer whether anything matches, and notes "no host matches now" if not. The arbiter's case for racks is gone. Two matchers typed as one are refused, unless the value is in double quotes. An unknown label is not refused, since targets may be held before they arrive.
 
-**Test.** An expected failure in `tests/known_bugs/test_runbook_pages.py`.
+**Test.** `tests/operations/test_orders.py` and `tests/test_matchers.py`.
 
-**Cost.** Until then, check a hold with `galewatch why TARGET`.
+**Cost.** One dealer tries targets until one matches, a thousand at a time between its passes. Counting in the arbiter would have stalled all five gates. The answer waits 2 s at most, and then says that it could not tell.

@@ -85,3 +85,18 @@ Shares of the storm, by a sampling profile:
 | Questions and the stand-in | 9% |
 
 No Python function has over 3% to itself. Another quarter off needs fewer looks and surveys, which changes when votes are cast, or verdicts taken from the gate, which ends beliefs of a worker's own.
+
+## What a worker cost afterwards
+
+These figures were once in the manual, and have not been measured again.
+
+With noise and churn, on a crowded 32-core host. CPU is in ms for each second. Replays (`python -m benchmarks.beliefs.NAME`) leave out sockets, and make a pass every 25 ms.
+
+| | ordinarily | in a hard storm | MB each |
+|---|---|---|---|
+| A whole worker of Northgale, live, in one run | 105 | | 260 |
+| The same in a `replay`, as the median of three | 77 | 480 | 300 |
+| Ten workers together at ten times Northgale, in one replay like `zone`'s | 900 | 6,060 | |
+
+On 15 separate machines at ten times, a zone's ten workers took 5.4 cores in one storm, and 420 MB each after it. Several workers cost more than one, so a machine runs
+them only when one would not keep up. A vote takes 444 bytes of the log.

@@ -89,3 +89,32 @@ Random patches, on two seeds in five, found four more faults in their first 200 
 
 Still slow: when a budget for the whole fleet binds with thousands waiting, each place that comes free makes the checker review them all. One chaos run at the
 Today row took 7 minutes and 6 GB to judge.
+
+## Where the rules leave room
+
+The checker allows either answer, and requires neither, in these cases:
+
+- A rate whose allowed values lie on both sides of a threshold, or that follows a late sample. A pattern's count at a late text, or with equal lines that came together.
+- A silence from when it has lasted `silent_for_s`, until it has lasted 10 s longer beside values that came at most 5 s apart.
+- A brake for `lifts_after_s` after too few may have been healthy, unless it was seen to block.
+- `unknown` for an action that the gate may have aborted by itself.
+- After an edit, or a deploy notice that is older than a series' last four samples, until that series' next run.
+- A host that is silent or taken out already, under a `keep` rule.
+- Which new instance takes a failing one's place, if several join.
+- Whether a version was failing, if most of its instances had been unready for 30 s when it was replaced.
+- A version that served only under another deploy, or was heard from only after the next one's notice.
+- A rollback to a version that may be [unknown](../docs/rollbacks.md#verdicts). The checker also doubts one whose instances have several labelled
+  series, retracted samples, or samples from while they were not listed.
+- A rollback of a service that lists only `hosts`, if its [new hosts](../docs/rollbacks.md#new-hosts) may show no errors, are silent, or disagreed with the
+  others on the version to go back to. If no new host has had a bad sample, and one has reported or was there before the errors, the rollback is forbidden. An ordinary move of a well instance counts as no new host.
+  Whether a version was failing, if the last samples of a host that it left came late.
+- A rollback across a deploy notice with no version, once a later deploy has come. It is forbidden if a service that lists only `hosts`
+  reported in between, and the inventory did not change its version.
+- Whether a veto stands again after a retraction, if a healthy run remains, or its kind has several premises.
+- After a retraction, until that series' next run: whether it is unknown. A fact with over eight statements, or with repeats, until it is stated again.
+- Whether a veto, or a place in a budget, has ended when no samples have shown that its symptom is gone.
+- The end of a rollback's 15 min, once its errors have been put down to another cause.
+- Where a zone has several workers: a no from a session that may have ended, and which of two that answer for one replica has its seat.
+
+It refuses a record with unlisted pods, an edit of what a signal reads, a retraction of a rate or a pattern, or a rollback on a silence. It does not check that an attempt after the first has its approval.
+It can wrongly fail a run in which a person undoes an action on a target that has healed and fallen silent, or has just returned to the inventory.

@@ -70,3 +70,21 @@ again, with the same two cases to keep in step.
 samples, late notices, repeats and silence. `test_announcements.py` checks on streams of every kind of row that no reading changes unannounced, and that restores
 change no byte. It found one such change, a first unnamed row beside a pod. `test_upgrade.py` lets 0.5.0 fold half of a stream. The tests of `tests/evidence` also ran
 once under GCC's address and undefined-behaviour sanitizers, which reported nothing.
+
+## Later costs
+
+These figures were once in the manual, and have not been measured again.
+
+Each condition has a table, with a row of 360 bytes for each variant, or 520 if a rollback may read its trace, as under the default policy.
+A rate or a pattern has one more table. A run of over five samples takes 8 bytes more for each, up to 61.
+C files every sample, and Python runs only where a reading changes. `python benchmarks/fold.py` measures a thread's CPU time on 240,000
+series. These are two runs, on a busy 32-core virtual machine where reading the same rows with NumPy took 51 to 85 ns each.
+
+| samples that spike | ns an event |
+|---|---|
+| None | 47, 67 |
+| 1% | 67, 70 |
+| 5% | 80, 111 |
+| 20% | 91, 101 |
+
+When all of those series come back from silence, it takes 1.3 s in all. Their checkpoint is 77 MB before compression, and is copied in 40 ms.

@@ -29,3 +29,16 @@ interval allowed for jitter is exactly what the second server adds. The interval
 
 Two cases have the same timestamps as a faster scrape, and still fire early unless the policy sets `scrape_interval_s`: a
 pair within 10 ms of half an interval apart, and a rule with no colon that keeps `job` and `instance`.
+
+## The signs that are used now
+
+`native/machine.h` takes the interval to be at least the longest that these show, for a run of `n` samples:
+
+| sign | the run must |
+|---|---|
+| Its gaps, and the one before it unless that was a pause | Last `n - 1.5` times the longest. A server with a replica label is exempt, and so is a run whose values all differ, unless its times show servers that take turns |
+| Gaps that alternate, or are all of an odd half second such as 7.5 s | Last `n - 1` times the sum of two |
+| It is a recording rule (`ingest/recording_rules.py`) | Last `n - 1` times 15 s |
+| Three values in a row each came `k` times | Have `(n - 1) k + 1` samples |
+
+None of these shows more than three servers, or a rule with no colon for a single target whose `up` is not sent.

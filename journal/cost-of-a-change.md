@@ -52,3 +52,18 @@ has more than a fifth of it. So scheduling cannot reach the goal. What might, no
 At 1,000 a second a gate uses 0.8 of a core, so any pause leaves a queue that drains slowly. A catalog that grows takes 47 ms
 (under a profiler), packing the world for a seal 25 ms, and a gateway's new index after an epoch 150 ms on a thread. None of
 those was shortened, and their shares of the p99 were not measured.
+
+## Single edits
+
+These figures were once in the manual, and have not been measured again.
+
+CPU time on one core, with 40,000 services, on a busy host where `python -m timeit 'sum(i*i for i in range(10**6))'` took 67 ms.
+
+| A gate's time for an edit (`python benchmarks/patches.py --hosts 60000`) | ms |
+|---|---|
+| An instance moves, or a group is new | 0.3 |
+| One rule is edited | 8 |
+| One of a service's 10,000 instances goes: as an update; as a whole service | 0.4; 38 |
+| 60,000 hosts join | 740 |
+
+An event takes a gateway 0.2 to 0.3 µs, or 0.6 µs if it names an unlisted pod (`python benchmarks/naming.py`).

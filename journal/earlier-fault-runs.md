@@ -1,7 +1,7 @@
 # Earlier fault runs
 
 What the chaos runs and the simulator gave on earlier commits, as it was recorded then. The figures for the present code
-are in [Chaos](../docs/chaos.md) and [Simulation](../docs/simulation.md).
+are in [Chaos](../docs/testing.md) and [Simulation](../docs/testing.md#simulation).
 
 ## Chaos
 
@@ -34,7 +34,7 @@ With `--no-settle`, 5 to 6% of actions ended `unknown`. In the first column a ma
 rolled-back or damaged disk, and was ready within 19 s each time. In the 27 of those where no fault touched the
 leader or a single link, there was no election, and no gap in acknowledgements over 0.4 s.
 
-The five machines were recorded as in [A cluster elsewhere](../docs/chaos.md#a-cluster-elsewhere).
+The five machines were recorded as in [A cluster elsewhere](../docs/testing.md#a-cluster-elsewhere).
 
 | fault | acknowledgements |
 |---|---|
@@ -142,7 +142,7 @@ the capacity was [last measured before 0.1.0](earlier-fault-runs.md#three-times-
 ### Five machines
 
 Five 4-core AMD EPYC VMs over TLS at `7db5414`, recorded from an 8-core client as in
-[A cluster elsewhere](../docs/chaos.md#a-cluster-elsewhere), with `--seed 811 --duration 470 --orders`. Power loss dropped unsynced writes.
+[A cluster elsewhere](../docs/testing.md#a-cluster-elsewhere), with `--seed 811 --duration 470 --orders`. Power loss dropped unsynced writes.
 
 No promise was broken in 19 faults and 36 million events. Of 8,118 required actions 71 were
 [missed](#missed-actions) and 34 escalated, 32 of them in an outage. 3 of 1,048 look-alikes were acted on.

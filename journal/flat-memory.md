@@ -78,3 +78,30 @@ Giving the gate [Python's allocator back](feeder.md#cheaper-deciding) was done f
 A machine went from 620 to 680 MB, or 9.8%, and the gate from 151 to 190. The guess above was half right. The three gates
 on huge pages grew by 37 to 42 MB and the two without by 38, so it was glibc holding small objects, and not the pages.
 The margin is thin: one machine of the five grew by 10.4%, and each process's growth is still state that is filling.
+
+## Earlier soaks
+
+Each is one run on a shared 32-core host.
+
+- Five machines of 0.7.0 (c567d53) ran 40,000 services with churn (`python -m benchmarks.beliefs.soak`). A machine held 1,680, 1,986, 2,025 and 2,081 MB at minutes 10, 20, 30 and 40.
+  Its gate went from 601 to 760 MB, its replicas from 630 to 845, and its log from 151 to 154. Gate and replicas keep an hour of actions, so that state was still filling.
+- On 0.5.0, over three virtual days with 200 services (`benchmarks.beliefs.week`), the gate's state grew 1.2% on the third day, and a worker's 1.1%.
+- On 0.5.0, `benchmarks/turnover.py` took a machine from 652 MB after 2 replacements of every instance to 747 MB after 20, mostly in the log. It held 820 MB after 2 policy edits, and 859 MB after 100.
+
+## Turning the fleet over, on 0.5.0
+
+These figures were once in the manual, and have not been measured again.
+
+`python benchmarks/turnover.py` moves every instance of 40,000 services to another host, again and again, and then edits the
+policy. In MB:
+
+| after | machine | log | gate | replicas | gateway | snapshot, unpacked |
+|---|---|---|---|---|---|---|
+| 2 replacements | 652 | 38 | 264 | 141 | 142 | 25.4 |
+| 20 replacements | 747 | 110 | 281 | 142 | 149 | 25.5 |
+| And 2 policy edits | 820 | 110 | 337 | 156 | 150 | 25.5 |
+| And 100 policy edits | 859 | 111 | 360 | 164 | 157 | 25.7 |
+
+The goal is 10% from the second time to the last. Edits meet it, and so does every process but the log, which starts nearly empty
+and fills two segments. It takes the whole machine to 14.6% over the replacements. In another run of 40 replacements the log
+reached 150 MB, and the other processes were within 2 MB of their size at 20.

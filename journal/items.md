@@ -26,3 +26,8 @@ So it is off for conditions that an instance's kind reads, as it already was for
 
 A pod cannot carry the mark of its own deletion, so `delete_pod` marks the workload, with the pod's UID in the same write. `scale` marks the object that it edits,
 which may be the autoscaler: an edit and its mark must be one write. A count above `max` is left alone, where the contract's "staying between" would have had a scale-up remove pods.
+
+## Order and bounds
+
+An item that is vetoed, has spent its `rate` or has already had the action goes after its target's others. A veto is listed as a hold on the kind, but covers only the item that a person went against, and `release --kind` ends it for all.
+A series that has recovered stays its item's, also after its exporter moves. The last 256 are remembered for each signal and subject.

@@ -23,3 +23,17 @@ The page waits for the target's third request, since `up` follows its scrape's o
 - With no `up`, a series whose own tenant is named as the scraper's namespace is taken for the scraper's. That is how a central exporter is usually labelled.
 - Just after a scraper begins to add a label, a gateway that gets the series before the new `up` takes that label for the series' own until that `up` reaches it.
 - A central exporter's `instance` never disputes a `host`, unless its port is a node exporter's, or it has no port and `up` has both. So a scraper that stamps `host` on other exporters of many hosts is believed, as the policy's `labels` say.
+
+## What settles each dispute
+
+A dispute pages at once for an alert, a log record or a series with no `job`, and otherwise at its target's third request.
+
+| The series has | It is settled if |
+|---|---|
+| `tenant` beside another `exported_namespace` | Its target's `up` is sent. If that has the `tenant`, the scraper added it and the namespace wins. If not, the tenant wins. With no `up`, a tenant named as the scraper's own `namespace` is taken for the scraper's |
+| `host` and `node` that are two hosts of the inventory | `up` has only one of them. The other wins |
+| `host` or `node` beside the `instance` of another host's node exporter (port 9100) | `up` lacks that `host` or `node`, which then wins |
+| `host` or `node` beside an `instance` that is another host's name, with no port | `up` lacks that `host` or `node`, or is not sent. That label then wins |
+| `host` or `node` that is neither the scraper's host nor that of its `exported_node` or `exported_instance` | `up` has it. The `exported_` label wins |
+| `host.name` beside a `k8s.node.name`, `instance`, `service.instance.id` or `server.address` of another host | The other label is the point's own, or names a receiver's target. A point's `server.address` is whom it calls, and is ignored |
+| A Collector's `host.name`, and a target whose address the inventory lacks | You add that address as an alias, or send `k8s.node.name`. If every Collector scrapes only its own host, as by a container's name, set `labels.address` to `[]` |

@@ -58,3 +58,26 @@ noise.
 A 40 MB record cost the leader its place, twice out of two, and 120 MB did too. It was copied about eleven times in
 one turn of the event loop, and heartbeats waited. Frames and records are now encoded in one copy, and bulky sends
 yield to heartbeats. On the same busy host 40 MB then took 0.55 s and 120 MB 2.0 s, with no election.
+
+## The log alone, on a busy host
+
+These figures were once in the manual, and have not been measured again.
+
+Five log processes and the load, on 4 cores of a virtual machine with one disk. Other jobs held the load average at 68, so the tails
+are pessimistic. Each row is one run.
+
+    PYTHONPATH=src:. python experiments/log_rounds/measure.py --rate 225 --bytes 3000 --failovers 5
+
+| entries/s | bytes each | p50 | p99 | cores, all five |
+|---|---|---|---|---|
+| 225 | 3,000 | 20 ms | 38 ms | 0.36 |
+| 5,000 | 120 | 68 ms | 274 ms | 0.84 |
+
+| leader's process | gap in acknowledgements, median of 5 | worst |
+|---|---|---|
+| Killed | 0.35 s | 0.36 s |
+| Frozen | 0.35 s | 0.37 s |
+| Terminated | 0.04 s | 0.05 s |
+
+On a whole cluster, a client that waits for each answer sends about 120 requests of events or 48 patches a second, whether or not others are
+sending (`experiments/log_rounds/sequential.py`). If it takes over 10 ms between requests, it gets at most 40.

@@ -50,3 +50,14 @@ to be gone: a host by a new name, and an instance by a successor or by its own j
 
 `test_late_jobs_take_nothing_from_the_inventory_and_probes_revive_nothing` reads 60 lists for each of 40 seeds, with jobs late and followers replaced.
 No host, tenant or instance may leave, and exactly the listed live instances are ready if there are any. All 40 failed before.
+
+## When an instance is plainly replaced
+
+A lacking instance goes before its ten minutes if its own job has had others of the service scraped: at once under Kubernetes service discovery, and otherwise after 30 s.
+Lacking instances also go after 30 s if as many have come in the last ten minutes and serve, as when a blue job is removed after a green one was added.
+
+## What else a list may lack
+
+A target that has not been scraped yet keeps the readiness that it had. If the target that bore a `protected`, `rack`, `group` or `tenant` label disappears, the label stands for ten minutes,
+and a protection for as long as the host has no target of its own. A host that is known by its address takes the name that a target later gives it, and keeps its facts.
+While it is held or under an action, that name is only an alias.

@@ -46,3 +46,30 @@ I expected the hold-down and the limit of three attempts to bind, since 51 of th
 host's repair. The hold-down blocked one decision and the limit none. What matters is rack size, which the trace does not
 give: of 584 faults, the rack budget cost 94 with racks of 8, one with racks of 20, and none with racks of 40. The
 published table has all three, because any one alone would have been my choice of the result.
+
+## Results on public data
+
+Each script under `examples/` credits its data, and prints the full table.
+
+| InfiniteHBD's 584 faults | racks of 8 | racks of 20 | racks of 40 |
+|---|--:|--:|--:|
+| Drained, or began on a drained host | 473 | 568 | 569 |
+| Missed: over in under 30 s | 15 | 15 | 15 |
+| Missed: blocked until it ended | 96 | 1 | 0 |
+| Drains with no fault, or undrains during one | 0 | 0 | 0 |
+| Pages | 95 | 1 | 0 |
+
+A drain that nothing blocked came 25 s after the fault at the median, and 32 s at worst. Three samples take most of that.
+
+On 19 of NAB's series, fixed thresholds acted in 11 of 34 anomaly windows, and 19 of their 32 actions fell outside any. The thresholds were set once, from the same series' percentiles.
+One serves every host, and those hosts' usual CPU runs from 0.1% to 92%. In both replays the stand-in erred 5% of the time.
+
+| PetShop's and Online Boutique's 90 faults | Cause named most often | Innocent rolled back, of 151 | Guilty missed, of 68 |
+|---|--:|--:|--:|
+| Roll back whatever fails | | 100% | 0% |
+| Roll back unless a dependency fails | | 37% | 7% |
+| Blame only the most deviant service with no failing dependency | 56% | 22% | 26% |
+| **Galewatch**, with a stand-in that never errs | **45%** | **36%** | **12%** |
+
+The three simple rules were scored outside the script, and Galewatch does not beat them. Nine innocent services got no verdict, and count as not rolled back.
+In these systems a fault often shows in the faulty service's dependencies too, and an incident has only four or five samples.

@@ -88,3 +88,10 @@ because its state comes from each member's own checkpoint.
   checkpoint must equal an upgrade of the state itself.
 - `galewatch simulate upgrades`: a made-up release with other rules and another layout takes over under faults, and the checker judges one history across both.
 - `tests/gate/server/test_later_release.py` does the same with real processes.
+
+## Changing the rules
+
+A release that decides differently raises `RULES` in `gate/records.py`. Workers do not check that, so it also raises `VERSION` in `wire/frames.py`.
+If the snapshot's layout changes, it raises `FORMAT` in `gate/checkpoint.py`, and adds a step to `gate/upgrade/steps.py`.
+It must decode every earlier frame and record, and write none in a new format before it has taken over. An acknowledged stop or patch stands, even if the new rules would refuse it.
+`gate/server/handover.py` has the steps of taking over.

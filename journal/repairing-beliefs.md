@@ -40,3 +40,21 @@ differences that the log settled against it, and scales that share up to those i
 
 At 40,000 services a view is 208 KB, and takes 2.1 ms to make and 0.8 ms to compare, every 5 s. Rounds remove a fixed
 256 series, so the contraction is linear (673, 417, 161, 0), where the model speaks of a constant factor.
+
+## The distance
+
+It is the sum of two parts. One is the number of series whose facts or deploys differ (`replica/repair/divergence.py`), which is 0 unless something was lost.
+The other, from 0 to 100, is how far the workers' lossy summaries are apart (`exchange.py`). A worker grafts all of a zone's summaries once that is over half of `divergence_max`.
+A belief's confidence is `1 - (1 - trust)^n` for `n` cited events. It is only for readers, and no rule depends on it.
+
+## Contraction on 0.5.0
+
+This is one run of `python -m benchmarks.beliefs.contraction`, on virtual time.
+The distance from a whole replica before each round, with 2,042 series that have lasting beliefs:
+
+| after | grafting on | grafting off |
+|---|---|---|
+| One false fact | 1, 0, 0, 0 | 1, 1, 1, 1 |
+| Losing every fact | 521, 264, 8, 0 | 521, 518, 518, 517 |
+
+A round removes up to 256. A worker past the bound runs its rounds with no pause between them.

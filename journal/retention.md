@@ -48,5 +48,6 @@ I expected that to silence any saw-tooth. It cannot silence a rise that would fi
 
 - `galewatch simulate retention`: seed 371 of 600 found [an older bug](bug-945-marks-keep-a-full-leader.md). Four planted bugs are each caught by seed 0 or 1. Its gates are stand-ins, and it has no archive.
 - `tests/system/test_retention.py` uses the real minimum, and makes the processes' clocks leap through a `sitecustomize`.
-- `experiments/retention_soak.py` is the run on real clocks. So far it has run only for 9 minutes, with the minimum patched to 100 s, at about 40,000 events a second and a load average near 35.
-  Through 24 kills, freezes and wipes, the five disks together stayed between 248 and 398 MB once deletion began. No segment lived long enough to be archived.
+- `experiments/retention_soak.py` is the run on real clocks. With `--archive` and the real minimum of an hour, it ran for 127 minutes at `39ed4a00` on a crowded host, and passed.
+  Through 138 kills, freezes and wipes, the peak of the last third of the time after deletion began was 0.97 times that of the first, about 1.5 GB for five disks. The last wiped member rejoined.
+  Other work filled the host's disk in the last two minutes. The data fell by half just then, which was not traced.

@@ -1,6 +1,27 @@
 # The roofline: where the CPU goes, and what small changes buy
 
-A start on running ten times the fleet on the same machines. It has the measurements, and one small gain. No goal is met yet.
+## In 0.8.0
+
+`python benchmarks/roofline.py --seed 7351`, once, at `a2d5af3a`. The load average was 75 to 108 on 32 cores, and the gauge 40 to 117 ms.
+
+| stage | unit | floor | Galewatch | ratio |
+|---|---|---|---|---|
+| All, with no noise or churn | CPU-s a million events | 3.15 | 29.46 | 9 |
+| All, with both | CPU-s a million events | 2.84 | 41.84 | 15 |
+| An event | us | 0.65 | 3.70 | 6 |
+| A request, less its events | ms | 0.38 | 1.76 | 5 |
+| Rounds: the logs | cores | 0.07 | 0.42 | 6 |
+| Passes of gates and workers | cores |  | 0.67 |  |
+| A patch, and the noise with it | ms | 0.38 | 7.44 | 19 |
+| An action, in one gate | us | 1.12 | 1,465.51 | 1,303 |
+| A machine's memory | MB | 123.93 | 873.78 | 7 |
+| Time to decision, instant reasoner, p50 | ms | 2.16 | 133.40 | 62 |
+| Time to decision, instant reasoner, p99 | ms | 2.16 | 271.91 | 126 |
+| Acknowledgement, p99 | ms | 2.28 | 113.76 | 50 |
+
+The whole costs half of what it did below, but the floor came out lower too, so the ratio moved only from 17 to 15. The rows from an event to an action are differences between runs, and carry the host's swings.
+
+The rest of this entry is from before rounds and shards.
 
 ## The floor
 

@@ -61,3 +61,21 @@ all 1,710 files after 9.7 s. 0.4.0 took 99 s to replay 300,000.
 - A `float` field whose default is `0` is encoded as an integer until the state has been loaded once, and as a float after.
   A restarted gate would have disagreed with every seal. A test of the first seal showed it.
 - Members were not ready for about 1% of a benchmark. The sealer dropped a snapshot that a list up to a second older still wanted.
+
+## Later figures
+
+These figures were once in the manual, and have not been measured again.
+
+On one shared 32-core host, with five machines on loopback.
+
+| | | how |
+|---|---|---|
+| A decision on disk, with its action | 132 bytes | The decisions of `galewatch bench leader-killed --scale 0.25` |
+| A wiped member's gate is current | 1.2 s after it starts | With 1,000,000 decisions, a small fleet and no archive |
+| It holds all of that history | 9.7 s after it starts | The same: 1,710 files, 101 MB |
+| A seal in a storm at Northgale's size | A pause of 16 to 28 ms, up to 100 MB more memory, and 21 MB on disk | `experiments/seal_pause`, on a replay |
+| The same at ten times | 84 ms in the dealer, 4 in the arbiter and 10 to 17 in each of eight shards. 249 MB in 69 files | CPU time, on a tiled replay |
+| The rows in marks | 1,960 bytes a decision, or 9% more log, and 4% of the fold's CPU | `experiments/marked_rows`, on a storm with churn at half of Northgale |
+| Marks add to the median time to a decision | 40 to 100 ms | `galewatch bench storm --scale 0.25`, on a busy host. The p99 does not change measurably |
+
+The index of chunks is in every snapshot, and grows by about 200 kB for a million decisions.

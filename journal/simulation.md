@@ -42,7 +42,7 @@ One bug was in durability, and the others in liveness or repair. No run lost an 
 The first is in no core at all, so a simulator with its own drivers could not have found it.
 
 The first long run (120,000 `log` and 6,000 `system` seeds from 1,000,000, at `ac27246`) failed four: the last two
-rows above, and two of the simulator's own. The second, on new seeds after those fixes, is in `docs/simulation.md`.
+rows above, and two of the simulator's own. The second, on new seeds after those fixes, is in [Earlier fault runs](earlier-fault-runs.md).
 
 ## Wrong guesses
 
@@ -62,3 +62,8 @@ rows above, and two of the simulator's own. The second, on new seeds after those
 - **That every planted bug is a bug.** Copying a segment without checking it went uncaught through eight minutes of seeds,
   presumably because reads and the scrub check it again and fetch another. It was replaced by ignoring checksums altogether.
   Another was "caught" only because the patch itself raised a `TypeError`, so the runner now refuses a mere crash.
+
+## Limits
+
+Besides [those in the manual](../docs/testing.md#simulation): progress is demanded after faults, and not during them. Seals never find the disk full. After a restore, only the calls to the target are checked of the history that was lost.
+The scopes that run every process have no policy changes, holds or approvals. A `log` seed takes about 0.25 CPU-seconds, and any other 10 to 30.

@@ -75,3 +75,21 @@ Prometheus servers fails.
 The decoder was run on 161 generated variants of three sample files: other delimiters, title rows, and other spellings
 of numbers and dates. None was misread. Spellings with two readings, such as `1,200`, are refused with the option that
 settles them. Totals rows, `#DIV/0!`, bracketed negatives and millisecond times are refused with their line.
+
+## What each format cost
+
+These figures were once in the manual, and have not been measured again.
+
+`python benchmarks/telemetry.py` sends 60,000 events a second for 30 s, in requests of 2,000, to five machines'
+processes on one host. They are healthy samples of the full fleet's 240,000 series, so no decisions are made. Each
+format held the rate with no resend. The last three columns are from `--decode-only`, and run from the body to numbered rows.
+
+| Format | Acknowledgement p50, p99 | Cores, all processes | Cores, gateways | A series' first sample | Each later one | Bytes an event |
+|---|---|---|---|---|---|---|
+| JSON Lines | 11, 23 ms | 1.33 | 0.14 | 0.3 µs | 0.4 µs | 95 |
+| Remote write | 22, 65 ms | 1.62 | 0.32 | 18 µs | 2.0 µs | 29 |
+| OTLP protobuf, gzip | 20, 72 ms | 1.58 | 0.30 | 15 µs | 2.0 µs | 15 |
+| OTLP JSON | not run | | | 27 µs | 12 µs | 186 |
+
+Each is one run, on a 32-core host that other work kept at a load of 50 to 90. They predate a change that made remote write and OTLP about a quarter cheaper.
+With large requests and no incidents, an event costs less here than in the benchmark.

@@ -8,9 +8,9 @@ A model-run tester who wrote none of it had four cores for half an hour, at load
 - **Bug 1002** is a wrong verdict, in a rule that is older than this work. Seed 5304 of `test_unanimous.verdicts` has it. A version's failing host is replaced, and the new one has a healthy run.
   The next version's flickering samples merge that run into a mixed stretch. When the verdict is taken again, `Judge._is_untried` takes the instance for one that has shown nothing, and lets its failed predecessor speak.
   Asking for `is_blurred` there does not help. Asking whether a mixed stretch spans the version's end does.
-- Two rehearsals with `rivals` broke P5 at 274889a8, and have changed course since. They have no test. In both the gate held back.
+- Two rehearsals with `rivals` broke P5 at 274889a8, and have changed course since. In both the gate held back.
   In 208 it planned no rollback past a version that lasted 0.3 s, which also fails before the speed work. In 209 a retraction restored a veto, whose recovery the checker dates earlier. That is so without `_sleeps_on` too.
-- With a reasoner that errs one time in four, the checker blamed the product for one need of 1,128 that four noes had dismissed, before five ayes were in. That has no test either.
+- With a reasoner that errs one time in four, the checker blamed the product for one need of 1,128 that four noes had dismissed, before five ayes were in. All three have since been [traced](bug-1140-withheld-actions.md).
 
 ## What was tried
 

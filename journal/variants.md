@@ -62,3 +62,23 @@ missed scrape leaves. The middle gap is now bounded in the same way, by the one 
 
 Two limits remain. With under four samples a pause looks like three servers' copies, so the run waits. And four or more
 unlabelled servers that scrape close together now look like a pause, and need `scrape_interval_s`.
+
+## Finer rules
+
+The manual has the usual cases, and `native/table.h` and `evidence/facts/` implement these too. A series *owes* a healthy run from when it fires until it has had one.
+
+- A new variant starts unknown while another server or address of the same series owes a run. If one server of an HA pair ends while it owes one, the other must show it.
+- A newcomer that read healthy while the old series still read bad is a second exporter, and replaces nothing. Late copies of a replaced series count for nothing.
+- A healthy series that had stopped before a failing one began, such as an idle GPU's, counts as its successor when it resumes.
+- At 256 variants, a bad sample takes a healthy variant's place. The subject cannot be clear until `unknown_after_s` after the last sample that found no room.
+- A series that is silent only because its samples lag keeps its run, since gaps count by the sender's `ts`.
+- A sample that repeats the first of several with one `ts` starts a new run. So a file that is sent twice makes no run of its end and its start.
+- A resolved alert supports an undo only after some series of its subject has gone on for `resolved_for_s` without a pause. A pause is a gap of over 5 s and 2.5 times the usual one.
+- After an edit to another signal, the variant with the same labels owes the run. All variants do if the new signal was heard only under other labels, or `labels.signals` maps the old name to it.
+
+## Finer rules for facts
+
+- Two series that were heard side by side never end each other's facts. A successor can end one only if the old series has a stale marker or has repeated itself, since one that speaks only of changes shows nothing by its silence.
+- A fleet counts as having second exporters until an hour after both were last heard.
+- A subject that returns under a look-alike may be another machine of the same name. So a symptom pages `outlived`, unless the fact is stated again.
+- A subject that joins in doubt leaves it by stating the fact under the labels that were lost. Past eight sets of labels, only a retraction ends the doubt.

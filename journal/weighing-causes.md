@@ -54,7 +54,7 @@ still counts as having failed lately, and is excused anew. I did not confirm tha
 
 ## Real incidents
 
-On 90 injected faults it names the cause in 45% and rolls back 36% of innocent services ([the table](../docs/replays.md)). The best simple rule
+On 90 injected faults it names the cause in 45% and rolls back 36% of innocent services ([the table](policy-replay.md#results-on-public-data)). The best simple rule
 has 56% and 22%, and misses twice as many guilty ones. That rule picks one service among all that fail, by how far it deviates. We keep only
 whether a sample is elevated, and ask about each deploy alone, so two failing services with no failing dependency are both blamed. I did not
 fit to these sets beyond the last row above.
@@ -64,3 +64,18 @@ fit to these sets beyond the last row above.
 - A guilty deploy is held back if its dependency fails too and depends on a real outage. It looks just like a victim.
 - An outage that begins in a burst and stays under the threshold can lose a deploy in its first seconds.
 - A dependency that shows its trouble only in another signal, such as latency, is seen only through its dependants.
+
+## What counts as a cause now
+
+- Something that depends on the service is no cause, unless it failed first. In a cycle that fails within one sample, the deploy is blamed.
+- A failure that a bad deploy upstream explains is no cause, so two bad deploys do not excuse each other. Nor is a series that failed for five minutes while the service was well.
+- A replica abstains on a rollback while no worker answers for one of its witnesses. A new worker abstains until a peer has given it summaries, or for a minute.
+- After a restart of every worker, none knows what was usual. A level between a fifth of `fires` and `clears` may then be a failure or a habit. For errors from before the restart, it keeps an excuse standing and holds a yes back.
+
+## What a yes waits for now
+
+A yes waits until each dependency has sent a sample since the errors began, or is overdue. It waits likewise for the witnesses of any suspect that is neither cleared nor convicted.
+It waits at most 8 s for one other dependant of each dependency. It waits the whole 8 s if two neighbours have just begun to fail, or if one has and so has a fiftieth of the fleet.
+If a tenth of the fleet fails for no known reason, it then goes on waiting until the service's hosts and dependencies are cleared.
+
+Deploys that implicate one culprit share one call's answer for 40 s, if it blames that culprit. An answer is never shared to take an action. A worker makes at most 500 surveys a second, so that an outage delays no drain.

@@ -7,6 +7,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parent.parent
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md")), ROOT / "journal/README.md"]
+TEXT_SUFFIXES = {".md", ".py", ".c", ".h", ".js", ".yaml", ".yml", ".service", ".txt"}
 
 
 def anchors(page):
@@ -23,6 +24,25 @@ def test_links_and_named_tests_exist(page):
         assert not anchor or anchor in anchors(target), f"{path}#{anchor}"
     for path, test in re.findall(r"`(tests/[\w/]+\.py)(?:::(\w+))?`", text):
         assert f"def {test}(" in (ROOT / path).read_text() or not test, test
+
+
+def test_the_rest_of_the_repository_names_only_pages_and_headings_that_exist():
+    folders = "src", "tests", "examples", "deploy", "benchmarks", "experiments", "journal"
+    files = [ROOT / "CHANGELOG.md", *(file for folder in folders for file in (ROOT / folder).rglob("*"))]
+    broken = [
+        f"{file.relative_to(ROOT)}: {path}#{anchor}"
+        for file in files
+        if file.suffix in TEXT_SUFFIXES
+        for path, anchor in re.findall(r"(docs/[\w-]+\.md)(?:#([\w-]+))?", file.read_text())
+        if not (ROOT / path).exists() or (anchor and anchor not in anchors(ROOT / path))
+    ]
+    assert broken == []
+
+
+def test_the_architecture_names_only_source_files_that_exist():
+    paths = re.findall(r"`(\w+/[\w/]+\.(?:py|c))`", (ROOT / "docs/architecture.md").read_text())
+    assert paths
+    assert [path for path in paths if not (ROOT / "src/galewatch" / path).exists()] == []
 
 
 def test_the_readme_lists_every_page_and_the_journal_every_entry():

@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from galewatch.errors import InvalidInput
-from galewatch.matchers import Matcher, Matchers
+from galewatch.matchers import Matcher, Matchers, canonical
 
 LABELS = {"role": "db", "name": "app-1.service", "say": "a=b, c", "k8s.io/zone": "Tromsø"}
 
@@ -66,3 +66,16 @@ def test_a_regex_that_would_backtrack_for_ever_ends():
 def test_a_matcher_reads_back_as_itself(operator, value):
     again = Matcher(str(Matcher(f'a{operator}"{value}"')))
     assert (again.label, again.operator, again.value) == ("a", operator, value)
+
+
+@pytest.mark.parametrize(
+    "text", ["a=b,c=d", "a=b, c != d", "a=~b|c d!~e", 'a="b",c="d"', 'a="b", c=d', "a=b&c=d"]
+)
+def test_two_matchers_that_were_typed_as_one_are_refused(text):
+    with pytest.raises(InvalidInput, match=r"select\[0\].*each matcher by itself"):
+        canonical([text], "select")
+
+
+@pytest.mark.parametrize("text", ['a="b,c=d"', "a=b,c", "a=b=c", "a=~b{1,2}"])
+def test_a_value_may_have_commas_and_equals_signs(text):
+    assert canonical([text], "select") == (text,)

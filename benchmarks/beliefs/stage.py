@@ -21,6 +21,7 @@ from galewatch.gate import records
 from galewatch.gate.dealer.opening import opening
 from galewatch.gate.gate import Gate
 from galewatch.gate.view.feed import Feeds
+from galewatch.lab.fleet.churn import Churn
 from galewatch.lab.fleet.feed import Feed as Traffic
 from galewatch.lab.fleet.script import Script
 from galewatch.lab.fleet.workload import Workload
@@ -36,6 +37,10 @@ from galewatch.replica.voting.stances import Stances
 START = 1_800_000_000.0
 ACTION_S = 2.0
 ACTUATOR = "stage"
+
+
+def _packed(patch: msgspec.Struct) -> bytes:
+    return records.pack_patch(msgspec.convert(msgspec.to_builtins(patch), Patch))
 
 
 class Replica:
@@ -71,19 +76,26 @@ class Stage:
         self.on_proposal: Callable[..., None] = lambda zone, proposal: None
         self._keeps_log, self._reasoner, self.calls = keeps_log, SeededReasoner(reasoner), 0
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
-        self._order, self._rounds = itertools.count(), 0
-        self._traffic = Traffic(self.script, np.ones(len(self.script.series.subject_rate), np.bool_), 0)
+        self._order, self._rounds, self._is_edited = itertools.count(), 0, False
+        churn, subjects = Churn(self.script), np.ones(len(self.script.series.subject_rate), np.bool_)
+        self._traffic = Traffic(self.script, subjects, 0, churn)
+        for time_s, patch in itertools.chain(*churn.lanes):
+            self._later(time_s, self.append, records.Change(_packed(patch)))
         policy = parse_policy(files("galewatch.policy").joinpath("default.yaml").read_bytes())
-        inventory = records.pack_patch(
-            msgspec.convert(msgspec.to_builtins(self.script.fleet.inventory()), Patch)
-        )
+        inventory = _packed(self.script.fleet.inventory())
         machines = [Machine(f"n{zone + 1}", "localhost", 0, zone, True) for zone in range(zones)]
         self.append(records.Configure(0, "stage", policy, "", inventory, machines))
         self.append(records.Setting("actuator", ACTUATOR))
-        world = self.world = self.gate.world
-        self._index = SeriesIndex(world.catalog, world.policy.signals)
+        self.world = self.gate.world
+        self._index = self._fresh_index()
         for zone in range(zones):
             self.replicas.append(Replica(self, zone))
+
+    def _fresh_index(self) -> SeriesIndex:
+        world = self.world
+        index = SeriesIndex(world.catalog.copy(), world.policy.signals)
+        index.follow(world.catalog.version, [], world.present)
+        return index
 
     def append(self, record: records.Record) -> None:
         self._apply(Kind.RECORD, 1, records.pack_record(record))
@@ -96,6 +108,7 @@ class Stage:
             self.log.append(entry)
         output = self.gate.apply([entry])
         self.feeds.publish(output)
+        self._is_edited |= bool(output.edits)
         for decision, _, _ in output.decisions:
             self.on_decision(decision)
             if action := decision.action:
@@ -110,6 +123,8 @@ class Stage:
             self.now += self._step_s
             pace = self.script.series.pace
             rows, endings, beats = self._traffic.take(float(pace.beats(self.now)))
+            if self._is_edited:
+                self._index, self._is_edited = self._fresh_index(), False
             if len(rows):
                 events = parse_lines(self._traffic.render(rows, endings, START + pace.seconds(beats)))
                 self._apply(Kind.EVENTS, len(events), pack_frame([self._index.rows(events)]))

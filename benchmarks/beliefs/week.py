@@ -4,14 +4,12 @@ A two-hundredth of the usual fleet, with as many incidents for each service. Eac
 day's hourly samples. Memory is the size of all that can be reached from the gate, or from a replica.
 """
 
-import sys
-from collections import Counter, deque
+from collections import Counter
 
-import msgspec
-import numpy as np
 import psutil
 import zstandard
 
+from benchmarks.beliefs.census import census
 from benchmarks.beliefs.stage import Stage
 from galewatch.cluster.config import ReasonerSettings
 from galewatch.lab.fleet.workload import Workload
@@ -19,27 +17,6 @@ from galewatch.lab.fleet.workload import Workload
 DAYS, DAY_S = 7, 86_400
 STEP_S = 1.4
 """As long as it can be, since the gate takes a worker for silent after 1.5 s."""
-
-
-def reachable_bytes(*roots: object) -> int:
-    seen, total, stack = set(), 0, list(roots)
-    while stack:
-        item = stack.pop()
-        if id(item) in seen or callable(item):
-            continue
-        seen.add(id(item))
-        total += sys.getsizeof(item)
-        if isinstance(item, dict):
-            stack += [*item, *item.values()]
-        elif isinstance(item, list | tuple | set | deque):
-            stack += item
-        elif isinstance(item, msgspec.Struct):
-            stack += msgspec.structs.astuple(item)
-        elif isinstance(item, np.ndarray):
-            stack.append(item.base)
-        elif hasattr(item, "__dict__"):
-            stack.append(vars(item))
-    return total
 
 
 def main() -> None:
@@ -52,8 +29,8 @@ def main() -> None:
         for hour in range(24):
             stage.run_until(day * DAY_S + (hour + 1) * 3600)
             replica = stage.replicas[0]
-            sizes["gate"] += reachable_bytes(stage.gate)
-            sizes["replica"] += reachable_bytes(replica.stances)
+            sizes["gate"] += census(stage.gate).total()
+            sizes["replica"] += census(replica.stances).total()
             sizes["gate_checkpoint"] += len(zstandard.compress(stage.gate.checkpoint(), 1))
             sizes["process"] += psutil.Process().memory_info().rss
         kilobytes = " ".join(f"{name}_kb={size / 24e3:.1f}" for name, size in sizes.items())

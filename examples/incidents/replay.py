@@ -2,9 +2,18 @@
 
     python examples/incidents/replay.py FOLDER [--workers 3]
 
-Each folder in FOLDER has `set.json` and `samples.csv.gz`, as docs/replays.md describes. The data has no
-deploys. So each incident is run once for each service that fails in it, as if that one alone had just been
-deployed. The cause should then be rolled back, and any other should not.
+The PetShop dataset is copyright Amazon.com, Inc. or its affiliates
+(github.com/amazon-science/petshop-root-cause-analysis, CC BY 4.0). The Online Boutique data is from Yu, Chen,
+Li, Chen, Li and Zheng, "Nezha", ESEC/FSE 2023 (github.com/IntelligentDDS/Nezha, MIT). Their publishers
+injected and labelled the faults. FOLDER has a folder for each set, converted to two files:
+
+    samples.csv.gz   ts,service,signal,value, with the signals error_rate and latency_ms
+    set.json         period_s; services (id, depends_on, hosts); normal, as ranges of ts;
+                     incidents (fault_ts, until_ts, cause)
+
+The signal is how far errors or latency exceed the service's usual level, and time runs ten times as fast.
+The data has no deploys. So each incident is run once for each service that fails in it, as if that one alone
+had just been deployed. The cause should then be rolled back, and any other should not.
 """
 
 import argparse

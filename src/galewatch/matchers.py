@@ -13,6 +13,9 @@ import re2  # type: ignore[import-untyped]
 from galewatch.errors import InvalidInput
 
 _FORM = re.compile(r"""([^\s=!~"'{},<>]+)\s*(=~|!~|!=|=)\s*(.*)""", re.DOTALL)
+_NEXT = r"[,;&\s][A-Za-z_][\w./-]*\s*(?:=|!=|!~)"
+_ANOTHER, _ANOTHER_AFTER_QUOTE = re.compile(_NEXT), re.compile(rf'"[,;&]?{_NEXT}')
+"""The start of a second matcher, inside the value of the first."""
 
 
 class Regex(Protocol):
@@ -41,13 +44,20 @@ class Matcher:
             raise InvalidInput(f"{text!r} has one = too many. A value that begins with = needs double quotes")
         self.label: str = label
         self.operator: str = operator
-        self.value: str = value[1:-1] if len(value) > 1 and value[0] == value[-1] == '"' else value
+        self._is_quoted = len(value) > 1 and value[0] == value[-1] == '"'
+        self.value: str = value[1:-1] if self._is_quoted else value
         self._regex = compile_regex(self.value) if "~" in operator else None
+
+    @property
+    def looks_like_two(self) -> bool:
+        """As `role=db,rack=r1` and `role="db",rack="r1"` do."""
+        return bool((_ANOTHER_AFTER_QUOTE if self._is_quoted else _ANOTHER).search(self.value))
 
     def __str__(self) -> str:
         """It reads back as the same matcher, and is the same however that was spaced or quoted."""
         is_plain = self.value == self.value.strip() and not self.value.startswith(('"', "=", "~"))
-        return self.label + self.operator + (self.value if is_plain else f'"{self.value}"')
+        value = self.value if is_plain and not _ANOTHER.search(self.value) else f'"{self.value}"'
+        return self.label + self.operator + value
 
     def match(self, labels: Mapping[str, str]) -> bool:
         """A missing label is the empty string. A regex must match the whole value."""
@@ -76,8 +86,18 @@ class Matchers:
 
 
 def canonical(texts: Iterable[str], place: str) -> tuple[str, ...]:
-    """The same for the same matchers, however they were ordered, repeated, spaced or quoted."""
-    return tuple(sorted({str(one) for one in Matchers(texts, place).each}))
+    """The same for the same matchers, however they were ordered, repeated, spaced or quoted.
+
+    It is for what a person has just typed, and refuses two matchers that were run together.
+    """
+    each = Matchers(texts, place).each
+    for number, one in enumerate(each):
+        if one.looks_like_two:
+            raise InvalidInput(
+                f"{place}[{number}]: {one.label} would have the value {one.value!r}. Give each matcher by"
+                " itself or, if that is one value, put double quotes around it"
+            )
+    return tuple(sorted(set(map(str, each))))
 
 
 @lru_cache(4096)

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from datetime import datetime
+from datetime import UTC, datetime
 
 _UNITS_S = {"": 1, "s": 1, "m": 60, "h": 3600, "d": 86400}
 _DURATION = re.compile(r"((?:[0-9]+(?:\.[0-9]+)?|\.[0-9]+)(?:[eE][+-]?[0-9]+)?)([smhd]?)")
@@ -24,3 +24,8 @@ def unix_time(text: str) -> float | None:
         with contextlib.suppress(ValueError):
             return datetime.fromisoformat(form[1] + form[3]).timestamp() + float(form[2])
     return None
+
+
+def clock(time: float) -> str:
+    """A Unix time to the second, as in `2026-03-01 14:05:09Z`."""
+    return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S}Z"

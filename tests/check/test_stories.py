@@ -11,7 +11,7 @@ from galewatch.lab.check.judge import judge
 from galewatch.lab.check.policy import REFERENCE, Threshold
 from galewatch.lab.replay.rehearsal import UNERRING
 from galewatch.replica.reasoner import SeededReasoner
-from tests.check.rehearsed import Recorded
+from tests.check.rehearsed import Recorded, rehearse
 from tests.check.scene import INVENTORY, edited, threshold
 
 WEB = "h0", "h1", "h2"
@@ -238,6 +238,21 @@ def test_a_silent_instance_leaves_a_version_unknown_only_if_it_would_make_a_fail
     assert len(judge(story.record()).needs) == len(taken)
 
 
+@pytest.mark.parametrize(
+    ("spiked", "well", "silent", "goes_back"),
+    [(1, 1, 1, True), (2, 1, 2, True), (1, 0, 2, False), (2, 1, 0, False)],
+)
+def test_a_spike_puts_silent_instances_in_doubt_only_if_none_was_well(spiked, well, silent, goes_back):
+    story, hosts = Story(), [f"h{number}" for number in range(spiked + well + silent)]
+    story.change(api.Patch(services=[replace(INVENTORY.services[0], hosts=hosts)]))
+    story.wait(20)
+    for host, value in zip(hosts, [0.1] * spiked + [0.0] * well, strict=False):
+        story.errors(value, 1, [host])
+    story.deploy("v2")
+    story.errors(0.1, hosts=hosts)
+    assert story.taken() == [("rollback_deploy", "v1")] * goes_back
+
+
 def with_a_host_replaced_on_an_undated_version(*failing):
     """All hosts fail on v2, and these on v3 too. Then h1 is replaced twice, and v4 fails."""
     story, web = Story(), replace(INVENTORY.services[0], version="v3")
@@ -345,3 +360,7 @@ def test_one_healthy_sample_does_not_clear_a_version_that_has_fired(bad_before, 
 @pytest.mark.parametrize(("bad_after", "taken"), [(3, []), (2, [("rollback_deploy", "v2")])])
 def test_after_a_late_notice_a_run_that_may_be_the_versions_own_leaves_it_unknown(bad_after, taken):
     assert with_a_burst_and_one_healthy_sample(1, bad_after, notice_is_late=True).taken() == taken
+
+
+def test_the_random_history_in_which_an_undo_rested_on_a_retracted_run():
+    assert judge(rehearse(7103, rivals=True).record()).violations == []

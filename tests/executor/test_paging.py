@@ -14,7 +14,7 @@ import pytest
 from galewatch.actuators import credentials
 from galewatch.actuators.receivers import setting
 from galewatch.cluster.config import Machine
-from galewatch.executor import paging, troubles
+from galewatch.executor import channel, deliveries, paging, troubles
 from galewatch.trouble import Trouble
 from tests.executor.receiver import running_receiver
 
@@ -164,3 +164,33 @@ def test_a_trouble_goes_to_the_receivers_that_match_it_and_is_resolved_after_a_r
         (action, "trouble actuator n1") for action in ("trigger", "resolve")
     ]
     assert others.taken == []
+
+
+@pytest.mark.parametrize("old_key_works", [True, False])
+def test_a_trouble_is_also_resolved_under_the_routing_key_that_it_was_first_sent_with(
+    tmp_path, monkeypatch, old_key_works
+):
+    monkeypatch.setattr(deliveries, "RETRY_MAX_S", 0)
+    monkeypatch.setattr(deliveries, "REQUEUE_EVERY_S", 0)
+    settings, present, seen = settings_of(""), list(DOWN), []
+    wanted = ["trigger old", "trigger new"]
+    wanted += ["resolve new", "resolve old"] * (1 if old_key_works else channel.FORMER_TRIES)
+
+    def answer(body):
+        seen.append(f"{body['event_action']} {body['routing_key']}")
+        return (400 if seen[-1] == "resolve old" and not old_key_works else 202), {}
+
+    def is_over():
+        settings.receivers = {"receiver.duty": logged["new" if seen else "old"]}
+        if "trigger new" in seen:
+            present.clear()
+        return len(seen) >= len(wanted) and "actuator" not in (tmp_path / "troubles").read_text()
+
+    with running_receiver() as duty:
+        duty.answer, logged = answer, {}
+        for key in "old", "new":
+            given = {"type": "pagerduty", "url": duty.url, "routing_key": key}
+            logged[key], taken = setting.check(json.dumps(given), key)
+            credentials.keep(tmp_path, taken)
+        run_executor(tmp_path, None, present, is_over, settings)
+    assert seen == wanted

@@ -163,3 +163,25 @@ def test_receivers_that_were_down_get_their_own_messages_from_the_machines_that_
         assert {one["dedup_key"] for one in duty.taken} == {"protected drain_host"}
         assert all(word in chat.taken[0]["text"] for word in ("h20", "done", f"console.example/#{number}"))
         assert "hush" not in str(cluster.json("GET", "/v1/settings"))
+
+
+def test_an_incident_is_resolved_under_the_routing_key_that_opened_it(tmp_path):
+    with (
+        running_receiver() as duty,
+        webhook() as target,
+        running_cluster(tmp_path, actuator=target.url) as cluster,
+    ):
+
+        def keys(action):
+            return {one["routing_key"] for one in list(duty.taken) if one["event_action"] == action}
+
+        cluster.json("PATCH", "/v1/inventory", {"hosts": [{"id": "db1", "rack": "r0", "protected": True}]})
+        cluster.send(samples("hw_errors", 50, host="db1"))
+        for key in "old", "new":
+            receiver = {"type": "pagerduty", "url": duty.url, "routing_key": key, "where": ["page=protected"]}
+            cluster.json("POST", "/v1/settings", {"name": "receiver.db", "value": json.dumps(receiver)})
+            eventually(lambda key=key: key in keys("trigger"), "the page")
+        assert not keys("resolve")
+        cluster.send(samples("hw_errors", 0, host="db1"))
+        eventually(lambda: "new" in keys("resolve"), "the resolve")
+        eventually(lambda: "old" in keys("resolve"), "the resolve under the old key")

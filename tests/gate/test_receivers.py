@@ -227,3 +227,18 @@ def test_receivers_have_a_limit():
     rig = rig_with()
     errors = [put(rig, f"r{number}").error for number in range(setting.RECEIVERS_MAX + 1)]
     assert not any(errors[:-1]) and errors[-1] and not put(rig, "r0", "team=db").error
+
+
+def test_an_incident_remembers_the_settings_that_it_was_sent_under_until_its_resolve_is_taken():
+    rig, settings = rig_with(protected=True), []
+    listed = rig.gate.memory.pages.listed
+    rig.fail("h0")
+    for url in "http://first", "http://second", "http://second", "http://third":
+        put(rig, "duty", type="pagerduty", url=url)
+        settings.append(("receiver.duty", rig.gate.memory.controls.setting("receiver.duty")))
+    rig.heal("h0")
+    rig.fail("h0")
+    rig.heal("h0")
+    assert listed[KEY].former == tuple(settings[:2])
+    take(rig, "duty", resolves=[listed[KEY].number])
+    assert listed[KEY].former == ()

@@ -35,10 +35,9 @@ def read(monkeypatch):
         backend = SimpleNamespace(
             site=SimpleNamespace(machine=SimpleNamespace(name="n1"), cluster=None),
             configured=True,
+            is_unlisted=False,
             tokens=SimpleNamespace(is_loaded=True),
-            siblings=SimpleNamespace(
-                unmatched=AsyncMock(side_effect=Unmatched().view), is_first_silent=False
-            ),
+            siblings=SimpleNamespace(unmatched=AsyncMock(side_effect=Unmatched().view), silent=None),
             settings=SimpleNamespace(controls=SimpleNamespace(generation=0)),
             log=answering(LogStatus(True, "n2", 1, Head(5, 9), log_waits_for, list(log), 4, 1000)),
             gates=answering(SimpleNamespace(decisions=0, history_complete=history_complete, troubles=gate)),

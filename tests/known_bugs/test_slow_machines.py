@@ -1,35 +1,16 @@
 """A slow machine keeps the lead or its senders, and five machines share one ration. Time is simulated."""
 
-import random
-
 import pytest
 
 from galewatch.gateway.intake import statements
 from galewatch.log.raft.ration import Ration
 from galewatch.log.requests import Declined
 from tests.gateway.intake.test_crowding import refusals, slow
-from tests.log.test_overload import MBIT
-from tests.log.test_slow_leaders import Senders, linked
+from tests.log.test_slow_leaders import gives_way, linked
 
 
 def known(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-def gives_way(stage):
-    """Whether the leader goes within 8 s, once its link is full."""
-    narrow = stage.leader
-    stage.bytes_per_s = {narrow: 10 * MBIT}
-    Senders(random.Random(0), 10, 2).run(stage, 8)
-    return stage.leader not in (narrow, None)
-
-
-@pytest.mark.parametrize("led_s", [25, known(0, "bug 417: an heir stays for its whole trial")])
-def test_417_an_heir_that_turns_slow_gives_way(led_s):
-    if not gives_way(stage := linked(1000)):
-        pytest.fail("there is no heir")
-    stage.run(led_s)
-    assert gives_way(stage)
 
 
 @pytest.mark.parametrize("sync_s", [0.01, known(0.15, "bug 417: slow followers excuse any lateness")])
@@ -43,7 +24,6 @@ def test_417_a_narrow_leader_gives_way_whatever_its_followers_disks(sync_s):
     "producers",
     [
         ("a", "b"),
-        known(("a",), "bug 452: it takes two slow producers"),
         known((None, "b"), "bug 452: a sender with no producer, such as Prometheus, is not timed"),
     ],
 )

@@ -210,6 +210,22 @@ def test_when_every_race_misleads_each_leader_stays_three_times_as_long_as_the_l
     assert all(changed_at[n + 1] - changed_at[n] >= 5 * 3**n - 1 for n in range(3))
 
 
+def gives_way(stage):
+    """Whether the leader goes within 8 s, once its link is full."""
+    narrow = stage.leader
+    stage.bytes_per_s = {narrow: 10 * MBIT}
+    Senders(random.Random(0), 10, 2).run(stage, 8)
+    return stage.leader not in (narrow, None)
+
+
+@pytest.mark.parametrize("led_s", [25, 0])
+def test_417_an_heir_that_turns_slow_gives_way(led_s):
+    if not gives_way(stage := linked(1000)):
+        pytest.fail("there is no heir")
+    stage.run(led_s)
+    assert gives_way(stage)
+
+
 def test_an_heir_that_did_well_is_followed_by_the_shortest_trial():
     rng, stage = random.Random(0), linked(1000, heirs_trial_s=4)
     senders = Senders(rng, 4, 2)

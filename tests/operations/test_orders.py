@@ -81,6 +81,21 @@ def test_a_selector_holds_whatever_matches_until_it_expires(cluster):
     assert (decision["time"] >= again["expires"], cluster.ended(decision), listed()) == (True, "done", [])
 
 
+@pytest.mark.parametrize(
+    ("of", "select", "matches"),
+    [
+        ("host", ["rakc=r1"], False),
+        ("host", ["rack=nowhere"], False),
+        ("host", ["id=h292", "id=h291"], False),
+        ("service", ["group=~none.*"], False),
+        ("host", ["id=~h292|h0292"], True),
+    ],
+)
+def test_a_hold_that_matches_nothing_says_so(cluster, of, select, matches):
+    assert (f", but no {of} matches now" in ok(cluster, "hold", "--of", of, "--select", *select)) != matches
+    assert "note" not in cluster.json("POST", "/v1/release", {"of": of, "select": select})
+
+
 def test_a_selector_is_released_by_the_same_matchers_in_any_order(cluster):
     assert "until 20" in ok(cluster, "hold", "--of", "tenant", "--select", "a=b", "c!=d", "--expires", "2h")
     assert "there is no hold" in galewatch(cluster, "release", "--of", "tenant", "--select", "a=b").err
@@ -94,6 +109,7 @@ def test_a_selector_is_released_by_the_same_matchers_in_any_order(cluster):
         ({"target": "h1", "select": ["a=b"]}, "select"),
         ({"select": []}, "select"),
         ({"select": ["a=b", "a=~("]}, "select[1]"),
+        ({"select": ["a=b", "role=db,rack=r1"]}, "select[1]"),
         ({"target": "h1", "expires_s": 0}, "expires_s"),
     ],
 )

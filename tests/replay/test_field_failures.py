@@ -1,6 +1,6 @@
 """Failures that other remediation systems have had, and that need no real process to reproduce.
 
-The numbers are those of the table in docs/field-failures.md. The rest are in tests/system.
+The numbers are those of the table in docs/testing.md. The rest are in tests/system.
 """
 
 import math

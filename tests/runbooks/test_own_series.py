@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from galewatch.evidence.event import Event
+from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises
 from galewatch.gate import records
@@ -11,7 +12,7 @@ from galewatch.policy.inventory import Patch
 from galewatch.policy.items import item_of
 from galewatch.policy.world import Need
 from tests.runbooks.gateway import ROUTES, Gateway
-from tests.runbooks.site import SERVICES
+from tests.runbooks.site import SERVICES, policy_of
 from tests.runbooks.test_clear_items import ISOLATES
 from tests.runbooks.test_items import CRASHING, MASKS, UNIT, Fleet, text_of
 
@@ -211,3 +212,21 @@ def test_other_units_health_in_a_new_instance_ends_no_veto():
     crashes(site, 30, "name", "b", sms=0)
     crashes(site, 20, "name", "b", mail=1)
     assert site.did() == ["mask mail", "unmask mail"]
+
+
+@pytest.mark.parametrize(
+    ("later", "paged"),
+    [
+        ({"web": 1, "db": 1}, []),
+        ({"web": 0.5, "db": 1}, ["unsettled under mask"]),
+        ({"db": 1}, ["silent under mask", "unsettled under mask"]),
+    ],
+)
+def test_after_an_edit_of_its_signal_an_item_is_silent_only_once_its_own_samples_stop(later, paged):
+    site = Fleet(*MASKS)
+    site.units(10, web=1, db=0)
+    text = text_of(MASKS).replace("failed: {of: host", 'failed: {where: ["name!=x"], of: host')
+    site.order(records.Configure(site._gate.world.version, "replay", policy_of(text))).raise_if_refused()
+    site.series = SeriesIndex(site._gate.world.catalog, site._gate.world.policy.signals)
+    site.units(150, **later)
+    assert [key for key in site.paged() if " under " in key] == paged

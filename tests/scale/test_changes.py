@@ -1,14 +1,17 @@
 """Changing the machines of a real cluster, while a client that retries keeps sending and reading."""
 
 import asyncio
+import copy
 import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import threading
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -158,9 +161,14 @@ def test_a_zone_heals_when_a_machine_stays_down_and_it_can_be_removed(cluster, t
         "every machine to know the token",
     )
     cluster.client.write_text(json.dumps(cluster.access | {"token": token}))
+    removed = copy.copy(cluster)  # The command takes its address out of `client.json`.
+    removed.client = Path(shutil.copy(cluster.client, cluster.folder.parent))
     with traffic(cluster):
         assert machine(cluster, "remove", "n6").returncode == 0
         reasons_for_all(cluster, "n5")
+        eventually(lambda: "removed" in str(removed.status("n6")["waiting_for"]), "its status to say why")
+        status, body = removed.http("POST", "/v1/events", b'{"ts": 1, "signal": "other"}', on="n6")
+        assert status == 503 and "removed" in str(body)
         cluster.kill("n6")
     assert "n6" not in cluster.access["urls"]
     assert cluster.access["token"] == token

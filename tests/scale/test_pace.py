@@ -125,10 +125,16 @@ def test_a_slow_way_to_the_gates_and_their_pauses_cost_a_storm_no_throughput(gat
     assert max(waits) < 0.5 and folded > 0.95 * 6e6
 
 
-@pytest.mark.parametrize(
+overloads = pytest.mark.parametrize(
     ("gateways", "shards", "capacity"), [(1, 1, 3e5), (5, 1, 1e6), (5, 1, 5e6), (6, 6, 3e6), (30, 6, 8e6)]
 )
-def test_twice_what_the_gates_can_fold_keeps_them_busy_and_close_to_the_log(gateways, shards, capacity):
+
+
+@overloads
+def test_twice_what_the_gates_can_fold_keeps_them_busy_and_under_two_seconds_behind(
+    gateways, shards, capacity
+):
+    """The goal is closer, and is not met: `tests/known_bugs/test_overload.py` has its limits."""
     _, lags, folded = storm(gateways, shards, 2 * capacity, capacity)
     assert max(lags) < 1.8
     assert max(lags[len(lags) // 4 :]) < 1.1

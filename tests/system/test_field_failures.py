@@ -1,6 +1,6 @@
 """Failures that other remediation systems have had, on real processes.
 
-The numbers are those of the table in docs/field-failures.md. The rest are in tests/replay.
+The numbers are those of the table in docs/testing.md. The rest are in tests/replay.
 """
 
 import json

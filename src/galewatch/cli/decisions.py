@@ -10,8 +10,9 @@ from typer import Option
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
 from galewatch.cli.durations import time_option
-from galewatch.cli.output import OUTCOME_STYLES, clock, fate, plain, say, say_json, say_table
+from galewatch.cli.output import OUTCOME_STYLES, fate, plain, say, say_json, say_table
 from galewatch.client.client import Client, HistoryChanged, Json, Query
+from galewatch.times import clock
 
 LATEST = 20
 NOTES_MAX = 200

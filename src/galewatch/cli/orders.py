@@ -16,12 +16,13 @@ from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOptio
 from galewatch.cli.decisions import say_decision
 from galewatch.cli.durations import duration_option
 from galewatch.cli.local import stop_locally
-from galewatch.cli.output import clock, fate, held_subject, say, say_json, say_table
+from galewatch.cli.output import fate, held_subject, say, say_json, say_table
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.matchers import canonical
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
+from galewatch.times import clock
 
 CONFIRM_S = 3.0
 """How long `token revoke` waits for each machine to show that it knows."""

@@ -1,7 +1,6 @@
 """Printing for people and for programs. Ids and reasons are other people's text, and stay text."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import UTC, datetime
 from typing import Any
 
 import msgspec
@@ -10,6 +9,8 @@ from rich import box
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
+
+from galewatch.times import clock
 
 OUTCOME_STYLES = {"act": "cyan", "blocked": "yellow", "escalated": "red"}
 """To act is only a decision, so green is kept for an action that is done."""
@@ -60,10 +61,6 @@ def held_subject(hold: dict[str, Any]) -> str:
     if hold.get("select"):
         return f"{hold['of']}s with {', '.join(hold['select'])}"
     return f"{hold['of']} {hold['target']}"
-
-
-def clock(time: float) -> str:
-    return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S}Z"
 
 
 def fate(action: Mapping[str, Any]) -> Text:

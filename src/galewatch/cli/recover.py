@@ -23,7 +23,7 @@ from galewatch.recovery.remains import Remains
 from galewatch.recovery.salvage import Salvage, salvage
 
 _LOST = """\
-May be lost: whatever the cluster acknowledged after that.
+May be lost: whatever the cluster acknowledged after that, or after the survivors were cut off.
   - Evidence and decisions. Their positions and numbers will be used again.
   - The record of actions that ran. The fleet may have drains and throttles that nobody will undo.
   - Holds, modes, settings, policies, inventories, and new or revoked tokens.

@@ -8,10 +8,11 @@ import typer
 from rich.filesize import decimal
 
 from galewatch.cli.connection import HERE, ClusterOption, JsonOption, TokenOption, connect
-from galewatch.cli.output import clock, fate, held_subject, plain, say, say_json, say_table
+from galewatch.cli.output import fate, held_subject, plain, say, say_json, say_table
 from galewatch.client.checks import Check
 from galewatch.client.client import Client, Json, Rejected
 from galewatch.errors import Unavailable
+from galewatch.times import clock
 
 UNMATCHED_SHOWN = 5
 STATUS_PATIENCE_S = 4.0

@@ -75,6 +75,18 @@ class Items:
         readings = self._readings(unit_of(item), self._place(item), self._first, set())
         return all(one.state is CLEAR for its in readings.values() for one in its)
 
+    def is_only_unsettled(self, item: Item) -> bool:
+        """Whether some premise is unknown, yet its own series get samples for each such, as after an edit."""
+        since, unknown = self._whole.time - self._world.policy.unknown_after_s, []
+        for census in self._whole.censuses:
+            by_series = self._readings(unit_of(item), self._place(item), census, set())
+            own = [one for its in by_series.values() for one in its]
+            if all(one.state is UNKNOWN and not one.may_resume for one in own):
+                unknown.append(own)
+        return bool(unknown) and all(
+            any(one.heard >= since and not one.lost for one in own) for own in unknown
+        )
+
     def has_left(self, item: Item) -> bool:
         """Whether the instances that had its series have all gone."""
         if item in (OTHERS, UNNAMED):

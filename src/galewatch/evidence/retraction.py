@@ -104,11 +104,15 @@ def _fired_from(row: np.void) -> int:
 
 
 def _keep_state(row: np.void, retraction: Retraction) -> None:
-    """It rests on its first run or on its newest. A later retraction must find that the other has gone."""
+    """It rests on its first run or on its newest. A later retraction must find that the other has gone.
+
+    A row that has always been clear, or that a deploy has reset, has no first run. An undo may still rest on
+    its newest.
+    """
     first, last = row["base_proof_first"], row["base_last_position"]
     if retraction.overlaps((row["base_first_position"], last)):
         row["base_count"] = 0
-    if not first or row["base_state"] == UNKNOWN:
+    if row["base_state"] == UNKNOWN or not (first or row["base_state"] == CLEAR):
         return
     if retraction.overlaps((first, row["base_proof_last"])):
         row["base_proof_last"] = max(last, row["base_proof_last"])

@@ -12,7 +12,7 @@ from functools import cached_property
 from galewatch.actuators.receivers.messages import Notice, Page
 from galewatch.actuators.receivers.open import open_sender
 from galewatch.actuators.receivers.sender import NotTaken, Sender
-from galewatch.actuators.receivers.setting import parse
+from galewatch.actuators.receivers.setting import leaves_incidents, parse
 from galewatch.cluster.config import ZONES, Site
 from galewatch.errors import InvalidInput
 from galewatch.executor.deliveries import Deliveries, Delivery, Step
@@ -29,6 +29,8 @@ TURN_S = 5.0
 TROUBLE_AFTER_S = 60.0
 FAILURE_COUNTS_S = 90.0
 """Longer than any wait between two tries, so a failure is forgotten only when nothing is left to send."""
+FORMER_TRIES = 5
+"""A resolve to an earlier setting is then given up, since its key may have been revoked."""
 
 
 class Channel:
@@ -44,8 +46,20 @@ class Channel:
         self._unlogged: dict[int, Delivery] = {}
         self._unlogged_resolves: dict[int, Delivery] = {}
         """These two hold what the gate takes for undelivered."""
+        self._former: dict[int, list[str]] = {}
+        """By a page's number: the earlier settings that its resolve must also go to."""
+        self._former_of_troubles: dict[str, list[str]] = {}
+        """The same for this machine's own pages, by key."""
+        self._standing_troubles: list[str] = []
         self._key_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         self._failing_since, self._failed_at, self._failure = math.inf, -math.inf, ""
+
+    def succeed(self, old: "Channel") -> None:
+        """Takes on the resolves of this machine's own pages that went to the receiver's last setting."""
+        self._former_of_troubles = old._former_of_troubles
+        if self._receiver and leaves_incidents(old.setting, self.setting):
+            for key in old._standing_troubles:
+                self._former_of_troubles.setdefault(key, []).append(old.setting)
 
     @cached_property
     def _sender(self) -> Sender:
@@ -81,7 +95,7 @@ class Channel:
         def wait_s(key: str) -> float:
             return TURN_S * (turn(key) + ZONES * listing.is_reserve)
 
-        name, self._unlogged, self._unlogged_resolves = self.name, {}, {}
+        name, self._unlogged, self._unlogged_resolves, self._former = self.name, {}, {}, {}
         for one in listing.own:
             page = Page(one.key, one.summary, one.time, one.details, one.number)
             is_owed = name in one.owed if self._receiver else not one.delivered
@@ -95,6 +109,7 @@ class Channel:
                     self._unlogged[one.number] = delivery
             elif name in one.unresolved:
                 self._unlogged_resolves[one.number] = self._resolves.show(page, now, wait_s=wait_s(one.key))
+                self._former[one.number] = [setting for its, setting in one.former if its == name]
         self._of_gate.keep_only_shown(now, set(listing.others))
         self._resolves.keep_only_shown(now, set())
         notices = {
@@ -111,6 +126,7 @@ class Channel:
         labels, unresolved = {"page": "trouble"}, set()
         if self._receiver and not (self._receiver.gets == "pages" and self._receiver.matches(labels)):
             return set()
+        self._standing_troubles = [page.key for page in standing]
         for pages, stands in (standing, True), (gone, False):
             for page in pages:
                 sent = replace(page, labels=labels, link=_link(console, 0)) if self._receiver else page
@@ -133,7 +149,9 @@ class Channel:
                 await before_trouble(page)
             # PagerDuty knows only the key, so a page must not overtake the resolve of the one before.
             async with self._key_locks.setdefault(page.key, asyncio.Lock()):
-                refusal = await self._try(self._call_for(deliveries, step), page)
+                refusal = await self._try(call := self._call_for(deliveries, step), page)
+                if call == "resolve" and not refusal:
+                    refusal = await self._resolve_at_former(delivery, deliveries is self._of_machine)
             if refusal and not delivery.failures:
                 log.warning("could not send the page %.200s to the %s: %s", page.key, self.name, refusal)
             elif not refusal and step == "page" and deliveries is not self._resolves:
@@ -162,6 +180,24 @@ class Channel:
         except NotTaken as refusal:
             return self._note(refusal)
         return self._note(None) if step == "page" else None
+
+    async def _resolve_at_former(self, delivery: Delivery, is_trouble: bool) -> NotTaken | None:
+        page, failed = delivery.page, None
+        for setting in (
+            self._former_of_troubles.get(page.key, []) if is_trouble else self._former.get(page.number, [])
+        ):
+            sender = open_sender(self._site.folder, self.name, setting)
+            try:
+                await sender.resolve(page)
+            except NotTaken as refusal:
+                failed = NotTaken(f"under an earlier setting, {refusal}")
+            finally:
+                await sender.close()
+        if failed and delivery.failures + 1 < FORMER_TRIES:
+            return failed
+        if is_trouble:
+            self._former_of_troubles.pop(page.key, None)
+        return None
 
     async def _tell(self, batch: dict[int, Notice]) -> None:
         try:

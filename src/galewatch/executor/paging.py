@@ -61,11 +61,14 @@ class Paging:
     def _channels(self) -> list[Channel]:
         """One whose setting has changed starts afresh, since what it took for sent went elsewhere."""
         wanted = {"pager": self._settings.pager, **self._settings.receivers}
-        for name, channel in list(self._by_name.items()):
+        before = dict(self._by_name)
+        for name, channel in before.items():
             if channel.setting != wanted.get(name) and (sender := self._by_name.pop(name).sender):
                 self._retired.append((time.monotonic() + CLOSE_AFTER_S, sender))
         for name in wanted.keys() - self._by_name.keys():
             self._by_name[name], self._listed_index = Channel(self._site, name, wanted[name]), 0
+            if name in before:
+                self._by_name[name].succeed(before[name])
         return list(self._by_name.values())
 
     def senders(self) -> list[Sender]:

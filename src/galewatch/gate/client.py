@@ -2,11 +2,13 @@
 
 A machine uses its own zone's gate. Every gate holds the same state, so a machine that has none of its own
 borrows another zone's while that one is down, and goes back when it has caught up. Losing a log member then
-costs its zone no votes. A member's replicas stay with its own gate. `ask_any` leaves even that if it hangs.
+costs its zone no votes. A member's replicas stay with its own gate. `ask_any` leaves even that if it hangs
+or is behind.
 """
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable
 from functools import partial
@@ -31,7 +33,9 @@ _ANSWER_S = 2 * api.WAIT_S + 0.5
 _PROBE_AFTER_S = 0.25
 _REVIEW_EVERY_S = 3.0
 _FILE_S = 30.0
-_SHUN_S = 2.0
+_WATCH_EVERY_S = 2.0
+_CURRENT_WITHIN_S = 0.4
+"""A gate that was left is used again once it reaches the head so soon."""
 
 
 class GateClient:
@@ -42,7 +46,8 @@ class GateClient:
         self._current = self._members[0]
         self._review: asyncio.Task[None] | None = None
         self._reviewed_at = time.monotonic()
-        self._shunned_until: dict[str, float] = {}
+        self._failed_at: dict[str, float] = {}
+        """When each gate that is being watched was last silent or behind."""
         self._watches: dict[str, asyncio.Task[None]] = {}
         self._lookouts: dict[Link, Lookout] = {}
         self._patch_answers = PatchAnswers(self._in_turn, partial(self._try, api.PATCH_ANSWERS))
@@ -108,21 +113,28 @@ class GateClient:
             raise
 
     async def ask_any(self, method: Method[Req, Rep], request: Req, timeout_s: float = _ANSWER_S) -> Rep:
-        """Asks this machine's gate or, if that is down or hangs, another."""
+        """Asks this machine's gate or, if that is down, hangs or is behind, another.
+
+        It gives up at the second that is behind, since in an overload each would hold the call for a second.
+        """
+        was_one_behind = False
         for gate in self._in_turn():
-            with contextlib.suppress(NotSent, Silent):
+            try:
                 return await self._try(method, gate, request, timeout_s)
-        raise Unavailable("no gate can be reached")
+            except (NotSent, Silent):
+                pass
+            except Unavailable as error:
+                if was_one_behind or api.BEHIND not in str(error):
+                    raise
+                was_one_behind = True
+        raise Unavailable(f"the only reachable {api.BEHIND}" if was_one_behind else "no gate can be reached")
 
     def _in_turn(self) -> list[Machine]:
-        """This machine's gate comes first, and those that were lately silent or behind come last."""
-        now = time.monotonic()
+        """This machine's gate comes first. Those that were silent or behind come last, as they failed."""
         gates = dict.fromkeys([self._current, *self._members])
         if self._current != self._members[0]:
             self._start_review()
-        return sorted(
-            gates, key=lambda gate: gate.name in self._watches or self._shunned_until.get(gate.name, 0) > now
-        )
+        return sorted(gates, key=lambda gate: self._failed_at.get(gate.name, -math.inf))
 
     async def _try(
         self, method: Method[Req, Rep], gate: Machine, request: Req, timeout_s: float = _ANSWER_S
@@ -136,21 +148,23 @@ class GateClient:
             self._start_watching(gate)
             raise
         except Unavailable as error:
-            if api.BEHIND in str(error):  # The caller's next try goes to one that may be further.
-                self._shunned_until[gate.name] = time.monotonic() + _SHUN_S
+            if api.BEHIND in str(error):
+                self._start_watching(gate)
             raise
 
     def _start_watching(self, gate: Machine) -> None:
-        """Keeps calls away from a silent gate until it answers, so that only the first of them is slow."""
+        """Keeps calls away from a gate until it is current again, so that only the first of them is slow."""
 
         async def watch() -> None:
             while gate in self._members:
+                await asyncio.sleep(_WATCH_EVERY_S)
                 with contextlib.suppress(Unavailable):
-                    await self._link(gate).call(api.REACH, (await self._log.barrier()).index, SILENT_AFTER_S)
+                    head = await self._log.barrier()
+                    await self._link(gate).call(api.REACH, head.index, _CURRENT_WITHIN_S)
                     break
-                await asyncio.sleep(_SHUN_S)
-            del self._watches[gate.name]
+            del self._watches[gate.name], self._failed_at[gate.name]
 
+        self._failed_at[gate.name] = time.monotonic()
         if gate.name not in self._watches:
             self._watches[gate.name] = asyncio.create_task(watch())
 

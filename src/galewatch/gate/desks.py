@@ -1,6 +1,7 @@
 """What a dealer and a shard answer to the history: the few things that need the world or the evidence.
 
-A handler reads all that it needs before it first waits, and leaves anything long to a thread.
+A handler whose answer must be of one position reads all that it needs before it first waits, and leaves
+anything long to a thread.
 """
 
 import asyncio
@@ -18,11 +19,11 @@ from galewatch.evidence.portrait import Portrait, portray
 from galewatch.gate import api
 from galewatch.gate.dealer import opening
 from galewatch.gate.dealer.dealer import Dealer
-from galewatch.gate.dealer.members import members, racks
+from galewatch.gate.dealer.members import matches_in_steps, members, racks
 from galewatch.gate.dealer.names import RecentNames
 from galewatch.gate.retractions import series_about
 from galewatch.gate.shard.shard import Shard
-from galewatch.gate.view.listings import LIST, RACKS, Listing, Row, Wanted
+from galewatch.gate.view.listings import LIST, MATCHES_ANY, RACKS, Listing, Row, Selector, Wanted
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.topology import TARGETS
 from galewatch.wire.methods import Method
@@ -77,6 +78,7 @@ class DealersDesk:
             LIVE_SERIES: self._live_series,
             LIST: self._members,
             RACKS: self._racks,
+            MATCHES_ANY: self._matches_any,
             OPENING: self._opening,
             EVIDENCE: self._evidence,
             PIECE: self._parcels.piece,
@@ -115,6 +117,14 @@ class DealersDesk:
 
     async def _racks(self, _: None) -> list[str]:
         return racks(self._dealer.world.topology)
+
+    async def _matches_any(self, selector: Selector) -> bool:
+        """It lets the fold go on between its steps, since trying a large fleet takes up to a second."""
+        for has_matched in matches_in_steps(self._dealer.world.topology, selector):
+            if has_matched:
+                return True
+            await asyncio.sleep(0)
+        return False
 
     async def _opening(self, first: api.Update) -> api.Parcel:
         return self._parcel(opening.start(opening.world_pieces(self._dealer.world), first))

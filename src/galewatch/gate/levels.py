@@ -106,6 +106,11 @@ class Level(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Left out while the votes agree and are merely too few."""
 
     @property
+    def is_silent(self) -> bool:
+        """An item `is_blind` also while it is only unsettled."""
+        return self.is_blind and self.unsettled_since == NEVER
+
+    @property
     def named(self) -> list[Item]:
         return [item for item in self.items if item not in (OTHERS, UNNAMED)]
 

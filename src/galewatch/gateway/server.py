@@ -43,6 +43,7 @@ from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.http.transfers import Room, Transfers
 from galewatch.gateway.intake.intake import Intake
+from galewatch.wire.machine import ALIVE_EVERY_S
 
 ROUTES = [
     configuration.routes,
@@ -113,6 +114,7 @@ async def serve(site: Site) -> None:
             await siblings.is_informed.wait()
         else:
             tasks.create_task(siblings.serve(lambda: meters.scrape(backend, intake.events_stored)))
+            tasks.create_task(_keep_saying_alive(backend))
             tasks.create_task(backend.found())
             tasks.create_task(promql.Queries(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
@@ -136,6 +138,13 @@ def _express_routes(app: web.Application) -> dict[str, Route]:
         name: Route(functools.partial(handle, name, handlers[name]), "seq" in openapi.OPERATIONS[name].query)
         for name in EXPRESS
     }
+
+
+async def _keep_saying_alive(backend: Backend) -> NoReturn:
+    while True:
+        with contextlib.suppress(Unavailable):
+            await backend.supervisor.say_alive()
+        await next_beat(ALIVE_EVERY_S)
 
 
 async def _follow_fleets_size(backend: Backend, intake: Intake) -> NoReturn:

@@ -8,6 +8,7 @@ import os
 import sys
 import time
 from asyncio.subprocess import PIPE, Process
+from collections.abc import Callable
 from typing import NoReturn
 
 from galewatch.cluster.config import INSTANCE, Site
@@ -32,6 +33,8 @@ FAILING_ENDS = 3
 """A process is failing once it has ended this often, with no sound run between."""
 SOUND_RUN_S = 20.0
 STOP_PATIENCE_S = 5.0
+HUNG_AFTER_S = 60.0
+"""Reading a large inventory on a busy host can stop a process for a good part of this."""
 
 _ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
@@ -82,6 +85,8 @@ class Child:
         self._role, self._site = role, site
         self._backoff = Backoff()
         self._last_end = ""
+        self._process: Process | None = None
+        self._silent_s = 0.0
 
     @property
     def trouble(self) -> Trouble | None:
@@ -97,8 +102,24 @@ class Child:
     async def keep_running(self) -> NoReturn:
         while True:
             self._backoff.started(time.monotonic())
-            self._last_end = await run(self._role, self._site)
+            self._last_end = await run(self._role, self._site, self._started)
             await asyncio.sleep(self._backoff.ended(time.monotonic()))
+
+    def _started(self, process: Process) -> None:
+        self._process, self._silent_s = process, 0.0
+
+    async def hear(self, _: None) -> None:
+        self._silent_s = 0.0
+
+    async def kill_when_silent(self) -> NoReturn:
+        """It counts its own sleeps, so a pause of the whole machine kills nothing."""
+        while True:
+            await asyncio.sleep(step_s := HUNG_AFTER_S / 30)
+            self._silent_s += step_s
+            if self._silent_s > HUNG_AFTER_S and self._process and self._process.returncode is None:
+                log.warning("%s's %s process hangs, so it is restarted", self._site.machine.name, self._role)
+                with contextlib.suppress(ProcessLookupError):
+                    self._process.kill()
 
 
 class Crew:
@@ -128,7 +149,7 @@ class Crew:
                 await self._resized.wait()
 
 
-async def run(role: str, site: Site) -> str:
+async def run(role: str, site: Site, started: Callable[[Process], None] = lambda _: None) -> str:
     """Runs a process once, and says how it ended. Cancelling this ends it."""
     arguments = role, site.folder, site.machine.name, site.data, str(site.number)
     environment = _ENVIRONMENT | os.environ | _ROLE_ENVIRONMENTS.get(role, {}) | {INSTANCE: site.instance}
@@ -139,6 +160,7 @@ async def run(role: str, site: Site) -> str:
     except OSError as error:
         end = f"before it could start ({error})"
     else:
+        started(process)
         try:
             status = await process.wait()
         except asyncio.CancelledError:

@@ -91,9 +91,11 @@ class Supervisor:
         self._server.on(machine.STATUS, self._status)
         self._server.on(machine.DISCOVER, self._discover)
         self._server.on(machine.RUN, self._resize)
+        self._server.on(machine.ALIVE, (gateway := self._crews["gateway"].children[0]).hear)
         self._server.on(sightings.LAST, self._lookout.tell)
         old_settings.serve(self._site, self._server)
-        await _first(self._server.serve(Port.SUPERVISOR), self._peers.watch(), self._take_part())
+        watches = self._peers.watch(), gateway.kill_when_silent()
+        await _first(self._server.serve(Port.SUPERVISOR), *watches, self._take_part())
 
     @property
     def _is_superseded(self) -> bool:

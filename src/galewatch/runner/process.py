@@ -9,6 +9,8 @@ import time
 
 import psutil
 
+from galewatch import memfd
+
 OUTPUT_BYTES_KEPT = 400
 """With the words before it, this fits the 500 characters of a note that an executor logs."""
 LAST_OUTPUT_PATIENCE_S = 0.2
@@ -26,7 +28,7 @@ class Process(asyncio.SubprocessProtocol):
     @classmethod
     async def start(cls, argv: list[str], given: bytes) -> "Process":
         # Input comes from a file in memory. Through a pipe, a runner that is killed could leave it cut short.
-        with open(os.memfd_create("request"), "w+b") as stdin:
+        with open(memfd.create("request"), "w+b") as stdin:
             stdin.write(given)
             stdin.seek(0)
             _, process = await asyncio.get_running_loop().subprocess_exec(

@@ -73,7 +73,7 @@ class Store:
         sync(folder.resolve().parent)
 
     def _open(self, path: Path) -> None:
-        self._db = db = sqlite3.connect(path, LOCK_PATIENCE_S, check_same_thread=False)
+        self._db = db = sqlite3.connect(path, timeout=LOCK_PATIENCE_S, check_same_thread=False)
         db.executescript(
             "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL"
         )

@@ -12,6 +12,7 @@ from galewatch.wire.link import Link
 from galewatch.wire.methods import Method
 
 PATIENCE_S = 0.5
+ALIVE_EVERY_S = 2.0
 
 
 class LaterGeneration(msgspec.Struct, frozen=True):
@@ -40,6 +41,8 @@ DISCOVER: Method[bool, None] = Method("machine.discover", bool, None)
 """Whether the machine should run a discovery process. The supervisor itself does not read the log."""
 RUN: Method[tuple[str, int], None] = Method("machine.run", tuple[str, int], None)
 """A role, and how many processes of it the machine should run. The first of them says so."""
+ALIVE: Method[None, None] = Method("machine.alive", None, None)
+"""From the first gateway, which is restarted if it stops saying so. It watches the other gateways itself."""
 
 
 class MachineClient:
@@ -60,6 +63,9 @@ class MachineClient:
 
     async def run(self, role: str, count: int) -> None:
         await self._link.call(RUN, (role, count), PATIENCE_S)
+
+    async def say_alive(self) -> None:
+        await self._link.call(ALIVE, None, PATIENCE_S)
 
     def close(self) -> None:
         self._link.close()

@@ -86,10 +86,10 @@ def test_a_target_is_free_only_when_the_last_of_its_holds_has_gone(rig):
 
 
 def test_a_host_that_arrives_in_a_held_rack_is_covered(rig):
-    assert rig.hold("rack=new").message == "no host is in the rack 'new' now"
+    assert not rig.hold("rack=new").error
     rig.label("h999", rack="new")
     rig.fail("h999")
-    assert (rig.vote(DRAIN, "h999"), rig.hold("rack=new").message) == (["hold"], "")
+    assert rig.vote(DRAIN, "h999") == ["hold"]
 
 
 @pytest.mark.parametrize("is_claimed", [False, True])

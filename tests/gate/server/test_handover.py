@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from galewatch.errors import Unavailable
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import snapshot
 from galewatch.gate.history.files import Files
@@ -44,7 +45,9 @@ def member(tmp_path):
     repair = SimpleNamespace(sealed=sealed, holds=files.__contains__, fetch_all=fetch_all)
     hand_over = HandOver(site, None, files, repair, lambda _: None)
     hand_over._own = seal_of("own")
-    return SimpleNamespace(own=hand_over._own, seal_of=seal_of, choice=choice, statement=statement)
+    return SimpleNamespace(
+        own=hand_over._own, seal_of=seal_of, choice=choice, statement=statement, hand_over=hand_over
+    )
 
 
 def test_the_first_offer_serves_all_only_for_a_log_without_marks(member):
@@ -70,6 +73,15 @@ def test_a_member_binds_itself_only_once_three_agree_and_0_5_0_is_shut_out(membe
     with mock.patch("pathlib.Path.mkdir", side_effect=OSError(errno.ENOSPC, "full")):
         assert member.statement(own, own, own).seal is None
     assert member.statement(own, own, own).seal == own and lock.is_dir()
+
+
+def test_an_election_does_not_end_a_members_conversion(member):
+    hand_over, waiting = member.hand_over, {name: Waiting(name, 0, RULES) for name in ("n1", "n2", "n3")}
+    fenced = Attested(confirmed=9, waiting=waiting)
+    hand_over._log, hand_over._keep_converting = mock.AsyncMock(), mock.AsyncMock()
+    hand_over._log.attested.side_effect = looks = [Unavailable("no leader"), fenced, Attested(confirmed=10)]
+    asyncio.run(hand_over.take_part(fenced))
+    assert (hand_over._log.attested.call_count, hand_over._keep_converting.call_count) == (len(looks), 1)
 
 
 def test_offers_alone_hand_nothing_over_however_long_the_earlier_release_goes_on():

@@ -43,6 +43,13 @@ def parse(logged: str) -> Receiver:
     return _decode(logged)
 
 
+def leaves_incidents(old: str | None, new: str | None) -> bool:
+    """Whether a receiver that is owed resolves has another address or routing key."""
+    if not (old and new and parse(old).keeps_incidents and parse(new).keeps_incidents):
+        return False
+    return parse(old).url != parse(new).url
+
+
 def _decode(text: str) -> Receiver:
     try:
         return msgspec.json.decode(text, type=Receiver)

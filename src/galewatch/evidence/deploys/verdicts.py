@@ -2,7 +2,7 @@
 
 An instance that has left counts like one that is still there, so it makes no difference whether a notice
 comes before its rollout or after. An instance whose last samples may still be on their way is in doubt.
-So is one that sent no sample, unless all those that did were well.
+So is one that sent no sample, if another may have fired, or if all the others sent only bad samples.
 """
 
 import math
@@ -159,8 +159,8 @@ class Judge:
 
     def _verdict_by(self, speakers: list[Stay], first: Notice, notice: Notice, bad_to: _BadTo) -> Verdict:
         start, end = (first.ts, first.position), (notice.ts, notice.position)
-        lists: list[list[Proof]] = [[] for _ in range(7)]
-        proofs, unsure, doubts, lasting, unheard, dropped, unwell = lists
+        lists: list[list[Proof]] = [[] for _ in range(9)]
+        proofs, unsure, doubts, lasting, unheard, dropped, unwell, well, spiked = lists
         calm_to = dict.fromkeys(self._sampled_conditions(notice.ts), -math.inf)
         counts: defaultdict[tuple[str, str | None], int] = defaultdict(int)
         is_heard, may_be_heard, settles_at = False, False, -math.inf
@@ -183,10 +183,14 @@ class Judge:
                         may_be_heard |= is_its
                         if word.standing is Standing.UNCLEAR or until == math.inf:
                             (dropped if is_dropped else lasting).append(proof)
+                        if until <= self._time and word.run and not word.is_forgotten:
+                            spiked.append(proof)
                     elif word.standing is Standing.FAILING:
                         proofs.append(proof)
                     elif word.standing is Standing.UNHEARD or word.is_retracted:
                         unheard.append(proof)
+                    elif word.calm_to > -math.inf:
+                        well.append(proof)
                     if keeps_version and word.fired_ts < start[0]:
                         is_old = True
                     elif is_its:
@@ -201,12 +205,16 @@ class Judge:
         silent = [one for one in unheard if one.condition in calm_to]
         headcounts = tuple(Headcount(*key, count) for key, count in counts.items())
         failing = tuple(failures(proofs, headcounts, self._shares)) if proofs else ()
+        noise = _beside_a_well_one(spiked, well)
         doubtful = unsure + doubts, unsure + lasting + dropped, unsure + lasting
         seeming, doubted, lastingly_doubted, doubted_anyway = (
             tuple(one for one in failures(proofs + more, headcounts, self._shares) if one not in failing)
             if more
             else ()
-            for more in (unsure, *(its + _suspects(silent, proofs + its, first.ts) for its in doubtful))
+            for more in (
+                unsure,
+                *(its + _suspects(silent, proofs + its, noise, first.ts) for its in doubtful),
+            )
         )
         heard: bool | None = is_heard or not self.reported < first.ts
         may_be_older = first.sent_ts is None and first.version != UNKNOWN  # The inventory gives no date.
@@ -499,12 +507,19 @@ def _worst(variants: list[tuple[Word, Trace]]) -> tuple[Word, Trace]:
     return max(telling, key=lambda one: one[0].rank)
 
 
-def _suspects(silent: list[Proof], unwell: list[Proof], start: float) -> list[Proof]:
+def _beside_a_well_one(spiked: list[Proof], well: list[Proof]) -> set[Proof]:
+    """Of instances whose samples were all bad, and too few to fire. Such a one stays in doubt itself, but
+    casts none on silent instances if another of its version was well."""
+    served = {(one.condition, one.version) for one in well} if spiked else ()
+    return {one for one in spiked if (one.condition, one.version) in served}
+
+
+def _suspects(silent: list[Proof], unwell: list[Proof], noise: set[Proof], start: float) -> list[Proof]:
     """Instances that sent no sample may have been failing, if another of their version was or may have been.
     A pod that has fired since before `start` ran an older one."""
     versions: defaultdict[str, set[str | None]] = defaultdict(set)
     for one in unwell if silent else ():
-        if one.fired_ts >= start:
+        if one.fired_ts >= start and one not in noise:
             versions[one.condition].add(one.version)
     return [
         one

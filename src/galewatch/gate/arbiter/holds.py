@@ -20,7 +20,6 @@ from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
 from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.state.memory import Answer
-from galewatch.matchers import compiled
 from galewatch.policy.items import HOST
 from galewatch.policy.schema import Target
 from galewatch.policy.world import target_key
@@ -52,7 +51,7 @@ class Holds:
             order = replace(order, expires=self._clock.time + order.expires_s)
         self.put(order, self._clock.position)
         self._stir([order])
-        return Answer(of=order.of, expires=order.expires, message=self._caution(order))
+        return Answer(of=order.of, expires=order.expires)
 
     def put(self, order: Hold, position: int) -> None:
         self._controls.hold(order, position)
@@ -101,13 +100,6 @@ class Holds:
             if (of := self._outline.policy.actions[order.kind].target) != order.of:
                 held = f"`of` is {order.of}" if order.select else f"{order.target} is a {order.of}"
                 raise InvalidInput(f"{order.kind} is taken on a {of}, and {held}")
-
-    def _caution(self, order: Hold) -> str:
-        """A rack may be held before its hosts arrive, but it is more often misspelt."""
-        for one in compiled(order.select).each if order.select and order.held and order.of == "host" else ():
-            if (one.label, one.operator) == ("rack", "=") and not self._outline.fleet.has_rack(one.value):
-                return f"no host is in the rack {one.value!r} now"
-        return ""
 
     def _type_of(self, target: str) -> Target:
         """A hold outlasts its target's place in the inventory, so it counts here too."""

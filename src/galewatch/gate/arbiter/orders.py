@@ -66,10 +66,12 @@ class Orders:
                 self._check_setting(order)
                 if order.name == "pager" and order.value and not controls.setting("pager"):
                     self._pages.raise_again()
+                old = controls.setting(order.name)
                 controls.settings[order.name] = order
                 if order.value is None and order.name not in records.SETTINGS:
                     del controls.settings[order.name]
                 if records.role_of(order.name) == "receiver":
+                    self._pages.remember_former(order.name, old, controls.setting(order.name))
                     self._pages.follow_receiver(order.name)
                     self._notices.follow_receiver(order.name)
                 elif records.role_of(order.name) == "actuator":

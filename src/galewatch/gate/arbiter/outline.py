@@ -128,9 +128,6 @@ class Fleet:
             self.ready_in_rack[rack] += is_ready
             self._hosts_in.setdefault(rack, set()).add(host)
 
-    def has_rack(self, rack: str) -> bool:
-        return rack in self._hosts_in
-
     def owner(self, of: Target, target: str) -> str:
         sort = self._sorts[of]
         return sort.owners[sort.slots[target]]

@@ -4,6 +4,8 @@ import mmap
 import os
 import time
 
+from galewatch import memfd
+
 _FIELDS, _FIELD_BYTES = 3, 8
 _POSITION, _LOG_TIME, _BEAT = range(_FIELDS)
 
@@ -17,7 +19,7 @@ class Board:
     @staticmethod
     def create(lines: int) -> int:
         """Returns a descriptor, which the caller must close."""
-        descriptor = os.memfd_create("board")
+        descriptor = memfd.create("board")
         os.ftruncate(descriptor, lines * _FIELDS * _FIELD_BYTES)
         return descriptor
 

@@ -1,9 +1,22 @@
 """What the inventory has in a rack, on a host, or under a tenant or a service."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
-from galewatch.gate.view.listings import Listing, Row, Wanted
+from galewatch.gate.view.listings import Listing, Row, Selector, Wanted
+from galewatch.matchers import compiled
 from galewatch.policy.topology import Topology
+
+TRIED_AT_ONCE = 1000
+
+
+def matches_in_steps(topology: Topology, selector: Selector) -> Iterator[bool]:
+    """For a few targets at a time: whether the selector matches any. The inventory may change in between."""
+    of, matchers = selector.of, compiled(selector.select)
+    names = list(topology.targets[of])
+    for first in range(0, len(names), TRIED_AT_ONCE):
+        yield any(matchers.match(topology.labels_of(of, one)) for one in names[first : first + TRIED_AT_ONCE])
 
 
 def racks(topology: Topology) -> list[str]:

@@ -78,12 +78,19 @@ class HandOver:
                     converting = asyncio.create_task(self._keep_converting(attested))
                 ours = await self._statement(attested)
                 if attested.waiting.get(self._name) != ours:
-                    await attest(self._log, ours)
-                await asyncio.sleep(POLL_S)
-                attested = await self._log.attested((await self._log.barrier()).index)
+                    with contextlib.suppress(Unavailable):
+                        await attest(self._log, ours)
+                attested = await self._next_look()
         finally:
             if converting:
                 converting.cancel()
+
+    async def _next_look(self) -> Attested:
+        """It waits out an election, which would otherwise cost every member its conversion."""
+        while True:
+            await asyncio.sleep(POLL_S)
+            with contextlib.suppress(Unavailable):
+                return await self._log.attested((await self._log.barrier()).index)
 
     async def _statement(self, attested: Attested) -> Waiting:
         offer, seal = await self._choice(attested), None

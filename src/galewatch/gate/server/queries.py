@@ -261,6 +261,10 @@ class Queries:
     async def _racks(self, _: None) -> list[str]:
         return await self._desk.ask(listings.RACKS, None)
 
+    async def _matches_any(self, selector: listings.Selector) -> bool:
+        await self._reach(selector.index)
+        return await self._desk.ask(listings.MATCHES_ANY, selector)
+
     async def _world(self, index: int) -> msgspec.Raw:
         await self._reach(index)
         return await self._release(await self._desk.ask(desks.WORLD, None))
@@ -295,6 +299,7 @@ HELD: _Table = {
     listings.LIST: Queries._list,
     listings.PAGE: Queries._page,
     listings.RACKS: Queries._racks,
+    listings.MATCHES_ANY: Queries._matches_any,
     api.RETRACTIONS: Queries._retractions,
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""

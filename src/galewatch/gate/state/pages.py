@@ -22,13 +22,14 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from galewatch.actuators.receivers.setting import Receiver
+from galewatch.actuators.receivers.setting import Receiver, leaves_incidents
 from galewatch.gate.state.actions import number_of
 from galewatch.gate.state.clock import Clock
 
 STANDING_MAX = 8192
 RESOLVED_MAX = 4096
 TARGETS_NAMED_MAX = 20
+FORMER_MAX = 16
 KEPT_S = 3600.0
 """A resolved page is listed this long. So is one about an event, which nothing resolves."""
 AGAIN_FIRST_S, AGAIN_LAST_S = 10.0, 3600.0
@@ -67,6 +68,9 @@ class Page(msgspec.Struct, frozen=True):
     """The receivers that hold an incident open under its key, and have yet to take a resolve."""
     labels: Labels = {}
     """Those that its sources shared when it was raised. It has none unless it has receivers."""
+    former: tuple[tuple[str, str], ...] = ()
+    """Receivers, each with an earlier setting under which it may hold an incident open. Its resolve goes
+    there too. Not sooner, since two routing keys may lead to the same incident."""
 
     @property
     def decision(self) -> int:
@@ -246,7 +250,14 @@ class Pages:
         for page in self._numbered(numbers):
             self._put(replace(page, owed=without(page.owed, receiver)))
         for page in self._numbered(resolves):
-            self._put(replace(page, unresolved=without(page.unresolved, receiver)))
+            former = tuple(one for one in page.former if one[0] != receiver)
+            self._put(replace(page, unresolved=without(page.unresolved, receiver), former=former))
+
+    def remember_former(self, name: str, old: str | None, new: str | None) -> None:
+        """Call it before `follow_receiver`, with a receiver's old setting and its new one."""
+        for page in list(self._state.listed.values()) if leaves_incidents(old, new) else ():
+            if name in page.unresolved or (name in page.receivers and not page.resolved):
+                self._put(replace(page, former=(*page.former, (name, old))[-FORMER_MAX:]))
 
     def follow_receiver(self, name: str) -> None:
         """Its setting has changed. It gets the standing pages that it now matches, as a new pager does."""
@@ -339,6 +350,7 @@ class Pages:
             # An overflow page does not remember its events, so it keeps the receivers that they brought.
             names.update(earlier.receivers if stands_for and not earlier.resolved else earlier.owed)
             unresolved = {*earlier.unresolved, *(() if earlier.resolved else self._with_incidents(earlier))}
+            page = replace(page, former=earlier.former)
         labels = _shared(self._labels(page.key, stands_for)) if names else {}
         receivers, gone = tuple(sorted(names)), tuple(sorted(unresolved - names))
         return replace(page, receivers=receivers, owed=receivers, unresolved=gone, labels=labels)

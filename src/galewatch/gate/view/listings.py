@@ -40,6 +40,13 @@ class Listing(msgspec.Struct, frozen=True):
     rows: list[Row]
 
 
+class Selector(msgspec.Struct, frozen=True):
+    index: int
+    of: Target
+    select: tuple[str, ...]
+
+
+MATCHES_ANY: Method[Selector, bool] = Method("matches_any", Selector, bool)
 LIST: Method[Wanted, Listing] = Method("list", Wanted, Listing)
 PAGE: Method[tuple[int, str], Page | None] = Method("page", tuple[int, str], Page | None)
 """Takes an index of the log, and a key."""

@@ -7,6 +7,7 @@ A patch names no version and moves none, or nobody could replace anything in a f
 
 import asyncio
 import contextlib
+import time
 
 import msgspec
 from aiohttp import web
@@ -171,6 +172,7 @@ async def _replace(request: web.Request, configure: records.Configure, text: byt
 async def patch_inventory(request: web.Request) -> web.Response:
     author, (producer, seq) = await authorize_for_now(request, "operate"), numbering(request)
     key = key_of(request) if IDEMPOTENCY_KEY in request.headers else ""
+    (crowding := request.app[INTAKE].crowding).admit(producer, began := time.monotonic())
     text = await read_body(request, PATCH_BYTES_MAX)
     with request.app[WAITING].hold(len(text) + WAITING_BYTES_EACH):
         if len(text) <= SMALL_PATCH_BYTES:
@@ -186,6 +188,7 @@ async def patch_inventory(request: web.Request) -> web.Response:
         except Outdated:
             await check_tokens(request)
             answer = await _order_change(request, change, fault, patience_s)
+    crowding.answered(producer, time.monotonic() - began)
     return json_response(Patched(answer.position))
 
 

@@ -24,6 +24,7 @@ from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.controls import Controls
+from galewatch.gate.view.listings import MATCHES_ANY, Selector
 from galewatch.gateway.api.decisions import read_action
 from galewatch.gateway.api.orders import (
     KEY_MAX,
@@ -47,6 +48,7 @@ from galewatch.wire.fanout import Fanout
 
 APPROVAL_S_MAX = 7 * 86_400
 MATCHERS_MAX = 16
+MATCHING_PATIENCE_S = 2.0
 
 T = TypeVar("T")
 KindName = Annotated[str, Meta(min_length=1, max_length=200)]
@@ -252,8 +254,24 @@ async def post_hold(request: web.Request) -> web.Response:
     )
     answer = await obey(request, order)
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
-    if_any = {"select": order.select, "expires": answer.expires, "note": answer.message}
+    if_any = {
+        "select": order.select,
+        "expires": answer.expires,
+        "note": await _caution(order, request.app[BACKEND]),
+    }
     return json_response(shown | {name: value for name, value in if_any.items() if value})
+
+
+async def _caution(order: records.Hold, backend: Backend) -> str:
+    """Targets may be held before they arrive, but a selector that matches nothing is more often misspelt."""
+    if not (order.held and order.select):
+        return ""
+    try:
+        async with asyncio.timeout(MATCHING_PATIENCE_S):
+            selector = Selector(await backend.head_index(), order.of, order.select)
+            return "" if await backend.gates.ask_any(MATCHES_ANY, selector) else f"no {order.of} matches now"
+    except (Unavailable, TimeoutError):  # The hold is in force, so its answer must not be an error.
+        return f"no gate said in time whether any {order.of} matches"
 
 
 async def _likely_type(target: str, backend: Backend) -> Target:

@@ -121,6 +121,7 @@ async def post_events(request: web.Request) -> web.Response:
                 is_current = True
             backend.names.is_stuck = not is_current
             stored = await store(columns)
+    intake.crowding.answered(producer, time.monotonic() - began)
     return json_response({"first": stored.first, "count": columns.count if columns else stored.count})
 
 

@@ -17,7 +17,7 @@ from galewatch.errors import Unavailable
 from galewatch.gate import api as gate_api
 from galewatch.gate import records
 from galewatch.gateway.api.controls import ControlsView, settings_at_head
-from galewatch.gateway.backend.backend import Backend
+from galewatch.gateway.backend.backend import UNLISTED, Backend
 from galewatch.gateway.backend.settings import differences
 from galewatch.gateway.backend.unmatched import UnmatchedView
 from galewatch.gateway.http.http import BACKEND, authorize, check_tokens_if_able, json_response
@@ -77,10 +77,12 @@ async def read_status(backend: Backend, may_read: bool = False) -> Status:
     )
     if log is None or log.waiting_for:
         waiting_for = log.waiting_for if log else "its log to answer"
+    elif backend.is_unlisted:
+        waiting_for = f"`galewatch machine add`, since it {UNLISTED}"
     elif gate is None or replicas is None:
         waiting_for = f"its {'replicas' if gate else 'gate'} to answer"
-    elif backend.siblings.is_first_silent:
-        waiting_for = "its first gateway to answer"
+    elif silent := backend.siblings.silent:
+        waiting_for = f"its {silent} to answer"
     elif not backend.tokens.is_loaded:
         waiting_for = "the tokens"
     elif not backend.configured:

@@ -40,6 +40,7 @@ LOG_PAGES_AT_ONCE = 4
 LARGE_ANSWERS_AT_ONCE = 8
 WARN_EVERY_S = 60.0
 REVIEW_UNMATCHED_EVERY_S = 1.0
+UNLISTED = "has been removed from the cluster, or has yet to be added"
 _TIMER_EARLY_S = 0.002
 """A timer may be this early. Without the allowance, a quick chore would run twice for one beat."""
 
@@ -86,6 +87,17 @@ class Backend:
             raise Unavailable(
                 f"{self.site.machine.name} has not read the policy and inventory from the log yet"
             )
+
+    @property
+    def is_unlisted(self) -> bool:
+        """Whether this is a worker that was removed. A new log member is listed only once it is whole."""
+        here, listed = self.site.machine, self.names.settings.machines if self.names.settings else []
+        return bool(listed) and not here.holds_log and all(one.name != here.name for one in listed)
+
+    def check_listed(self) -> None:
+        """Senders move to another machine at the refusal, so stopping this one then costs them nothing."""
+        if self.is_unlisted:
+            raise Unavailable(f"{self.site.machine.name} {UNLISTED}")
 
     @property
     def basis(self) -> Basis:

@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 REPORT_EVERY_S = 0.5
 MISSED_REPORTS_MAX = 30
 """A gateway that hangs keeps its share of new connections, so it is restarted after so many."""
-FIRST_SILENT_AFTER_S = 5.0
+SILENT_AFTER_S = 5.0
 _UPS_AT_ONCE = 2000
 _PATIENCE_S = 0.5
 _LONG_PATIENCE_S = 10.0
@@ -84,9 +84,12 @@ class Siblings:
         self._answered_at: float | None = None
 
     @property
-    def is_first_silent(self) -> bool:
-        """A first gateway that hangs keeps its share of new connections, and only the others can say so."""
-        return self._answered_at is not None and time.monotonic() - self._answered_at > FIRST_SILENT_AFTER_S
+    def silent(self) -> str | None:
+        """A gateway that hangs. The first knows that of the others, and they know it of the first."""
+        if self._answered_at is not None and time.monotonic() - self._answered_at > SILENT_AFTER_S:
+            return "first gateway"
+        missed = self._missed_reports.items()
+        return next((f"gateway #{n}" for n, its in missed if its * REPORT_EVERY_S > SILENT_AFTER_S), None)
 
     async def unmatched(self, with_examples: bool) -> UnmatchedView:
         """The machine's. While the first gateway is down, it is only this one's."""

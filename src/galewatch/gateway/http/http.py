@@ -106,6 +106,7 @@ def authorize(request: web.Request, role: Role) -> str:
         raise web.HTTPForbidden(text=f"the token {grant.name!r} does not have the role {role}")
     if request.path not in _NEED_ONLY_THE_LOG:
         request.app[BACKEND].check_configured()
+        request.app[BACKEND].check_listed()
     return grant.name
 
 

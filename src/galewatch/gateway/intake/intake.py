@@ -192,8 +192,13 @@ class Intake:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.pace.run())
             tasks.create_task(self._statements.run())
+            tasks.create_task(self.crowding.watch_for_stalls(self._ask_own_log))
             for lane in self._lanes.values():
                 tasks.create_task(self._keep_sending(lane, tasks))
+
+    async def _ask_own_log(self) -> None:
+        if self._backend.site.machine.holds_log:
+            await self._backend.log.status()
 
     def _refuse(self, sender: int, cause: str) -> NoReturn:
         self._shares.refuse(sender)

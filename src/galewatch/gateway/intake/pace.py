@@ -163,10 +163,7 @@ class Pace:
             await next_beat(LAG_PROBE_EVERY_S)
             if (index := self.window.log_index) > reached:
                 try:
-                    try:
-                        await self._backend.gates.ask_any(api.REACH, index)
-                    except Unavailable:
-                        await self._backend.gates.ask_any(api.REACH, index)
+                    await self._backend.gates.ask_any(api.REACH, index)
                     reached, self.gate_lags = index, False
                 except Unavailable:
                     self.gate_lags = True

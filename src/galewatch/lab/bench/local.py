@@ -41,8 +41,7 @@ class LocalCluster:
 
         Machines are dealt to the zones in turn, and the first five hold the log.
         """
-        self._galewatch = (str(program),) if program else _GALEWATCH
-        self._environment = other_builds_environment() if program else None
+        self.use(program)
         self.folder = folder
         self.client = folder / "client.json"
         self.names = [f"n{number + 1}" for number in range(nodes)]
@@ -58,6 +57,21 @@ class LocalCluster:
     @property
     def running(self) -> list[str]:
         return sorted(self._running)
+
+    def use(self, program: Path | None) -> None:
+        """Chooses the build for commands, and for the machines that start from now on. None is this one."""
+        self._galewatch = (str(program),) if program else _GALEWATCH
+        self._environment = other_builds_environment() if program else None
+
+    async def command(self, *words: str | Path) -> str:
+        """Runs `galewatch`, and returns what it printed."""
+        process = await asyncio.create_subprocess_exec(
+            *self._galewatch, *words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, env=self._environment
+        )
+        output = (await process.communicate())[0].decode()
+        if process.returncode:
+            raise InvalidInput(f"galewatch {words[0]} failed: {output.strip()}")
+        return output
 
     async def init(
         self,
@@ -83,19 +97,7 @@ class LocalCluster:
             nodes = len(self.names)
             options |= {"--nodes": nodes, "--base-port": free_ports(nodes * PORTS_PER_MACHINE)}
         arguments = [str(word) for option in options.items() if option[1] is not None for word in option]
-        process = await asyncio.create_subprocess_exec(
-            *self._galewatch,
-            "init",
-            self.folder,
-            *arguments,
-            *extra,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            env=self._environment,
-        )
-        output, _ = await process.communicate()
-        if process.returncode:
-            raise InvalidInput(f"galewatch init failed: {output.decode().strip()}")
+        await self.command("init", self.folder, *arguments, *extra)
 
     def use_tls(self) -> None:
         """As on separate machines, though `init` gives a cluster on loopback none."""

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
@@ -45,6 +45,8 @@ CLOCK_ERROR_S = 0.05
 """How far apart the clocks of several load machines are taken to be."""
 
 Say = Callable[[str], None]
+Faults = Callable[[Plan, LocalCluster, Path, float], Awaitable[None]]
+"""Runs beside the load. It is given the record's folder, and the Unix time at which the load starts."""
 
 
 class Harness(msgspec.Struct, frozen=True):
@@ -119,7 +121,13 @@ _USUAL_LAYOUT = Layout()
 
 
 async def run_local(
-    plan: Plan, folder: Path, mode: TargetMode, processes: int, say: Say, layout: Layout = _USUAL_LAYOUT
+    plan: Plan,
+    folder: Path,
+    mode: TargetMode,
+    processes: int,
+    say: Say,
+    layout: Layout = _USUAL_LAYOUT,
+    faults: Faults = inject_faults,
 ) -> None:
     """Start a cluster in `folder`, and write `folder/record`."""
     record, workload = folder / "record", plan.workload
@@ -157,7 +165,7 @@ async def run_local(
             end = start + workload.duration_s
             _, _, usage, harness = await asyncio.gather(
                 _send(load, start, target.url),
-                inject_faults(plan, cluster, record, start),
+                faults(plan, cluster, record, start),
                 measure(cluster, start, end),
                 _watch_harness(load, target, start, end),
             )

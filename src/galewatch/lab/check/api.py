@@ -364,6 +364,8 @@ class ControlsView(msgspec.Struct, frozen=True):
 class GateHash(msgspec.Struct, frozen=True):
     index: int
     hash: int | str
+    newest_rules: int = 0
+    """Hashes are comparable only under the same rules: an upgrade changes the one at which it takes over."""
 
 
 class Status(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -51,7 +51,7 @@ class _PerProcess(UserDict[str, Any]):
         return current().globals
 
 
-async def _oversee(role: str, site: Site) -> None:
+async def _oversee(role: str, site: Site, _started: object = None) -> None:
     """The host starts processes. A supervisor adds more of a role, and may end one for good."""
     supervisor, program, role = current(), current().host.programs.get(role), label(role, site.number)
     if site.number and program:

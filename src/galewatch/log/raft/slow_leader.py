@@ -8,7 +8,8 @@ took. That one shows what distance costs.
 
 The cause is then the leader's own, or else everybody's. So it challenges one follower after another to carry
 more than it does (`link_race.py`), and gives way to a winner. A race is short and may mislead, so the heir
-keeps the lead for a trial however it fares. If it has fared no better, the next trial is longer.
+keeps the lead for a trial if it fares no better, and the next trial is longer. One that did well for a fifth
+of its trial has shown that the race was right, so it may give way as soon as it turns slow itself.
 
 Nothing safe rests on this: it only asks for an ordinary election.
 """
@@ -32,6 +33,7 @@ _BALLAST_S, _RACE_S, _BALLAST_BYTES_MAX = 0.5, 0.15, 4 << 20
 _RACE_GAP_S_MIN, _RACE_GAP_S_MAX, _RACE_GAP_GROWTH = 0.3, 5.0, 1.5
 _WIN_LASTS_S = 1.0
 _TRIAL_GROWTH, _TRIAL_S_MAX = 3, 600.0
+_TRIAL_PASSED_AFTER = 0.2
 
 
 class Sluggishness:
@@ -45,6 +47,8 @@ class Sluggishness:
         self._late_bytes = self._late_s = 0.0
         """What has been committed while it was in debt, and in how long. Both fade."""
         self._first_shown_at = math.inf
+        self._sound_s = 0.0
+        """For how long it was free of debt, before it first came under suspicion."""
         self._races, self._race_gap_s, self._next_at = 0, _RACE_GAP_S_MIN, -math.inf
         self._challenged: dict[str, int] = {}
         self._winner, self._won_at = "", -math.inf
@@ -64,7 +68,8 @@ class Sluggishness:
         if self._debt_s < _LASTING_S and self._queue_debt_s < _QUEUE_LASTING_S:
             return
         self._first_shown_at = min(self._first_shown_at, state.now)
-        if state.now < state.on_trial_until or len(quick) < majority:
+        has_passed = self._sound_s >= max(_LASTING_S, _TRIAL_PASSED_AFTER * state.trial_s)
+        if (state.now < state.on_trial_until and not has_passed) or len(quick) < majority:
             return
         # What is uncommitted would take too long to drain, so the heir must be elected with what it has.
         voters = sum(its <= quick.get(self._winner, -1) for its in quick.values())
@@ -94,6 +99,7 @@ class Sluggishness:
         self._late_bytes, self._late_s = self._late_bytes * kept, (self._late_s + passed_s) * kept
         if not self._debt_s:
             self._race_gap_s = _RACE_GAP_S_MIN
+            self._sound_s += passed_s if state.now < self._first_shown_at else 0
 
     def _challenge(self, name: str) -> None:
         """The entry that is next to commit may be all but sent, so it counts as carried."""

@@ -142,8 +142,8 @@ class Aftercare:
             page_at = min(own.unsettled_since, undos.unsettled_since) + SHOULD_SETTLE_IN_S
             details = {"action": force.action, "target": target}
             if (
-                own.is_blind
-                or undos.is_blind
+                own.is_silent
+                or undos.is_silent
                 or (force.item and self._is_stranded(Need(kind, target), force))
             ):
                 summary = (

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import UTC, datetime
 
 from galewatch.actuators.credentials import address_of
 from galewatch.actuators.receivers import setting as receiver
@@ -13,6 +12,7 @@ from galewatch.gateway.backend.unmatched import UnmatchedView
 from galewatch.log.ledger.tokens import Grant
 from galewatch.matchers import Matcher
 from galewatch.policy.schema import Policy, Signal
+from galewatch.times import clock
 
 WEEK_S = 7 * 86400
 TOKENS_NAMED_MAX = 20
@@ -33,7 +33,7 @@ def signals(
     for name, signal in samples.items():
         if ts := heard.get(name):
             if now - ts > policy.unknown_after_s:
-                notes.append(f"{name} was last heard at {_clock(ts)}.")
+                notes.append(f"{name} was last heard at {clock(ts)}.")
         elif name in examples:
             cause = f"What is sent matches nothing, such as {examples[name]}: see `unmatched`."
             problems.append(f"{name} has never arrived for any {signal.of} in the inventory. {cause}")
@@ -128,7 +128,7 @@ def tokens(grants: Iterable[Grant], now: float, with_names: bool) -> Check:
     """One that has expired counts until it is revoked, or the check would pass just as its user fails."""
     ending = sorted((one.expires, one.name) for one in grants if one.expires and one.expires <= now + WEEK_S)
     names = [
-        f"{name} {'expired' if expires <= now else 'expires'} at {_clock(expires)}."
+        f"{name} {'expired' if expires <= now else 'expires'} at {clock(expires)}."
         for expires, name in ending[:TOKENS_NAMED_MAX]
     ]
     problems = [
@@ -141,7 +141,3 @@ def tokens(grants: Iterable[Grant], now: float, with_names: bool) -> Check:
 
 def _set(name: SettingName) -> str:
     return f"Run `galewatch settings set {name} URL`."
-
-
-def _clock(time: float) -> str:
-    return f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S}Z"

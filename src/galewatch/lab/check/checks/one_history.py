@@ -149,10 +149,12 @@ def _check_writes(record: Record, history: History, findings: Findings) -> None:
 
 
 def _check_gates(record: Record, findings: Findings) -> None:
-    first_at: dict[int, tuple[str, int | str]] = {}
+    first_at: dict[tuple[int, int], tuple[str, int | str]] = {}
     for read in record.all(StatusRead):
         if gate := read.view and read.view.gate:
-            machine, expected = first_at.setdefault(gate.index, (read.machine, gate.hash))
+            machine, expected = first_at.setdefault(
+                (gate.newest_rules, gate.index), (read.machine, gate.hash)
+            )
             if machine != read.machine or gate.hash != expected:
                 findings.expect(
                     Check.GATES_AGREE,

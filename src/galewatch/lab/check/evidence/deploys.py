@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from galewatch.errors import InvalidInput
 from galewatch.lab.check.api import Retract
-from galewatch.lab.check.evidence.conditions import Fired, Fold, SeriesHistory, State
+from galewatch.lab.check.evidence.conditions import Fired, Fold, State
 from galewatch.lab.check.evidence.doubts import LATE_S, Tells, tells
 from galewatch.lab.check.evidence.instances import (
     EITHER,
@@ -21,6 +21,7 @@ from galewatch.lab.check.evidence.instances import (
     Roster,
     answers,
 )
+from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.stretch import (
     LOG_END,
     Happened,
@@ -424,15 +425,15 @@ class Deploys:
     def _was_well_on_undated(
         self, service: str, condition: Condition, member: Member, old: Release, end: Moment
     ) -> bool:
-        """Whether a version that only the inventory told of has samples, and none but healthy ones. The
-        condition may still fire, since no notice reset it, but then for the version before."""
+        """Whether a version that only the inventory told of has a sample that is not bad, and too few bad
+        ones to fire. No notice reset the condition, so it may still fire, but for the version before."""
         if old.by != "inventory" or not old.position or member.is_named or not condition.reset_by_deploy:
             return False
         if self.history(service, condition.signal, member)[condition].stands_in_for_errors(_moment(old), end):
             return False
         kept = self._kept(service, condition.signal, member)
-        well = count_between(kept.within(condition.clears.interval), _moment(old), end)
-        return 0 < well == count_between(kept.all, _moment(old), end)
+        bad = count_between(kept.within(condition.fires.interval), _moment(old), end)
+        return bad < min(condition.samples, count_between(kept.valued, _moment(old), end))
 
     def _with_stand_ins(
         self, service: str, condition: Condition, old: Release, dated: Moment

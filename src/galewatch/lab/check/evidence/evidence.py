@@ -11,11 +11,12 @@ from collections.abc import Iterator
 import numpy as np
 
 from galewatch.lab.check.api import Retract, Service
-from galewatch.lab.check.evidence.conditions import Fold, Members, SeriesHistory, State, Unseen
+from galewatch.lab.check.evidence.conditions import Fold, Members, State, Unseen
 from galewatch.lab.check.evidence.deploys import STATES, Deploys, backing
 from galewatch.lab.check.evidence.facts import Fact, Statement
 from galewatch.lab.check.evidence.instances import Member, Moment, Roster
 from galewatch.lab.check.evidence.items import ItemReader
+from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import Silences
 from galewatch.lab.check.evidence.stretch import Reset
 from galewatch.lab.check.evidence.versions import Release, Versions
@@ -52,6 +53,8 @@ class Evidence:
         self.silences = Silences({each for each in read if each.silent_for_s})
         self._histories: dict[int, tuple[SeriesHistory, list[Subject]]] = {}
         self.ever_silent: set[Subject] = set()
+        self.fell_silent_at: dict[Subject, float] = {}
+        """The log time at which one of each subject's series last did."""
         self._facts: dict[Subject, dict[tuple[str, int], Fact]] = defaultdict(dict)
         """By signal and labels."""
         self._left_at: dict[Subject, float] = {}
@@ -75,6 +78,7 @@ class Evidence:
         history, subjects = self.history(number)
         history.variant(variant).fall_silent(position, self._log.time_at(position))
         self.ever_silent.update(subjects)
+        self.fell_silent_at |= dict.fromkeys(subjects, self._log.time_at(position))
 
     def retract(self, order: Retract, position: int) -> set[Subject]:
         """Returns the subjects that it bears on."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from galewatch.lab.check.api import Service
-from galewatch.lab.check.evidence.conditions import SeriesHistory
+from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.stretch import LOG_END
 from galewatch.lab.check.fleet import InstanceName, instances_of
 

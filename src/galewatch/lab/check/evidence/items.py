@@ -2,7 +2,8 @@
 
 from collections.abc import Mapping
 
-from galewatch.lab.check.evidence.conditions import Fold, SeriesHistory, Unseen, of_variants
+from galewatch.lab.check.evidence.conditions import Fold, Unseen, of_variants
+from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.policy import Condition, Narrowed, Policy
 
 

@@ -128,6 +128,7 @@ class Versions:
                 return False, None
         elif at == len(self._releases) or self._releases[at].version != release.version:
             self._releases.insert(at, release)
+            self._explain_lag(release)
             until = self._releases[at + 1 : at + 2] or [Release(math.inf, 0, "", "notice")]
             if again := [each for each in self._further if release < each < until[0]]:
                 self._releases.insert(at + 1, min(again))
@@ -137,6 +138,18 @@ class Versions:
         if known.by == "inventory" or known == self._shown:
             self._shown = max(release, self._shown) if known != self._shown else release
         return True, known
+
+    def _explain_lag(self, notice: Release) -> None:
+        """A late notice can show that the inventory's next version only caught up with it."""
+        named = next((each for each in self._releases if each.by == "inventory" and each > notice), None)
+        if (
+            named is not None
+            and named.version == notice.version
+            and named.date - notice.date <= INVENTORY_LAG_S_MAX
+            and self._shown < notice
+        ):
+            self._releases.remove(named)
+            self._shown = notice
 
     def echoes_rollback(self, release: Release) -> bool:
         """Whether this notice follows a rollback, and names the version that it restored or the one it left.

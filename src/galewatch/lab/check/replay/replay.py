@@ -22,7 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retract, SetMode, Stop
-from galewatch.lab.check.evidence.conditions import SeriesHistory
+from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import TICK_S
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
 from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Remedy, Window
@@ -511,9 +511,12 @@ class Replay:
         world.finish(
             taken, outcome := reported if reported in ("refused", "overruled") else state, self._time
         )
-        if outcome == "overruled" or (state == "cancelled" and self._turned_down(taken)):
-            is_wished = outcome == "overruled" or self._log.orders.cancelled(taken.action.id, self._position)
-            world.veto(taken, is_wished)
+        if outcome == "overruled":
+            world.veto(taken, is_wished=True)
+        elif state == "cancelled" and orders.cancelled(*at):
+            world.cancel(taken, self._time)
+        elif state == "cancelled" and self._went_unapproved(taken):
+            world.veto(taken, is_wished=False)
         if self._share.has(taken.subject.id):
             self._trials.ended(taken, outcome, self._position)
         self._review_around(taken.subject)
@@ -526,11 +529,9 @@ class Replay:
         ):
             self._watch_rollback(taken, self._time + ROLLBACK_HELPS_WITHIN_S)
 
-    def _turned_down(self, taken: Taken) -> bool:
-        """Whether a person cancelled it, or its time for approval ran out with no stop or hold to end it."""
+    def _went_unapproved(self, taken: Taken) -> bool:
+        """Whether its time for approval ran out with no stop or hold to end it."""
         log, position, (decision, action) = self._log, self._position, self._history.acts[taken.action.id]
-        if log.orders.cancelled(action.id, position):
-            return True
         host = self._world.policy.host_of(taken.remedy)
         if self._controls.forbids(
             action.kind, taken.subject, host, taken.by_operator

@@ -135,6 +135,19 @@ class World:
                 (standing.unapproved.discard if is_wished else standing.unapproved.add)(remedy)
             self._set_veto(remedy, taken.subject)
 
+    def cancel(self, taken: Taken, time: float) -> None:
+        """A person cancelled it. If a silence had just ended its premises, the gate may have done so first,
+        and then refused the order."""
+        standing, kind = self.ledger.of[taken.subject], self.policy.kind_of(taken.remedy)
+        may_be_refused = (
+            taken.remedy not in standing.vetoed
+            and self.evidence.fell_silent_at.get(taken.subject) == time
+            and self.evidence.lacking(kind, taken.subject, surely=False)
+        )
+        self.veto(taken, is_wished=True)
+        if may_be_refused and taken.remedy in standing.vetoed:
+            standing.maybe_lifted.add(taken.remedy)
+
     def _set_veto(self, remedy: Remedy, subject: Subject) -> None:
         """The product casts none if the symptom has already gone, which a doubt can leave open."""
         standing, kind = self.ledger.of[subject], self.policy.kind_of(remedy)

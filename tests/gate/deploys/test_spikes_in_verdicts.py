@@ -1,7 +1,6 @@
-"""An instance that still runs the old version after the next one's notice can show that it was well."""
+"""A rollout that begins when the old instances have hardly reported."""
 
 import msgspec
-import pytest
 
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.index import SeriesIndex
@@ -20,7 +19,7 @@ def services(*pods):
     ]
 
 
-def outcomes(only_value_of_the_first_pod):
+def outcomes(only_value_of_the_first_pod, values_of_the_last_pod=()):
     fleet = {"hosts": [{"id": f"h{n}", "rack": f"r{n}"} for n in range(6)], "tenants": [{"id": "t"}]}
     policy = parse_policy(default_policy_text())
     run = Rehearsal(policy, msgspec.convert(fleet | {"services": services(0, 1, 2)}, Inventory), START - 80)
@@ -39,6 +38,8 @@ def outcomes(only_value_of_the_first_pod):
         run.series = SeriesIndex(run._gate.world.catalog, policy.signals, policy.labels)
 
     errors(10, 1, 0.002)
+    for value in values_of_the_last_pod:
+        errors(11, 2, value)
     errors(12, 0, only_value_of_the_first_pod)
     send(12.6, signal="deploy", text="v2")
     list_pods(13, 2, 3, 4)
@@ -54,6 +55,5 @@ def test_a_bad_rollout_is_rolled_back_although_the_old_pods_sent_one_sample_each
     assert outcomes(0.002) == ["act"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1070")
 def test_one_old_pods_spike_does_not_outweigh_two_that_were_well():
     assert outcomes(0.12) == ["act"]

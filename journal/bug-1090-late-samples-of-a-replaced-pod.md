@@ -1,0 +1,10 @@
+# Bug 1090: the checker overlooks a replaced pod whose samples all came late
+
+**Found by** the simulator, on `system` seed 3003937, which fails with `ONLY_LOOK_ALIKES`.
+
+**The gate is right.** The only pod of v0 sent three bad samples (19 to 21), which the patch that removed it (14) overtook. The next pod was silent, and the third sent two bad samples and no healthy one.
+A pod that leaves while firing counts against its successor until that has three samples, and patches and samples may come in any order. So v0 was failing, and is no better than v38.
+
+**Cause.** The checker's `_with_stand_ins` takes only pods with a sample that arrived while they were listed. So it never asks `_fired_by_late_samples` of the first pod.
+
+**Fix.** None yet. The seed is an expected failure in `tests/simulation/test_seeds_that_failed.py`.

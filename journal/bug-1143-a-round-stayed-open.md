@@ -1,0 +1,8 @@
+# Bug 1143: the simulator says that a stalled leader left a round open
+
+**Found by** the simulator, on `retention` seed 7000600 at 39ed4a00. That is before marks entered the log between rounds (381c6dd9), so that change is not the cause.
+
+**Cause.** `_check_round` holds just after a leader has acted. But `retention._keep_judging` also calls it on a timer, here at 3.65 s, while n4 was paused from 2.67 to 4.30 s.
+All nine objections in that run come from the timer, and without them the run passes.
+
+**Fix.** None yet: the timer should leave that check out. The seed passes at 71cb2081, so it has no expected failure.

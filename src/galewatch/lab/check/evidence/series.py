@@ -1,0 +1,198 @@
+"""One series' history in the order of its dates, with its variants and a fold for each of its conditions."""
+
+import math
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+
+from galewatch.lab.check.evidence.conditions import Fold, State, of_variants
+from galewatch.lab.check.evidence.stretch import LOG_END, Happened, Place, Reset, Stretch
+from galewatch.lab.check.policy import WINDOW, Condition
+
+
+class SeriesHistory:
+    def __init__(self, conditions: Iterable[Condition]) -> None:
+        self.newest = -math.inf
+        """The date of the newest sample with a value."""
+        self.silent = False
+        self._happened: list[Happened] = []
+        self._window: list[Happened] = []
+        self._silence: Happened | None = None
+        self._folds = {condition: Fold(condition, self._happened) for condition in conditions}
+        self._variants: dict[int, SeriesHistory] = {}
+        """By labels. The first to report is this one itself."""
+        self._was_retracted = False
+        self._arrived: list[Happened] = []
+        """The samples of all variants, in log order. The variants share this list."""
+        self._stretches: dict[tuple[int, int], Stretch] = {}
+
+    def variant(self, labels: int) -> "SeriesHistory":
+        if labels not in self._variants:
+            new = self._variants[labels] = SeriesHistory(self._folds) if self._variants else self
+            new._arrived = self._arrived
+            for each in self._happened if new is not self else ():
+                if each.what == "deploy":
+                    new._insert(each)
+        return self._variants[labels]
+
+    def known(self, labels: int) -> "SeriesHistory | None":
+        return self._variants.get(labels)
+
+    @property
+    def variants(self) -> list["SeriesHistory"]:
+        return list(self._variants.values()) or [self]
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether `samples` are all that the product has to go by."""
+        return len(self._variants) <= 1 and not self._was_retracted
+
+    def __contains__(self, condition: Condition) -> bool:
+        return condition in self._folds
+
+    def __getitem__(self, condition: Condition) -> "Fold":
+        if len(self._variants) <= 1:
+            return self._folds[condition]
+        return of_variants(condition, [each._folds[condition] for each in self.variants])
+
+    def own(self, condition: Condition) -> "Fold":
+        """Of this variant alone."""
+        return self._folds[condition]
+
+    @property
+    def labelled(self) -> dict[int, "SeriesHistory"]:
+        """The variants that have reported."""
+        return self._variants
+
+    @property
+    def is_live(self) -> bool:
+        return self.newest > -math.inf and not self.silent
+
+    def samples(self, after: int = 0, before: int = LOG_END) -> Stretch:
+        """Those of all its variants that lie between these positions."""
+        if (stretch := self._stretches.get((after, before))) is None:
+            stretch = self._stretches[after, before] = Stretch(after, before)
+        stretch.catch_up(self._arrived)
+        return stretch
+
+    def may_fire_before(self, date: float, position: int) -> bool:
+        return any(self[condition].before(date, position)[0] & State.FIRING for condition in self._folds)
+
+    def fires_with(self, condition: Condition, late: list[Happened], end: Place) -> bool:
+        """Whether it fired just before `end`, if these samples are put in their places among its own."""
+        fold = Fold(condition, sorted([*self._happened, *late]))
+        fold.refold(0)
+        return fold.before(*end)[0] == State.FIRING
+
+    def prolong(self, position: int, value: float, ts: float, time: float) -> bool:
+        """Of a live series: takes a sample that is in order and only lengthens whole runs, and no other."""
+        date = ts if ts < time else time
+        if date < self._happened[-1].date or math.isnan(value) or self._repeats(value, ts):
+            return False
+        folds = self._folds.values()
+        for fold in folds:
+            if not fold.is_prolonged_by(value):
+                return False
+        for fold in folds:
+            fold.prolong()
+        sample = Happened(date, position, "sample", value, ts)
+        self._happened.append(sample)
+        self._arrived.append(sample)
+        self._window.append(sample)
+        del self._window[:-WINDOW]
+        self.newest = date
+        return True
+
+    def has_had_runs_since(self, date: float) -> bool:
+        """Whether its last runs, and the few samples before them, are all dated later."""
+        count = WINDOW + max((condition.samples for condition in self._folds), default=0)
+        return len(self._happened) >= count and self._happened[-count].date > date
+
+    def sample(self, position: int, value: float, ts: float, time: float, limit_s: float) -> bool:
+        """Returns whether anything but the length of a run may have changed."""
+        sample, window = Happened(min(ts, time), position, "sample", value, ts), self._window
+        if math.isnan(value) and not self.is_live:
+            return False  # There is no run for it to break.
+        if self._repeats(value, ts):
+            return False
+        if len(window) == WINDOW and sample < window[0]:
+            return False
+        insort(window, sample)
+        del window[:-WINDOW]
+        is_lag = self.silent and sample.date <= self.newest + limit_s
+        if not math.isnan(value):
+            self.newest, self.silent = max(self.newest, sample.date), False
+        if self._silence and sample < self._silence:
+            # It was on its way when the series fell silent.
+            self._happened.remove(self._silence)
+            self._silence = self._silence._replace(
+                date=sample.date, what="lag" if is_lag else self._silence.what
+            )
+            self._insert(self._silence)
+        self._arrived.append(sample)
+        return self._insert(sample) or is_lag
+
+    def _repeats(self, value: float, ts: float) -> bool:
+        for other in self._window:
+            if ts == other.sent_ts and (value == other.value or _both_nan(value, other)):
+                return True
+        return False
+
+    def deploy(
+        self,
+        position: int,
+        date: float,
+        reset: Reset,
+        instead_of: int | None = None,
+        surely_resets: bool = True,
+    ) -> None:
+        """`instead_of` is the position of an earlier notice of the same deploy, which dated it later."""
+        for other in self.variants[1:]:
+            other.deploy(position, date, reset, instead_of, surely_resets)
+        deploy = Happened(date, position, "deploy", reset=reset)
+        for fold in self._folds.values():
+            fold.note_deploy(
+                deploy,
+                late=len(self._window) == WINDOW and deploy < self._window[0],
+                surely_resets=surely_resets,
+            )
+        if instead_of is not None:
+            self._happened[:] = [each for each in self._happened if each[1:3] != (instead_of, "deploy")]
+        self._insert(deploy)
+        for fold in self._folds.values() if reset is not Reset.NEVER else ():
+            if fold.condition.reset_by_deploy and fold.state is State.UNKNOWN and not self.silent:
+                fold.doubt(State.CLEAR, position)  # It was silent at the deploy, but is not at the notice.
+
+    def retract(self, first: int, last: int, position: int) -> None:
+        """The samples at those positions lose their values."""
+        for other in self.variants[1:]:
+            other.retract(first, last, position)
+        self._was_retracted = True
+        self._stretches.clear()
+        for samples in self._happened, self._window, self._arrived:
+            samples[:] = [
+                each._replace(value=math.nan) if first <= each.position <= last else each for each in samples
+            ]
+        for fold in self._folds.values():
+            fold.note_retraction(position)
+
+    def blur(self, position: int, values: list[float]) -> None:
+        """The sample at that position may have any of these values."""
+        for fold in self._folds.values():
+            if len(set(map(fold.leads_to, values))) > 1:
+                fold.blur(position)
+
+    def fall_silent(self, position: int, date: float) -> None:
+        self.silent = True
+        self._window.clear()
+        self._silence = Happened(date, position - 1, "silence")
+        self._insert(self._silence)
+
+    def _insert(self, happened: Happened) -> bool:
+        at = bisect_left(self._happened, happened)
+        self._happened.insert(at, happened)
+        changed = [fold.refold(at) for fold in self._folds.values()]
+        return any(changed) or at < len(self._happened) - 1
+
+
+def _both_nan(value: float, other: Happened) -> bool:
+    return math.isnan(value) and math.isnan(other.value)

@@ -1,0 +1,59 @@
+"""Gateways let in more than slow gates can fold while votes stay fresh. Time is simulated."""
+
+import asyncio
+import contextlib
+
+import pytest
+from aiohttp import web
+
+from galewatch.gate.state.clock import LAG_S_MAX
+from galewatch.gateway.intake import statements
+from galewatch.gateway.intake.intake import Intake
+from tests.gateway.intake.test_shares import FLOOD, StuckGates, store
+from tests.gateway.intake.test_statements import overrun_of
+from tests.scale.test_pace import overloads, storm
+
+
+def bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
+
+
+@bug("1061: a window cannot tell a queue from a slow way to the gates")
+@overloads
+def test_1061_twice_what_the_gates_can_fold_keeps_them_busy_and_close_to_the_log(gateways, shards, capacity):
+    _, lags, folded = storm(gateways, shards, 2 * capacity, capacity)
+    assert max(lags) < 1.25
+    assert max(lags[len(lags) // 4 :]) < 0.75
+    assert folded > 0.9 * capacity
+
+
+@bug("436: the window's first width and its least step suit gates that have a core each")
+def test_436_a_storm_leaves_votes_fresh_on_a_host_that_folds_a_quarter_of_it():
+    _, lags, _ = storm(gateways=5, shards=1, rate=6e5, capacity=1.5e5)
+    assert max(lags) < LAG_S_MAX
+
+
+@bug("188: small requests of facts pay only their estimate")
+def test_188_a_flood_of_small_requests_pays_for_what_slow_gates_took_over_it(monkeypatch):
+    if not overrun_of([{"fact": 1.0}], 60, monkeypatch):
+        pytest.fail("not even one large request pays")
+    assert overrun_of([{"fact": 0.125}] * 8, 60, monkeypatch) > 0
+
+
+@bug("188: a body is one entry, and nothing is decided while that is folded")
+def test_188_no_entry_takes_longer_to_fold_than_a_vote_stays_fresh():
+    async def scene():
+        async def append(kind, payload, batches, **options):
+            notices.append(sum(batch.count for batch in batches))
+            return await backend._append(kind, payload, batches, **options)
+
+        (backend := StuckGates()).log.append = append
+        backend.let_go.set()
+        running = asyncio.create_task((intake := Intake(backend)).run())
+        with contextlib.suppress(web.HTTPRequestEntityTooLarge):
+            await store(intake, FLOOD, 50_000, "deploy")
+        running.cancel()
+
+    notices = [0]
+    asyncio.run(scene())
+    assert max(notices) * statements.WORK_S["deploy"] < LAG_S_MAX

@@ -1,0 +1,106 @@
+"""Stories in which the gate holds back, although the log allows an action or the checker requires one."""
+
+import pytest
+from msgspec.structs import replace
+
+from galewatch.gate import records
+from galewatch.lab.check import api
+from galewatch.lab.check.judge import judge
+from galewatch.lab.check.policy import REFERENCE
+from galewatch.replica.reasoner import Conclusion
+from tests.check.scene import INVENTORY, edited
+from tests.check.test_stories import Story
+from tests.gate.deploys.test_spikes_in_verdicts import outcomes
+from tests.known_bugs.test_disagreements import bug
+from tests.runbooks.test_ladders import REBOOT, RESTART, taken
+from tests.runbooks.test_outcomes import go_on, no_better, rig_with
+
+
+def violations_with_no_action(story):
+    story.hardware(5, 25)  # Between the thresholds, so that it only keeps the log going.
+    if any(act.state == "done" for act in story.actions.values()):
+        pytest.fail("the gate has acted")
+    return judge(story.record()).violations
+
+
+@bug("157: a trace does not show that none of a stretch's bad samples fell within a brief version")
+def test_157_a_version_that_came_and_went_between_two_bad_samples_is_passed_over():
+    story = Story()
+    for value in 0.0, 0.0, 0.0, 0.1:
+        story.wait(1)
+        story.errors(value, 1)
+    story.deploy("v2")
+    story.deploy("v3")
+    story.order(records.Stop(stopped=True))
+    for _ in range(10):
+        story.wait(1)
+        story.errors(0.1, 1)
+    story.deploy("v3")
+    story.wait(1)
+    story.order(records.Stop(stopped=False))
+    assert story.taken() == [("rollback_deploy", "v1")]
+
+
+@bug("1140: an instance's samples after the next notice do not count, although it still runs the version")
+def test_1140_a_later_healthy_sample_ends_an_instances_doubt():
+    assert outcomes(0.12, values_of_the_last_pod=[0.12]) == ["act"]
+
+
+@bug("1141: the checker takes a patch for a recovery")
+def test_1141_a_veto_outlasts_the_removal_of_the_failing_instance():
+    on_errors = replace(REFERENCE.actions["rollback_deploy"].when[0], on_more_than=0.4)
+    story, pair = Story(edited("actions", "drain_host", when=[on_errors])), INVENTORY.services[1]
+    story.change(api.Patch(services=[replace(pair, hosts=["h0", *pair.hosts])]))
+    story.order(records.SetMode("drain_host", "approve", 600))
+    story.errors(0.0)
+    story.samples("error_rate", 0.1, 3, {"service": "pair", "host": "h0"})
+    story.order(records.Approve(story.until("drain_host", "pending").id, False))
+    story.order(records.SetMode("drain_host", "live"))
+    story.change(api.Patch(services=[pair]))
+    story.errors(0.1, hosts=["h0"])
+    assert violations_with_no_action(story) == []
+
+
+class QuickNoes:
+    """Four of the ten replicas say no. The others say yes, and take longer."""
+
+    def think(self, question):
+        act = question.replica not in ("g2/r1", "g2/r2", "g2/r3", "g2/r4")
+        return 6.0 if act else 4.0, Conclusion(act, question.params, "", [])
+
+
+@bug("1142: the checker counts the ayes that came after a dismissal")
+def test_1142_four_noes_excuse_a_miss_although_more_ayes_follow():
+    story = Story()
+    story._reasoner = QuickNoes()
+    story.wait(1)
+    story.send([api.Event(story.time - ago_s, "hw_errors", host="h7", value=20.0) for ago_s in (0.2, 0.1, 0)])
+    assert violations_with_no_action(story) == []
+
+
+@bug("1160: a step that ends well despite an abort is `unknown`, which admits nothing and pages nobody")
+def test_1160_a_step_that_outran_a_stop_and_did_not_help_leads_to_the_next_or_to_a_page():
+    rig = rig_with(RESTART, REBOOT)
+    rig.vote("restart", "h1")
+    rig.claim(act := rig.last_act())
+    rig.record(records.Stop(stopped=True))
+    rig.result(act, "done")
+    rig.record(records.Stop(stopped=False))
+    go_on(rig, 600)
+    assert taken(rig) != ["restart"] or no_better(rig)
+
+
+@bug("1161: the checker applies a stop before an approval that ran out by the stop's own entry")
+def test_1161_an_approval_that_ran_out_just_before_a_stop_is_a_veto(monkeypatch):
+    story = Story()
+    story.order(records.SetMode("drain_host", "approve", 30))
+    story.hardware(20, 3)
+    story.until("drain_host", "pending")
+    story.wait(29)
+    with monkeypatch.context() as outage:
+        outage.setattr(story, "_tick", lambda: None)
+        story.wait(1.5)
+    story.order(records.Stop(stopped=True))
+    story.order(records.Stop(stopped=False))
+    story.hardware(20, 25)
+    assert violations_with_no_action(story) == []
