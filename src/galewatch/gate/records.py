@@ -25,7 +25,7 @@ from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
 from galewatch.policy.world import Need, target_key
 
-RULES = 8
+RULES = 9
 """The version of the gate's rules. Seals name it, and a gate folds only what follows a seal of its own."""
 
 Mode = Literal["live", "approve", "shadow"]

@@ -14,7 +14,7 @@ from galewatch.errors import InvalidInput, Malformed
 
 T = TypeVar("T")
 
-VERSION = 5
+VERSION = 6
 FRAME_BYTES_MAX = 256 << 20
 GREETING_BYTES_MAX = 1024
 """The limit until the greeting has been accepted, so that a stranger cannot make us buffer anything."""

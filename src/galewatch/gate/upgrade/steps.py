@@ -99,6 +99,11 @@ def _from_0_7_0(state: Plain) -> None:
     state["memory"]["totals"]["away_from"] = generation + 0.5
 
 
+def _from_0_8_0(state: Plain) -> None:
+    """From here on, evidence is in every section whose name begins with `partition`."""
+    drop_working_state(state)
+
+
 def _state_of_case(case: Plain) -> Plain:
     """Up to 0.7.0 a case had the fields of every state."""
     count = case.get("escalations", 0)
@@ -140,5 +145,10 @@ def note_merged_holds(controls: Controls, world: World) -> None:
             controls.merged[name] = tuple(qualified[hold.target])
 
 
-STEPS: dict[int, Callable[[Plain], None]] = {2: _from_0_5_0, 3: _from_0_6_0, 4: _from_0_7_0}
+STEPS: dict[int, Callable[[Plain], None]] = {
+    2: _from_0_5_0,
+    3: _from_0_6_0,
+    4: _from_0_7_0,
+    5: _from_0_8_0,
+}
 """By the format that each starts from."""
