@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import xxhash
 from google.protobuf import message
+from google.protobuf.unknown_fields import UnknownFieldSet
 from opentelemetry.proto.common.v1.common_pb2 import AnyValue, InstrumentationScope, KeyValue
 from opentelemetry.proto.logs.v1.logs_pb2 import LogRecord, LogsData
 from opentelemetry.proto.metrics.v1 import metrics_pb2
@@ -90,7 +91,7 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
 
     check_size(len(body), OTLP_BYTES_MAX)
     with _refusing(MetricsData):
-        points, describe = _points_in_json(body, collector) if as_json else _points_in_protobuf(body)
+        points, describe = (_points_in_json if as_json else _points_in_protobuf)(body, collector)
         numbers = np.repeat(np.arange(len(points)), 1 + points["has_sum"])
         if len(numbers) > EVENTS_MAX:
             raise too_many_events()
@@ -116,10 +117,13 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
     return collector.collect(series, traits, ts, value, variants)
 
 
-def _points_in_protobuf(body: bytes) -> tuple[Points, Describe]:
+def _points_in_protobuf(body: bytes, collector: Collector) -> tuple[Points, Describe]:
     if (scanned := scan(body, EVENTS_MAX, Message.OTLP_METRICS)) is None:
         raise too_many_events()
     points = scanned.points
+    if scanned.no_metrics:
+        collector.reject("", "is no metric. Send logs to /v1/logs, and no traces", scanned.no_metrics)
+        collector.check_readable(len(points))
 
     def parsed(read: Callable[[Any], T], shape: Any, start: int, stop: int) -> T | None:
         check_structure(part := body[start:stop], as_json=False)
@@ -230,9 +234,22 @@ def decode_logs(body: bytes, reader: SeriesReader, *, as_json: bool, now: float)
                     collector.reject("", f"has a scope that {_cause(error)}", len(records))
                     continue
                 for record in records:
-                    _add_record(record, shared, scope, collector, reader, now)
+                    if as_json or _is_log_record(record):
+                        _add_record(record, shared, scope, collector, reader, now)
+                    else:
+                        collector.reject("", "is no log record. Send metrics to /v1/metrics, and no traces")
     collector.check_readable()
     return collector.collect_added()
+
+
+def _is_log_record(record: LogRecord) -> bool:
+    """Where a log record has its time, a metric has its name and a span its trace. The parser skips those."""
+    if record.time_unix_nano:
+        return True
+    skipped = UnknownFieldSet(record)
+    return all(
+        skipped[at].field_number != LogRecord.TIME_UNIX_NANO_FIELD_NUMBER for at in range(len(skipped))
+    )
 
 
 def _add_record(

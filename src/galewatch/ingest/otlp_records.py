@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 from google.protobuf.message import DecodeError
+from google.protobuf.unknown_fields import UnknownFieldSet
 from opentelemetry.proto.common.v1.common_pb2 import InstrumentationScope
 from opentelemetry.proto.logs.v1.logs_pb2 import LogRecord, LogsData
 from opentelemetry.proto.metrics.v1.metrics_pb2 import MetricsData
@@ -74,8 +75,17 @@ def logs_in(body: bytes, as_json: bool, reject: Reject) -> Iterator[Logs]:
     except DecodeError:
         yield from _logs_one_by_one(body, reject)
     else:
+        if not as_json:
+            _check_message(logs)
         for one in logs.resource_logs:
             yield one.resource, [(group.scope, group.log_records) for group in one.scope_logs]
+
+
+def _check_message(logs: LogsData) -> None:
+    """Protobuf skips unknown fields, so any other message would pass for a request with no records."""
+    groups = [group for one in logs.resource_logs for group in one.scope_logs]
+    if not any(group.log_records for group in groups) and any(map(UnknownFieldSet, [logs, *groups])):
+        raise ValueError("it has another message's fields, and no log record")
 
 
 def _logs_one_by_one(body: bytes, reject: Reject) -> Iterator[Logs]:

@@ -10,6 +10,7 @@
 
 enum { MALFORMED = -1, TOO_MANY = -2, OTHER_MESSAGE = -3, NO_MEMORY = -4 };
 enum { WRITE_1, WRITE_2, OTLP_METRICS };
+enum Skipped { HISTOGRAMS, EXEMPLARS, NO_METRICS };
 enum { VARINT = 0, FIXED64 = 1, BYTES = 2, FIXED32 = 5 };
 #define TAG(number, wire_type) ((number) << 3 | (wire_type))
 
@@ -31,7 +32,7 @@ typedef struct {
     const uint64_t *seed;
     Point *points;
     int64_t count, room, error;
-    int64_t *skipped;  // Counts remote write 2.0's histograms, and then its exemplars.
+    int64_t *skipped;  // Counts each of `Skipped`.
 } Scan;
 
 typedef struct {
@@ -130,7 +131,7 @@ static void scan_time_series(Scan *scan, Span series, const Symbols *symbols) {
         } else if (field.tag == PLACE) {
             key = hash_symbol(scan, key, symbols, field.number);
         } else if (field.tag == HISTOGRAM || field.tag == EXEMPLAR) {
-            scan->skipped[field.tag == EXEMPLAR]++;
+            scan->skipped[field.tag == EXEMPLAR ? EXEMPLARS : HISTOGRAMS]++;
         }
         if (field.tag != SAMPLE) continue;
         Point point = {.message = series};
@@ -207,47 +208,60 @@ static void scan_data_point(Scan *scan, Span message, Point point) {
     add(scan, &point);
 }
 
+// Logs, traces and profiles are wrapped exactly as metrics are. But their records have a time or another
+// number, or lack field 1, whereas a metric has only strings and messages, and its name in field 1.
 static void scan_metric(Scan *scan, Span metric, Point point) {
     enum { NAME = TAG(1, BYTES), POINT = TAG(1, BYTES), TEMPORALITY = TAG(2, VARINT), MONOTONIC = TAG(3, VARINT) };
-    enum { DELTA = 1 };
+    enum { DELTA = 1, LAST_FIELD = 12 };
+    int has_number = 0, has_name = 0;
     Field field;
     Span data = {0};
     FOR_FIELDS(field, metric) {
         const uint64_t number = field.tag >> 3;
-        if (field.tag == NAME) point.name = field.bytes;
+        if (field.tag == NAME) point.name = field.bytes, has_name = 1;
+        has_number |= number <= LAST_FIELD && (field.tag & 7) != BYTES;
         if (number < KINDS && NUMBERS[number].flags && (field.tag & 7) == BYTES) point.kind = number, data = field.bytes;
     }
+    if (has_number) data = (Span){0};
+    const int64_t first = scan->count;
     point.key = hash_more(scan, point.key, point.name);
     FOR_FIELDS(field, data) {
         if (field.tag == TEMPORALITY && point.kind != GAUGE && point.kind != SUMMARY) point.is_delta = field.number == DELTA;
         if (field.tag == MONOTONIC && point.kind == SUM) point.is_monotonic = field.number != 0;
     }
     FOR_FIELDS(field, data) if (field.tag == POINT) scan_data_point(scan, field.bytes, point);
+    scan->skipped[NO_METRICS] += has_number || (!has_name && scan->count == first && metric.start < metric.stop);
 }
 
 static void scan_metrics_data(Scan *scan, Span request) {
     enum { RESOURCE_METRICS = TAG(1, BYTES), RESOURCE = TAG(1, BYTES), SCOPE = TAG(2, BYTES), METRIC = TAG(2, BYTES) };
     enum { ITS_SCOPE = TAG(1, BYTES) };
+    int has_known_field = 0, has_number = 0;
     Field group, field, metric;
     FOR_FIELDS(group, request) {
         if (group.tag != RESOURCE_METRICS) continue;
+        has_known_field = 1;
         Point point = {0};
         FOR_FIELDS(field, group.bytes) if (field.tag == RESOURCE) point.resource = field.bytes;
         const uint64_t key = hash_more(scan, 1, point.resource);
         FOR_FIELDS(field, group.bytes) {
             if (field.tag != SCOPE) continue;
             point.scope = (Span){0};
-            FOR_FIELDS(metric, field.bytes) if (metric.tag == ITS_SCOPE) point.scope = metric.bytes;
+            FOR_FIELDS(metric, field.bytes) {
+                if (metric.tag == ITS_SCOPE) point.scope = metric.bytes;
+                has_number |= metric.tag < TAG(3, 0) && (metric.tag & 7) != BYTES;  // As remote write's sample has.
+            }
             point.key = hash_more(scan, key, point.scope);
             FOR_FIELDS(metric, field.bytes) if (metric.tag == METRIC) scan_metric(scan, metric.bytes, point);
         }
     }
+    check_message(scan, request, scan->count || (has_known_field && !has_number));
 }
 
 // Returns how many points it found, or an error such as TOO_MANY for `room`.
 int64_t protobuf_scan(
     const uint8_t *body, uint32_t size, int64_t message, const uint64_t seed[2], Point *points, int64_t room,
-    int64_t skipped[2]
+    int64_t skipped[3]
 ) {
     Scan scan = {.body = body, .seed = seed, .points = points, .room = room, .skipped = skipped};
     (message == OTLP_METRICS ? scan_metrics_data : message == WRITE_2 ? scan_write_2 : scan_write_1)(&scan, (Span){0, size});

@@ -53,7 +53,7 @@ class Message(enum.IntEnum):
 
 
 class OtherMessage(Malformed):
-    """The body is protobuf, and has no field of the remote-write message that it was said to be."""
+    """The body is protobuf, and has nothing of the message that it was said to be."""
 
 
 class Scanned(NamedTuple):
@@ -61,6 +61,8 @@ class Scanned(NamedTuple):
     histograms: int
     """Remote write 2.0's native ones, which are skipped as its exemplars are."""
     exemplars: int
+    no_metrics: int
+    """OTLP's records that are something else, such as log records or spans."""
 
 
 def scan(body: bytes, most: int, message: Message) -> Scanned | None:
@@ -68,7 +70,7 @@ def scan(body: bytes, most: int, message: Message) -> Scanned | None:
     if len(body) >= 2**32:
         raise OverflowError("a span has 32 bits")
     for room in min(len(body) // _USUAL_POINT_BYTES_MIN, most), most:
-        points, skipped = np.empty(room, POINT), np.zeros(2, np.int64)
+        points, skipped = np.empty(room, POINT), np.zeros(3, np.int64)
         count = _scan(body, len(body), message, _SEED, points.ctypes.data, room, skipped.ctypes.data)
         if count == _MALFORMED:
             raise Malformed("its protobuf is cut short or damaged")
