@@ -10,7 +10,7 @@ from galewatch.evidence.event import pod_number
 from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.evidence.frames.variants import Origin, origin_of
-from galewatch.ingest import limits, series
+from galewatch.ingest import series
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import decode_remote_write
@@ -96,14 +96,10 @@ def stored(reader, values, start):
     rows = collected.rows(SeriesIndex(catalog, POLICY.signals), Directory())
     collected.labelling.confirm(100 * start)
     details = msgspec.msgpack.decode(rows.encoded_details(), type=list[Detail])
-    return details, rows.kinships.tolist(), rows.labelled_at.tolist(), rows.variants.tolist()
+    return details, rows.kinships.tolist(), rows.label_table, rows.variants.tolist()
 
 
-@pytest.mark.parametrize(("room", "read_again"), [(1 << 20, 0), (1, 2), (0, 3)])
-def test_a_bad_sample_is_stored_alike_and_read_afresh_only_if_its_labels_found_no_room(
-    room, read_again, monkeypatch
-):
-    monkeypatch.setattr(series, "PACKED_BYTES_MAX", room, raising=False)
+def test_a_bad_sample_is_stored_alike_and_is_not_read_afresh(monkeypatch):
     reader = SeriesReader(POLICY, Directory())
     stored(reader, [0, 0, 0], 1)
     reads = count_reads(reader, monkeypatch)
@@ -111,21 +107,12 @@ def test_a_bad_sample_is_stored_alike_and_read_afresh_only_if_its_labels_found_n
         found = stored(reader, [50, 50, 50], start)
         assert found == stored(SeriesReader(POLICY, Directory()), [50, 50, 50], start)
         assert [one.labels for one in found[0]] == [{"host": f"h{n}", "disk": "sda"} for n in range(3)]
-    assert len(reads) == 2 * read_again
+    assert not reads
     assert [one.row for one in stored(reader, [0, 50, 0], 4)[0]] == [1]
 
 
-def test_kept_labels_obey_the_limit_of_a_request(monkeypatch):
-    reader = SeriesReader(POLICY, Directory())
-    stored(reader, [0, 0, 0], 1)
-    monkeypatch.setattr(limits, "STORED_LABEL_BYTES_MAX", 20)
-    details, kinships, labelled_at, _ = stored(reader, [50, 50, 50], 2)
-    assert (details, kinships) == stored(SeriesReader(POLICY, Directory()), [50, 50, 50], 2)[:2]
-    assert labelled_at == [100, -1, -1]  # The row that found no room still points at the first request.
-
-
 def test_a_series_that_is_read_again_gives_back_the_room_of_its_labels(monkeypatch):
-    monkeypatch.setattr(series, "PACKED_BYTES_MAX", 1)
+    monkeypatch.setattr(series, "PLACED_BYTES_MAX", series.SERIES_BYTES + 30)
     reader = SeriesReader(POLICY, Directory())
     reads = count_reads(reader, monkeypatch)
     for value, start in (0, 1), (0, 1001), (50, 1002):

@@ -73,7 +73,7 @@ def findings(send, in_force, candidate, as_in_0_7=False):
             rows = (collected := send(reader, rig.time)).rows(rig.index(), directory)
             collected.labelling.confirm(rig.head + 1)
             if as_in_0_7:
-                rows = replace(rows, details=[], labelled_at=None, kinships=rows.kinships & 0xFFFF)
+                rows = replace(rows, details=[], label_table=b"", kinships=rows.kinships & 0xFFFF)
         else:
             disks = [
                 Event(rig.time, "new", host="h5", value=one, labels={"disk": f"{one}"}) for one in (50, 0)

@@ -1,13 +1,10 @@
 """`metric` and `where`, and the labels that a series keeps."""
 
-import asyncio
-
 import numpy as np
 import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.frames.frame import Frame
-from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.samples import Samples
 from tests.runbooks.gateway import ROUTES, Gateway
 from tests.runbooks.site import policy_of
@@ -76,21 +73,13 @@ def test_a_number_stands_for_its_signals_metric():
 
 
 @pytest.mark.parametrize("route", ROUTES[1:])
-def test_a_quiet_series_labels_are_stored_once_in_a_while_and_found_for_every_sample(route):
+def test_a_quiet_series_labels_are_found_in_every_samples_own_frame(route):
     gateway = Gateway(UNITS)
     for _ in range(100):
         gateway.sample(route, "unit", 0, gap_s=15, state="failed", name="app-a")
-    frames = list(map(Frame, gateway.entries))
-    assert [at for at, frame in enumerate(frames) if frame.has_details] == [0, 61]
-
-    async def fetch(position):
-        return [entry for entry in gateway.entries if entry.first <= position <= entry.last]
-
-    for frame in frames:
-        book, places = LabelBook(), frame.labelled_at.tolist()
-        asyncio.run(book.look_up(places, fetch))
-        sent = {"__name__": "unit", "host": "h0", "state": "failed", "name": "app-a"}
-        assert [book.at(place).labels for place in places] == [sent, sent]
+    sent = {"__name__": "unit", "host": "h0", "state": "failed", "name": "app-a"}
+    for frame in map(Frame, gateway.entries):
+        assert [frame.labels(0), frame.labels(1)] == [sent, sent]
 
 
 @pytest.mark.parametrize(

@@ -101,8 +101,10 @@ def _explain_target(found: Json) -> Tree:
         branch = conditions.add(_text(f"{name}: {condition['state']}"))
         for one in condition["series"]:
             labels = (
-                pairs({"service": one["service"], "host": one["host"]} | one["labels"]) or found["target"]
+                pairs({"service": one["service"], "host": one["host"]} | (one["labels"] or {}))
+                or found["target"]
             )
+            labels += " (its labels cannot be read from the log)" * (one["labels"] is None)
             value = "" if one["value"] is None else f", at {one['value']:g}"
             branch.add(_text(f"{labels}: {one['state']}{value}", "red" if one["state"] == "firing" else ""))
     for kind, one in found["actions"].items():

@@ -5,7 +5,7 @@ its neighbours.
 """
 
 from dataclasses import dataclass
-from itertools import chain, compress
+from itertools import chain, compress, groupby
 from operator import attrgetter
 
 import msgspec
@@ -23,7 +23,9 @@ from galewatch.ingest.directory import Directory
 from galewatch.ingest.disputes import Dispute
 from galewatch.ingest.labelling import Labelling
 from galewatch.ingest.series import (
+    ALWAYS_LABELLED,
     COPIED,
+    NO_MATCH,
     PLACED,
     SAMPLED,
     UNREAD,
@@ -77,7 +79,7 @@ class Collected:
     unread: set[int]
     """The rows that the signal of their name does not read."""
     labelling: Labelling
-    """Whoever stores the rows should `confirm` that, or the next request's will carry their labels too."""
+    """Whoever stores the rows should `confirm` that, or the next request's series will be read afresh too."""
 
     @property
     def count(self) -> int:
@@ -106,7 +108,9 @@ class Collector:
         self._disputes: dict[tuple[int, str], Dispute] = {}
         """By target and signal."""
         self._added: list[tuple[Series, float, float]] = []
-        self._copied_bytes = self._sent_bytes = self._unusual_bytes = self._rejected = 0
+        self._packed: dict[bytes, bytes] = {b"": b""}
+        """One copy of each `Series.packed`, since a sender's log records mostly have the same."""
+        self._copied_bytes = self._packed_bytes = self._unusual_bytes = self._rejected = self._copies = 0
         self._first_rejection = ""
 
     def read(
@@ -137,6 +141,8 @@ class Collector:
                 self._notice_unfit(name, is_total)
                 name += AS_TOTAL if is_total and not signals else ""
         series = reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known, signals)
+        self._copies += len(series.copies)
+        limits.check_rows(self._copies)
         for one in series, *series.copies:
             if dispute := one.dispute:
                 # What is not scraped may never come again, so it cannot wait for its target's `up`.
@@ -147,9 +153,11 @@ class Collector:
                 if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:
                     return wrong(name, _PAST_THE_ROOM)
                 self._copied_bytes += length
-            self._sent_bytes += one.sent_bytes
-            if self._sent_bytes > limits.EXPANDED_BYTES_MAX:
-                one.sent = None
+            if one.packed not in self._packed:
+                if self._packed_bytes + len(one.packed) > _ROOM_IF_DECLARED:
+                    return wrong(name, _PAST_THE_ROOM)
+                self._packed_bytes += len(one.packed)
+            one.packed = self._packed.setdefault(one.packed, one.packed)
         return series
 
     def _notice_unfit(self, name: str, is_total: bool) -> None:
@@ -189,22 +197,30 @@ class Collector:
         self, series: list[Series], traits: Traits, ts: Floats, value: Floats, variants: Integers
     ) -> Collected:
         """A value that is not finite, such as 0/0, is no value."""
-        self._check_count(len(series) + int(traits["copies"].sum()))
+        is_sent = variants & MARKS != GAP  # The decoder added the others, so the sender does not count them.
+        self._check_count(int(is_sent.sum()))
+        limits.check_rows(len(series) + int(traits["copies"].sum()))
+        records = np.arange(len(series))
         if (traits["flags"] & COPIED).any():
-            series, traits, rows, variants = _with_copies(series, traits, variants)
-            ts, value = ts[rows], value[rows]
+            series, traits, records, variants = _with_copies(series, traits, variants)
+            ts, value = ts[records], value[records]
         value = np.where(np.isfinite(value) & (variants & MARKS != ENDED), value, np.nan)
         is_wrong, is_untimed = traits["flags"] & WRONG != 0, ~((ts > 0) & (ts < FINER_THAN_SECONDS[0]))
-        is_kept, sizes = ~(is_wrong | is_untimed), traits["size"]
-        if sizes.sum() > limits.EXPANDED_BYTES_MAX:
-            _fit(is_kept, traits)
+        is_kept, labelling = ~(is_wrong | is_untimed), Labelling(series, traits, ts, value)
+        if traits["size"].sum() + traits["packed_size"].sum() > limits.EXPANDED_BYTES_MAX:
+            fits = _fitting(is_kept, records, series, traits, labelling)
+            if (fits != is_kept).any() and _shrink_copies(series, traits):
+                labelling = Labelling(series, traits, ts, value)
+                fits = _fitting(is_kept, records, series, traits, labelling)
+            is_kept = fits
         if not is_kept.all():
             row = int(is_kept.argmin())
             cause = "has no time, or one that is out of range" if is_untimed[row] else _PAST_THE_ROOM
             cause = (series[row].text or "") if is_wrong[row] else cause
-            self.reject(series[row].signal, cause, int((~is_kept).sum()))
+            self.reject(series[row].signal, cause, int((is_sent & ~is_kept[: len(is_sent)]).sum()))
             series = list(compress(series, is_kept.tolist()))
             traits, ts, value, variants = traits[is_kept], ts[is_kept], value[is_kept], variants[is_kept]
+            labelling = Labelling(series, traits, ts, value)
         lasting = self._reader.referee.lasting(target for target, _ in self._disputes)
         self.notices.update(one.notice(at[1]) for at, one in self._disputes.items() if at[0] in lasting)
         left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
@@ -221,7 +237,7 @@ class Collector:
             "; ".join([left_out] * bool(self._rejected) + list(self.notices.values())),
             self.notices,
             set(np.flatnonzero(traits["flags"] & UNREAD).tolist()),
-            Labelling(series, traits),
+            labelling,
         )
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
@@ -262,11 +278,36 @@ def _with_copies(
     )
 
 
-def _fit(is_kept: NDArray[np.bool_], traits: Traits) -> None:
-    """Leaves out each further row for whose text and labels there is no room."""
-    used, sizes, flags = 0, traits["size"].tolist(), traits["flags"].tolist()
-    for row in np.flatnonzero(is_kept).tolist():
-        if used + sizes[row] > (_ROOM_IF_DECLARED if flags[row] & PLACED else limits.EXPANDED_BYTES_MAX):
-            is_kept[row] = False
+def _fitting(
+    is_sound: NDArray[np.bool_], records: Integers, series: list[Series], traits: Traits, labelling: Labelling
+) -> NDArray[np.bool_]:
+    """Which of the sound rows have room for their text and labels. A record's rows all have, or none has.
+
+    `records` has each row's original. Labels take room in each detail, and once in the label table.
+    """
+    sizes = (traits["size"] + traits["packed_size"] * labelling.is_detailed).tolist()
+    is_detailed, is_placed = labelling.is_detailed.tolist(), (traits["flags"] & PLACED != 0).tolist()
+    fits, used, tabled, record_of = is_sound.copy(), 0, set[bytes](), records.tolist().__getitem__
+    for _, group in groupby(sorted(np.flatnonzero(is_sound).tolist(), key=record_of), record_of):
+        rows = list(group)
+        new = {series[row].packed for row in rows if not is_detailed[row]} - tabled
+        size = sum(sizes[row] for row in rows) + sum(map(len, new))
+        room = _ROOM_IF_DECLARED if any(is_placed[row] for row in rows) else limits.EXPANDED_BYTES_MAX
+        if used + size > room:
+            fits[rows] = False
         else:
-            used += sizes[row]
+            used += size
+            tabled |= new
+    return fits
+
+
+def _shrink_copies(series: list[Series], traits: Traits) -> bool:
+    """Makes room, and returns whether it could. A pattern's copy of a line that it does not match only says
+    that the subject was heard. So it can leave the text to its original, and its labels to the table."""
+    rows = np.flatnonzero((traits["flags"] & NO_MATCH != 0) & (traits["kinship"] & provenance.COPY != 0))
+    copies = [series[row] for row in rows.tolist()]
+    traits["size"][rows] -= np.array([limits.bytes_in([one.text]) for one in copies], np.uint32)
+    traits["flags"][rows] &= ~np.uint16(ALWAYS_LABELLED)
+    for one in copies:
+        one.text = None
+    return bool(copies)

@@ -1,19 +1,19 @@
-"""Stores a placed series' labels with few of its samples, and points the others at those.
+"""Stores the labels of every placed row: in its `Detail` if the fold needs them, or else in the label table.
 
-A sample carries its labels:
+The fold is given the labels:
 
-- when `SeriesReader.look_up` has just read them, as it does for a new series, and then every quarter of an
-  hour or sooner. So a reader of the log never has to look far back, and a position that could not be
-  confirmed is not relied on.
-- when it meets some condition's `fires`. So the fold has the labels of a series when it fires, and needs to
-  keep none of a healthy one. These come from `Series.packed`, since a whole fleet may turn bad at once.
+- of a sample that meets some condition's `fires`. So it has the labels of a series when that fires, and needs
+  to keep none of a healthy one.
+- of a series that is `ALWAYS_LABELLED`, a fact or a deploy, when `SeriesReader.look_up` has just read them.
+  It does so for a new series, and then every quarter of an hour or sooner.
 
 No gateway can tell when a rate will fire. So the fold keeps a counter's labels all along, and gets them again
 within the silence limit, in case it has forgotten the series. So it does for `always_labelled_signals`.
 """
 
-from collections.abc import Iterable, Sequence
-from itertools import compress, repeat
+from collections.abc import Sequence
+from itertools import repeat
+from operator import attrgetter
 from typing import cast
 
 import msgspec
@@ -21,65 +21,45 @@ import numpy as np
 from msgspec.structs import replace
 
 from galewatch.evidence.frames import provenance
-from galewatch.evidence.frames.frame import Detail, Rows
-from galewatch.ingest import limits
-from galewatch.ingest.series import ALWAYS_LABELLED, PLACED, Series, Traits, is_bad, packed_labels
-from galewatch.native.library import Integers
+from galewatch.evidence.frames.frame import Detail, Rows, zstd
+from galewatch.evidence.frames.label_table import IN_DETAIL, pack_table
+from galewatch.ingest.series import ALWAYS_LABELLED, PLACED, SAMPLED, Series, Traits, is_bad
+from galewatch.native.library import Floats
 
 
 class Labelling:
     """For one request."""
 
-    def __init__(self, series: Sequence[Series], traits: Traits) -> None:
-        self._series, self._traits = series, traits
-        self._announced: list[tuple[Series, int, float]] = []
-        """Each with the row that has its labels, and that row's `ts`."""
+    def __init__(self, series: Sequence[Series], traits: Traits, ts: Floats, value: Floats) -> None:
+        self._series, self._ts, flags = series, ts, traits["flags"]
+        self._is_placed = flags & PLACED != 0
+        fresh = np.flatnonzero(traits["labelled_until"] == 0).tolist()
+        self._newest = list({id(series[row]): row for row in fresh}.values())
+        """The last row of each series that has just been read, which is the likeliest to count."""
+        is_newest, is_wanted = np.zeros(len(traits), np.bool_), is_bad(traits, value) & self._is_placed
+        is_newest[self._newest] = True
+        self._is_labelled = is_wanted | is_newest & (flags & ALWAYS_LABELLED != 0)
+        self.is_detailed = self._is_labelled | is_newest & (flags & SAMPLED == 0)
+        """For each row: whether its labels go in its `Detail`."""
 
     def added_to(self, rows: Rows) -> Rows:
-        traits, kinships, self._announced = self._traits, np.array(rows.kinships), []
-        labelled_at, is_fresh = traits["labelled_at"].copy(), traits["labelled_until"] == 0
-        is_wanted = is_bad(traits, rows.value)
-        own_rows, labels, room = dict[int, int](), dict[int, dict[str, str]](), limits.STORED_LABEL_BYTES_MAX
-        for row in np.flatnonzero(is_fresh)[
-            ::-1
-        ].tolist():  # A series' newest sample is the likeliest to count.
-            series = self._series[row]
-            own = own_rows.get(id(series))
-            if series.sent and (own is None or is_wanted[row]) and room > 0:
-                labels[row], room = series.sent, room - series.sent_bytes
-                if own is None:
-                    own = own_rows[id(series)] = row
-                    self._announced.append((series, row, rows.ts.item(row)))
-            labelled_at[row] = 0 if own is None else -1 - (own - row)
-        bad, theirs = self._kept_labels(np.flatnonzero(is_wanted), room)
-        has_labels = np.zeros(len(traits), np.bool_)
-        has_labels[list(labels)] = has_labels[bad] = True
-        labelled_at[bad] = -1
-        # A frame takes packed labels as they are, and nothing reads these details before it.
-        labels.update(
-            zip(bad.tolist(), cast(Iterable[dict[str, str]], map(msgspec.Raw, theirs)), strict=True)
-        )
-        kinships[has_labels & (is_wanted | (traits["flags"] & ALWAYS_LABELLED != 0))] |= provenance.LABELLED
-        kinships[~has_labels & (traits["flags"] & PLACED != 0)] &= ~provenance.OF_LABELS
+        if not self._is_placed.any():
+            return rows
+        packed, kinships = list(map(attrgetter("packed"), self._series)), np.array(rows.kinships)
+        labels: dict[int, dict[str, str]] = {}
+        for row in np.flatnonzero(self.is_detailed).tolist():
+            # A frame takes packed labels as they are, and nothing reads these details before it.
+            labels[row], packed[row] = cast("dict[str, str]", msgspec.Raw(packed[row])), IN_DETAIL
+        table = zstd.compressor.compress(pack_table(packed, kinships))
+        kinships[self._is_labelled] |= provenance.LABELLED
+        kinships[self._is_placed] &= ~provenance.OF_LABELS
         details = _with_labels(rows.details, labels) if labels else rows.details
-        return replace(
-            rows, details=details, kinships=kinships, labelled_at=labelled_at if labelled_at.any() else None
-        )
-
-    def _kept_labels(self, rows: Integers, room: int) -> tuple[Integers, list[bytes]]:
-        """Those rows whose series have packed labels, and the labels. The last rows are given room first."""
-        packed = packed_labels(self._series, rows)
-        if all(packed) and sum(map(len, packed)) < room:
-            return rows, packed
-        rows, packed = rows[list(map(bool, packed))], list(filter(None, packed))
-        sizes = np.array([self._series[row].sent_bytes for row in rows.tolist()], np.int64)
-        fits = sizes.sum() - sizes.cumsum() < room
-        return rows[fits], list(compress(packed, fits.tolist()))
+        return replace(rows, details=details, kinships=kinships, label_table=table)
 
     def confirm(self, first: int) -> None:
         """The rows have been stored, from this position on."""
-        for series, row, ts in self._announced:
-            series.note_labelled(first + row, ts)
+        for row in self._newest:
+            self._series[row].note_labelled(first + row, self._ts.item(row))
 
 
 def _with_labels(details: list[Detail], labels: dict[int, dict[str, str]]) -> list[Detail]:

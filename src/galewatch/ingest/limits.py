@@ -12,6 +12,7 @@ OTLP_BYTES_MAX = 32 << 20
 ALERTS_BYTES_MAX = 8 << 20
 
 EVENTS_MAX = 250_000
+ROWS_MAX = 1_000_000  # An event takes a row for each signal that reads it.
 LABELS_MAX = 256  # For one series.
 EVENT_BYTES_MAX = 4 << 20
 EXPANDED_BYTES_MAX = 48 << 20  # Text and labels, counted again for each event that shares them.
@@ -19,9 +20,6 @@ RESERVED_BYTES = 8 << 20  # More, for declared signals only, so that log lines c
 # Labels take time to read even if they are not stored, and a small body can give long ones to every record.
 USUAL_LABEL_BYTES = 2 << 10
 UNUSUAL_LABEL_BYTES_MAX = 256 << 20  # In all of a request's series that have more than is usual.
-# A placed series counts without its labels. Past these, for a series and a request, they are not stored.
-SERIES_LABEL_BYTES_MAX = 64 << 10
-STORED_LABEL_BYTES_MAX = 4 << 20
 
 
 class TooLarge(InvalidInput):
@@ -35,6 +33,14 @@ def bytes_in(texts: Iterable[str | None]) -> int:
 
 def too_many_events() -> TooLarge:
     return TooLarge(f"the request holds over {EVENTS_MAX:,} events: send smaller batches")
+
+
+def check_rows(count: int) -> None:
+    if count > ROWS_MAX:
+        raise TooLarge(
+            f"the request holds over {ROWS_MAX:,} events, when each counts once for every signal that reads"
+            " it: send smaller batches"
+        )
 
 
 def check_structure(body: bytes, as_json: bool) -> None:

@@ -4,8 +4,7 @@ Senders repeat the same series at every scrape, and reading labels costs far mor
 A kept meaning is used only while the policy is the same and no name that it rests on has changed in the
 directory, so what a sample means never depends on which meanings a gateway has kept.
 
-A placed series keeps its labels packed, because each of its bad samples is stored with them: see
-`labelling.py`. They have room of their own, so that long labels never cost a series its place.
+A placed series keeps its labels packed, because every request stores them: see `labelling.py`.
 """
 
 import math
@@ -37,20 +36,17 @@ from galewatch.policy.label_names import Scrapers
 from galewatch.policy.readers import Readers, calm_values
 from galewatch.policy.schema import Policy, Signal
 
-PLACED_BYTES_MAX = 160 << 20
+PLACED_BYTES_MAX = 256 << 20
 UNPLACED_BYTES_MAX = 32 << 20
 """Room for the series that the policy reads, and for the others."""
 SERVICES_PER_ROOM = 200_000
-"""A larger fleet's gateways have the room for placed series, and for their labels, once more for so many."""
-PACKED_BYTES_MAX = 64 << 20
-"""Room for placed series' labels. One that finds none is read afresh for each bad sample."""
-SERIES_BYTES = 470
-PACKED_BYTES = 48
-"""What packed labels take besides their length."""
+"""A larger fleet's gateways have the room for placed series once more for so many."""
+SERIES_BYTES = 520
+"""What keeping a series takes besides its names, labels and text."""
 NAMES_MAX = 12
 NAME = "__name__"
 LABELLED_FOR_S = 900.0
-"""A series' samples point at its stored labels for between half of this and all of it."""
+"""A placed series is read again after between half of this and all of it."""
 
 PLACED = 1
 """A series' flag: its signal is declared, and its labels name a subject."""
@@ -65,6 +61,8 @@ COPIED = 32
 """It has `copies`."""
 UNREAD = 64
 """A signal has its name, and does not read it."""
+NO_MATCH = 128
+"""It is a line of text for a pattern that does not match it."""
 
 TRAITS = np.dtype(
     [
@@ -79,8 +77,8 @@ TRAITS = np.dtype(
         ("copies", np.uint16),
         ("low", np.float64),  # A value outside these two may make a condition fire.
         ("high", np.float64),
-        ("labelled_at", np.int64),  # The position of a sample that was stored with its labels, or 0.
-        ("labelled_until", np.float64),  # A sample with a later `ts` is stored with them again.
+        ("packed_size", np.int64),  # Of `Series.packed`.
+        ("labelled_until", np.float64),  # A sample with a later `ts` has its labels read again.
         ("buckets", np.uint32, NAMES_MAX),  # Of the names that it rests on.
         ("names", np.int64, NAMES),  # These two are as `Hasher.events` gives them.
         ("marks", np.int64),
@@ -110,7 +108,7 @@ class _Fields(msgspec.Struct, gc=False):
     copies: int = 0
     low: float = -math.inf
     high: float = math.inf
-    labelled_at: int = 0
+    packed_size: int = 0
     labelled_until: float = math.inf
 
     def packed(self, buckets: set[int]) -> bytes:
@@ -127,34 +125,22 @@ class Series(Event, gc=False):
     """As they came, if this is a target's `up`."""
     copies: tuple["Series", ...] = ()
     """The same series, for each further signal that reads it."""
-    sent: dict[str, str] | None = None
-    """A placed one's labels, if it has just been read. The metric is among them if it is not the signal."""
-    sent_bytes: int = 0
     packed: bytes = b""
-    """Of one that is kept: `sent` as MessagePack, if there was room."""
+    """A placed one's labels, as MessagePack. The metric is among them if it is not the signal."""
     labelled_for_s: float = LABELLED_FOR_S
     kept: "tuple[_Kept, int, Series] | None" = None
     """Where it is kept, and what stands for it there."""
 
-    def for_keeping(self, with_labels: bool, traits: bytes = b"") -> "Series":
-        if copies := self.copies:
-            # `look_up` asks only the original, so it has labels only if every placed copy has.
-            with_labels = with_labels and all(one.sent for one in copies if one.sent_bytes)
-            copies = tuple(one.for_keeping(with_labels, one.traits) for one in copies)
-        packed = _pack_labels(self.sent) if with_labels and self.sent else b""
-        return msgspec.structs.replace(self, traits=traits, sent=None, packed=packed, copies=copies)
-
-    def packed_bytes(self) -> int:
-        """With its copies'."""
-        own = len(self.packed) + PACKED_BYTES if self.packed else 0
-        return own + sum(map(Series.packed_bytes, self.copies)) if self.copies else own
+    def for_keeping(self, traits: bytes = b"") -> "Series":
+        copies = tuple(one.for_keeping(one.traits) for one in self.copies)
+        return msgspec.structs.replace(self, traits=traits, copies=copies)
 
     def note_labelled(self, position: int, ts: float) -> None:
         """Its labels are in the log. Series take turns to be read again, so that no scrape pays for all."""
         if self.kept:
             kept, number, stand_in = self.kept
             until = ts + self.labelled_for_s * (1 - position // 512 % 32 / 64)
-            kept.note_labelled(number, stand_in, position, until)
+            kept.note_labelled(number, stand_in, until)
 
 
 class _Kept:
@@ -174,12 +160,10 @@ class _Kept:
             numbers = self._numbers.get(keys)
             return self._series.take(numbers), self._traits.take(numbers)
 
-    def drop(self, keys: Integers) -> list[Series]:
+    def drop(self, keys: Integers) -> None:
         with self._lock:
             numbers = self._numbers.get(keys)
-            dropped: list[Series] = self._series.take(numbers[numbers > 0]).tolist()
             self._series[numbers], self._traits[numbers] = self._series[:1], self._traits[:1]
-            return dropped
 
     def put(self, keys: Integers, series: list[Series], stand_ins: list[Series], traits: Traits) -> None:
         """The keys are distinct."""
@@ -197,12 +181,12 @@ class _Kept:
             for copy, its in zip(one.copies, stand_in.copies, strict=True) if one.copies else ():
                 copy.kept = self, 0, its
 
-    def note_labelled(self, number: int, stand_in: Series, position: int, until: float) -> None:
+    def note_labelled(self, number: int, stand_in: Series, until: float) -> None:
         """A copy has the number 0, and holds its own traits."""
         with self._lock:
             traits = self._traits if number else np.frombuffer(stand_in.traits, TRAITS).copy()
             if not number or self._series[number] is stand_in:
-                traits["labelled_at"][number], traits["labelled_until"][number] = position, until
+                traits["labelled_until"][number] = until
             if not number:
                 stand_in.traits = traits.tobytes()
 
@@ -223,7 +207,7 @@ _Meaning = tuple[Series, set[int], _Fields]
 """With the buckets of the names that it rests on."""
 
 _UNSEEN = Series(0, "")
-_traits, _packed = attrgetter("traits"), attrgetter("packed")
+_traits = attrgetter("traits")
 
 
 def _pack_labels(labels: dict[str, str]) -> bytes:
@@ -240,10 +224,6 @@ def traits_of(series: Sequence[Series]) -> Traits:
 
 def _objects(series: list[Series]) -> NDArray[np.object_]:
     return np.fromiter(series, object, len(series))
-
-
-def packed_labels(series: Sequence[Series], rows: Integers) -> list[bytes]:
-    return list(map(_packed, map(series.__getitem__, rows.tolist())))
 
 
 def is_bad(traits: Traits, value: Floats) -> NDArray[np.bool_]:
@@ -283,7 +263,7 @@ class SeriesReader:
         self._kept = _Kept()
         self._bytes = [0, 0]
         """That the others take, and the placed series."""
-        self._turned_away = self._packed_bytes = 0
+        self._turned_away = 0
 
     def follow(self, policy: Policy, directory: Directory, intervals_s: Mapping[str, float]) -> bool:
         """Takes up a newer policy and intervals. False if only a new reader can."""
@@ -352,9 +332,6 @@ class SeriesReader:
         is_stale = greatest_at(self._directory.changed_at, traits["buckets"]) > traits["version"]
         until = traits["labelled_until"]
         is_stale |= (ts > until) | ((ts + 2 * LABELLED_FOR_S < until) & (until < math.inf))
-        bad = np.flatnonzero(is_bad(traits, value))
-        if not all(packed := list(map(_packed, series.take(bad)))):
-            is_stale[bad] |= [not one for one in packed]
         if len(rows := np.flatnonzero(is_stale)):
             _, firsts, which = np.unique(keys[rows], return_index=True, return_inverse=True)
             read_rows = rows[np.sort(firsts)]  # One for each series.
@@ -431,6 +408,7 @@ class SeriesReader:
         fields = _fields_of(record, sent, declared)
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
+            fields.flags |= 0 if is_match else NO_MATCH
             fields.variant, fields.kinship = (
                 of_text(sent, declared.split_by),
                 provenance.of_text(text or "", sent, is_match),
@@ -461,10 +439,10 @@ class SeriesReader:
             fields.flags |= ALWAYS_LABELLED
             series.labelled_for_s = min(LABELLED_FOR_S, self._policy.unknown_after_s)
         sent = _with_name(sent, name, signal)
-        series.sent_bytes = limits.bytes_in(("".join(sent), "".join(sent.values())))
-        if series.sent_bytes <= limits.SERIES_LABEL_BYTES_MAX:
-            series.sent, fields.labelled_until, (fields.low, fields.high) = sent, 0, self._calm[signal]
-            fields.kinship |= known & provenance.OF_LABELS | provenance.of_otlp(sent, of_point, scope)
+        fields.labelled_until, (fields.low, fields.high) = 0, self._calm[signal]
+        fields.kinship |= known & provenance.OF_LABELS | provenance.of_otlp(sent, of_point, scope)
+        series.packed = _pack_labels(sent)
+        fields.packed_size = len(series.packed)
         return series, buckets_of(reading.consulted), fields
 
     def _variant_of(
@@ -497,9 +475,8 @@ class SeriesReader:
     def _keep(self, kept: _Kept, keys: Integers, fresh: list[Series], traits: Traits, stale: Traits) -> None:
         """Once full, it keeps what it has for a while. Else a fleet that is too large would get no hits."""
         rooms = 1 + len(self._directory.services) // SERVICES_PER_ROOM
-        placed_room, packed_room = rooms * PLACED_BYTES_MAX, rooms * PACKED_BYTES_MAX
-        kept_before = stale["version"] != _NEVER
-        self._packed_bytes -= sum(map(Series.packed_bytes, kept.drop(keys)))
+        placed_room, kept_before = rooms * PLACED_BYTES_MAX, stale["version"] != _NEVER
+        kept.drop(keys)
         for placed, room in (PLACED, placed_room), (0, UNPLACED_BYTES_MAX):
             self._bytes[placed] -= int(
                 _bytes_of(stale)[kept_before & (stale["flags"] & PLACED == placed)].sum()
@@ -507,12 +484,8 @@ class SeriesReader:
             is_wanted = (traits["version"] != _NEVER) & (traits["flags"] & PLACED == placed)
             sizes = _bytes_of(traits) * is_wanted
             fits = is_wanted & (self._bytes[placed] + sizes.cumsum() <= room)
-            stand_ins = []
-            for one in (fitting := list(compress(fresh, fits.tolist()))):
-                stand_ins.append(its := one.for_keeping(with_labels=self._packed_bytes < packed_room))
-                self._packed_bytes += its.packed_bytes()
-            if fitting:
-                kept.put(keys[fits], fitting, stand_ins, traits[fits])
+            if fitting := list(compress(fresh, fits.tolist())):
+                kept.put(keys[fits], fitting, [one.for_keeping() for one in fitting], traits[fits])
             self._bytes[placed] += int(sizes[fits].sum())
             self._turned_away += int((is_wanted & ~fits).sum())
         # Many of those that it has may have ended.
@@ -520,11 +493,11 @@ class SeriesReader:
             self._forget()
 
     def _forget(self) -> None:
-        self._kept, self._bytes, self._turned_away, self._packed_bytes = _Kept(), [0, 0], 0, 0
+        self._kept, self._bytes, self._turned_away = _Kept(), [0, 0], 0
 
 
 def _bytes_of(traits: Traits) -> Integers:
     """About what keeping each takes. One that is not placed keeps its labels, which outweigh their text."""
     each = SERIES_BYTES + traits["size"].astype(np.int64) * np.where(traits["flags"] & PLACED, 1, 6)
-    sizes: Integers = each * (1 + traits["copies"])
+    sizes: Integers = (each + traits["packed_size"]) * (1 + traits["copies"])
     return sizes

@@ -2,15 +2,16 @@
 
 A gateway turns each request into `Rows`, and packs several requests' rows into one frame. Series, time and
 value are columns. Whatever else an event carries is a `Detail`, compressed apart so that the gate, which
-rarely needs any, does not pay for text.
+rarely needs any, does not pay for text. So are the labels of placed telemetry: see `label_table.py`.
 """
 
 import struct
 import threading
+from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import repeat
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any, Literal
 
 import msgspec
@@ -18,6 +19,7 @@ import numpy as np
 import zstandard
 
 from galewatch.evidence.event import EXACT_BELOW, NO_HOST, NO_INSTANCE, Event
+from galewatch.evidence.frames.label_table import LONG_LIST, LabelTable, Sent
 from galewatch.evidence.frames.variants import PLAIN, UNLABELLED, Origin
 from galewatch.log.entries import Entry
 from galewatch.native.forward import locate_details
@@ -63,9 +65,8 @@ class Rows(msgspec.Struct, frozen=True):
     """What each of `unmatched` gave as its instance."""
     kinships: Integers | None = None
     """Each row's `kinship`, with its `provenance`. None if all are 0."""
-    labelled_at: Integers | None = None
-    """For placed telemetry: the position of a row that has its labels, or 0. One of the same batch
-    is given as -1 if it is the row itself, -2 if it is the next, and so on. None if all are 0."""
+    label_table: bytes = b""
+    """From `pack_table`, and compressed. Empty if no row is placed telemetry."""
     packed_count: int = 0
     packed_details: bytes = b""
     """So many more details, of samples that came as plain lines. They are MessagePack already."""
@@ -78,7 +79,7 @@ class Rows(msgspec.Struct, frozen=True):
         if not self.packed_count:
             return msgspec.msgpack.encode(self.details)
         others = map(msgspec.msgpack.encode, self.details)
-        return b"".join([_LONG_LIST, count.to_bytes(4, "big"), self.packed_details, *others])
+        return b"".join([LONG_LIST, count.to_bytes(4, "big"), self.packed_details, *others])
 
 
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
@@ -94,7 +95,9 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     flags: bytes = b""
     """The kinships' upper bits, which few rows have. Compressed apart, they widen no other row."""
     labelled_at: bytes = b""
-    """Compressed, as the differences between rows."""
+    """Only 0.8.0 wrote this. Compressed, as the differences between rows."""
+    label_tables: list[bytes] = []
+    """One for each batch, or none."""
 
 
 class _PerThread(threading.local):
@@ -109,18 +112,17 @@ zstd = _PerThread()
 _stored = msgspec.msgpack.Decoder(_Stored)
 _details = msgspec.msgpack.Decoder(list[list[Detail]])
 _detail = msgspec.msgpack.Decoder(Detail)
-_COLUMNS = attrgetter("series", "ts", "value", "variants", "pods", "kinships", "labelled_at")
-_LONG_LIST = b"\xdd"
+_COLUMNS = attrgetter("series", "ts", "value", "variants", "pods", "kinships")
 _FLAGS_SHIFT = 40
 _BELOW_FLAGS = (1 << _FLAGS_SHIFT) - 1
 _PLACE = struct.Struct("<II")
 
 
 def pack_frame(batches: Sequence[Rows]) -> bytes:
-    series, ts, value, variants, pods, kinships, labelled_at = _joined(batches)
+    series, ts, value, variants, pods, kinships = _joined(batches)
     if not len(series):
         return b""
-    details = b""
+    details, tables = b"", [rows.label_table for rows in batches]
     if any(rows.details or rows.packed_count for rows in batches):
         details = msgspec.msgpack.encode([msgspec.Raw(rows.encoded_details()) for rows in batches])
     return msgspec.msgpack.encode(
@@ -134,7 +136,7 @@ def pack_frame(batches: Sequence[Rows]) -> bytes:
             _packed(pods),
             None if kinships is None else _packed(kinships & _BELOW_FLAGS),
             b"" if kinships is None else _compressed(kinships >> _FLAGS_SHIFT),
-            b"" if labelled_at is None else _compressed(_differences(labelled_at)),
+            label_tables=tables if any(tables) else [],
         )
     )
 
@@ -153,12 +155,6 @@ def _joined_column(batches: Sequence[Rows], pieces: Sequence[Any]) -> Any:
         return None
     pairs = zip(batches, pieces, strict=True)
     return np.concatenate([np.zeros_like(rows.series) if its is None else its for rows, its in pairs])
-
-
-def _differences(column: Integers) -> Integers:
-    differences = column.copy()
-    differences[1:] -= column[:-1]
-    return differences
 
 
 def _packed(column: Integers | None) -> Packed | None:
@@ -247,11 +243,33 @@ class Frame:
 
     @cached_property
     def labelled_at(self) -> Integers | None:
-        """For each row of placed telemetry: the position of one that has its labels. Otherwise 0."""
+        """For each row of placed telemetry that 0.8.0 stored: the position of one that has its labels.
+        Otherwise 0. It stored -1 for the row itself, -2 for the next, and so on."""
         if not self._stored.labelled_at:
             return None
         places = self._kept(_decompressed(self._stored.labelled_at).cumsum())
         return np.where(places < 0, self.entry.first + np.arange(len(places)) - 1 - places, places)
+
+    def sent_at(self, row: int) -> Sent | None:
+        """The labels of a row of placed telemetry. None for any other row, and for those of `labelled_at`."""
+        if not self._stored.label_tables:
+            return None
+        first, table = self._label_tables[bisect_right(self._label_tables, row, key=itemgetter(0)) - 1]
+        sent = table.at(row - first) if table else None
+        if sent and not sent.labels and (detail := self.detail(row)):
+            return Sent(detail.labels or {}, sent.known)
+        return sent
+
+    @cached_property
+    def _label_tables(self) -> list[tuple[int, LabelTable | None]]:
+        """Each with its batch's first row."""
+        tables = ((row, self._stored.label_tables[number]) for number, row in self._kept_batches())
+        return [(row, LabelTable(zstd.decompressor.decompress(its)) if its else None) for row, its in tables]
+
+    def labels(self, row: int) -> dict[str, str] | None:
+        """Of any row, unless they are at the position that `labelled_at` gives."""
+        holder = self.sent_at(row) or self.detail(row)
+        return holder.labels if holder else None
 
     def _unpack_optional(self, packed: Packed | None) -> Integers | None:
         if packed is None:
@@ -321,6 +339,9 @@ class Frame:
                     event.instance = detail.instance
                 if detail.integer is not None:
                     event.value = int(detail.integer)
+        for row, event in enumerate(events, start) if self._stored.label_tables else ():
+            if not event.labels and (sent := self.sent_at(row)):
+                event.labels = sent.labels
         return events
 
 

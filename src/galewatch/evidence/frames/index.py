@@ -412,7 +412,7 @@ class SeriesIndex:
             pods if pods is not None and pods.any() else None,
             instances,
             kinships,
-            None,
+            b"",
             *((lines.detail_count, lines.details, lines.unmatched) if lines else (0, b"", b"")),
         )
 

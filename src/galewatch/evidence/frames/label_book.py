@@ -1,25 +1,20 @@
-"""Finds the labels of stored telemetry, for readers of the log.
+"""Finds the labels of telemetry that 0.8.0 stored, for readers of the log.
 
-A gateway stores a series' labels with one sample, and gives later samples that one's position.
-`ingest/labelling.py` says when it stores them again.
+That release stored a series' labels with one sample, and gave those of the next 15 minutes its position.
 """
 
+import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import NamedTuple
 
 import numpy as np
 
+from galewatch.errors import Expired
 from galewatch.evidence.frames.frame import Frame
+from galewatch.evidence.frames.label_table import Sent
 from galewatch.log.entries import Entry, Kind
 
 Fetch = Callable[[int], Awaitable[Sequence[Entry]]]
-"""Gives entries from the one that has a position, or none if that cannot be read."""
-
-
-class Sent(NamedTuple):
-    labels: dict[str, str]
-    known: int
-    """The `provenance` of the row that has them."""
+"""Gives entries from the one that has a position. It raises `Expired` if that has been deleted."""
 
 
 class LabelBook:
@@ -39,12 +34,14 @@ class LabelBook:
             self._by_position[first + row] = Sent(frame.details[row].labels or {}, known)
 
     async def look_up(self, positions: Iterable[int], fetch: Fetch) -> None:
-        """Afterwards `at` has each that the log could give. It gives up on older ones once one is missing."""
-        is_readable = True
+        """Afterwards `at` has each that has not expired. It raises if one cannot be read for now."""
+        has_expired = False
         for position in sorted(set(positions).difference([0]), reverse=True):
             if position not in self._by_position:
-                entries = await fetch(position) if is_readable else ()
-                is_readable = bool(entries)
+                entries: Sequence[Entry] = ()
+                with contextlib.suppress(Expired):
+                    entries = () if has_expired else await fetch(position)
+                has_expired = not entries  # And so have all earlier ones.
                 for entry in entries:
                     if entry.kind is Kind.EVENTS and entry.count:
                         self.learn(Frame(entry))

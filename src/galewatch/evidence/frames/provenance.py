@@ -47,7 +47,7 @@ METERED = 1 << 61
 LABELLED = 1 << 62
 """It has its labels, and the fold may need them."""
 OF_LABELS = (COPY - TOTAL) & ~MAY_BE_RULE
-"""These are stored only with a row that has its labels."""
+"""A placed row has these in its batch's label table."""
 _NO_MATCH = 1
 
 

@@ -13,13 +13,13 @@ import zstandard
 from aiohttp import web
 
 from galewatch.client.producer import COLUMNS, WIDE_COLUMNS
-from galewatch.errors import MAY_BE_FORGOTTEN, InvalidInput, Refusal, Unavailable
+from galewatch.errors import MAY_BE_FORGOTTEN, Expired, InvalidInput, Refusal, Unavailable
 from galewatch.evidence.event import Event
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.provenance import count_copies
 from galewatch.gate.records import FORMAT, Report, unpack_patch, unpack_record
-from galewatch.gateway.api.scan import read_labels
+from galewatch.gateway.api.scan import count_whole, read_labels
 from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import media_type_of
 from galewatch.gateway.http.http import (
@@ -181,7 +181,15 @@ async def get_log(request: web.Request) -> web.Response:
             for entry in await backend.log.entries_at(position, stop - position):
                 end = min(stop, entry.last + 1)
                 if position < end and len(page) < LOG_PAGE_BYTES_MAX:
-                    page += await _render(backend, entry, position, end, book)
+                    lines, reached = await _render(backend, entry, position, end, book)
+                    page += lines
+                    if reached < end and "from" not in request.query:  # The page starts after this entry.
+                        page, stop = bytearray(), min(end + limit, head_of(request).position + 1)
+                    elif reached < end:
+                        raise Expired(
+                            f"the labels of position {reached} were stored earlier, and have expired under"
+                            f" retention_s. The next entry starts at {entry.last + 1}"
+                        )
                     position = end
         if "zstd" in map(str.strip, request.headers.get("Accept-Encoding", "").split(",")):
             response = lines_response(await asyncio.to_thread(zstandard.compress, page, 1))
@@ -190,19 +198,25 @@ async def get_log(request: web.Request) -> web.Response:
     return lines_response(page)
 
 
-async def _render(backend: Backend, entry: Entry, start: int, stop: int, book: LabelBook) -> bytes:
+async def _render(
+    backend: Backend, entry: Entry, start: int, stop: int, book: LabelBook
+) -> tuple[bytes, int]:
+    """The lines, and the position after them. They end early at an event whose labels have expired."""
     if entry.kind is not Kind.EVENTS:
-        return _lines.encode_lines([{"position": entry.first, "time": entry.time, **_describe(entry)}])
+        return _lines.encode_lines([{"position": entry.first, "time": entry.time, **_describe(entry)}]), stop
     await asyncio.sleep(0)  # Evidence goes on arriving while a long page is made.
     frame = Frame(entry)
     events = frame.events(await backend.names.catalog_of(frame), start - entry.first, stop - entry.first)
     if frame.labelled_at is not None:
         book.learn(frame)
         places = frame.labelled_at[start - entry.first : stop - entry.first].tolist()
-        for event, labels in zip(events, await read_labels(backend, book, places), strict=True):
+        del events[await count_whole(backend, book, places) :]
+        for event, labels in zip(
+            events, await read_labels(backend, book, places[: len(events)]), strict=True
+        ):
             event.labels = labels or event.labels
     lines = map(_EventLine, range(start, stop), repeat(entry.time), repeat("event"), events)
-    return _lines.encode_lines(lines)
+    return _lines.encode_lines(lines), start + len(events)
 
 
 def _describe(entry: Entry) -> dict[str, object]:

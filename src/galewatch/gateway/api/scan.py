@@ -1,7 +1,6 @@
 """Finds a few series' events near a position. The log has no index by series, so every scan is bounded."""
 
 import asyncio
-import contextlib
 import functools
 import math
 from bisect import bisect_right
@@ -10,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from galewatch.errors import Refusal, Unavailable
+from galewatch.errors import Expired
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.label_book import LabelBook
 from galewatch.evidence.frames.variants import MARKS, PLAIN
@@ -51,7 +50,7 @@ class Found(NamedTuple):
     variant: int
     labels: dict[str, str] | None
     labelled_at: int = 0
-    """If its labels are stored with another sample: what `read_labels` needs."""
+    """If 0.8.0 stored its labels with another sample: what `read_labels` needs."""
 
     def reading(self, unknown_after_s: float) -> float:
         """Its value as conditions take it: one that arrived too late leads to neither state."""
@@ -95,15 +94,16 @@ async def entry_at(backend: Backend, position: int) -> Entry:
     return entry
 
 
+async def count_whole(backend: Backend, book: LabelBook, places: list[int]) -> int:
+    """Of samples with these `labelled_at`: how many come before the first whose labels have expired."""
+    await book.look_up(places, lambda position: backend.log.entries_at(position, 1))
+    return next((at for at, place in enumerate(places) if place and not book.at(place)), len(places))
+
+
 async def read_labels(backend: Backend, book: LabelBook, places: list[int]) -> list[dict[str, str] | None]:
-    """Of samples with these `labelled_at`. None where that part of the log cannot be read."""
-
-    async def fetch(position: int) -> list[Entry]:
-        with contextlib.suppress(Unavailable, Refusal):
-            return await backend.log.entries_at(position, 1)
-        return []
-
-    await book.look_up(places, fetch)
+    """Of samples with these `labelled_at`, and None for 0. It raises if any cannot be read."""
+    if await count_whole(backend, book, places) < len(places):
+        raise Expired("these samples' labels were stored earlier, and have expired under retention_s")
     return [sent.labels if sent else None for sent in map(book.at, places)]
 
 
@@ -150,6 +150,6 @@ class _Search:
             if key:
                 source = next(source for start, source in reversed(frame.sources()) if start <= row)
                 variant = PLAIN if (column := variants(at)) is None else column.item(row) & ~MARKS
-                text, labels = (detail.text, detail.labels) if detail else (None, None)
+                text, labels = detail.text if detail else None, frame.labels(row)
                 place = 0 if frame.labelled_at is None else frame.labelled_at.item(row)
                 yield Found(position, frame.entry.time, key, ts, value, text, source, variant, labels, place)

@@ -226,7 +226,13 @@ async def _evidence(
         if any(map(taken.covers, positions))
     ]
     places = [max((found.labelled_at for found in samples[key]), default=0) for key in shown]
-    stored_labels = dict(zip(shown, await read_labels(backend, LabelBook(), places), strict=True))
+    book, stored_labels = LabelBook(), dict[Series, dict[str, str] | None]()
+    for one, place in zip(list(shown), places, strict=True):
+        try:
+            (stored_labels[one],) = await read_labels(backend, book, [place])
+        except Expired:
+            is_expired = True
+            shown.remove(one)
     return {
         "premise": premise,
         "signal": signal,

@@ -106,18 +106,24 @@ def as_decided(prospect: api.Prospect, last: Decision | None = None) -> dict[str
 
 
 async def _add_labels(backend: Backend, views: list[SeriesView]) -> None:
-    """A gate keeps the labels only of series that fire. The log has the others', by their newest samples."""
+    """A gate keeps the labels only of series that fire. The log has the others', by their newest samples.
+    Those that it cannot give stay None."""
     lacking = sorted((one for one in views if one.labels is None), key=lambda one: one.position)
     frame, book = None, LabelBook()
     async with backend.log_readers:
         for view in lacking:
-            if view.position > (frame.entry.last if frame else 0):
-                with contextlib.suppress(Unavailable, Refusal):
+            if not view.position:  # It has never been heard.
+                view.labels = {}
+                continue
+            with contextlib.suppress(Unavailable, Refusal):
+                if frame is None or view.position > frame.entry.last:
                     entry = await entry_at(backend, view.position)
                     frame = Frame(entry) if entry.kind is Kind.EVENTS else None
-            if frame and view.position <= frame.entry.last:
-                detail = frame.detail(row := view.position - frame.entry.first)
-                view.labels = detail.labels if detail else None
-                if not view.labels and frame.labelled_at is not None:
-                    (view.labels,) = await read_labels(backend, book, [frame.labelled_at.item(row)])
-            view.labels = view.labels or {}
+                view.labels = await _labels_at(backend, book, frame, view.position) if frame else {}
+
+
+async def _labels_at(backend: Backend, book: LabelBook, frame: Frame, position: int) -> dict[str, str]:
+    labels = frame.labels(row := position - frame.entry.first)
+    if not labels and frame.labelled_at is not None:
+        (labels,) = await read_labels(backend, book, [frame.labelled_at.item(row)])
+    return labels or {}

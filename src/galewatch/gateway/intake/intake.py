@@ -152,7 +152,7 @@ class Intake:
     async def _store(
         self, sender: int, rows: Rows, batch: Batch, weight: int, size: int, basis: Basis
     ) -> Stored:
-        now, bulk = time.monotonic(), len(rows.packed_details)
+        now, bulk = time.monotonic(), len(rows.packed_details) + len(rows.label_table)
         bulk += len(msgspec.msgpack.encode(rows.details)) if rows.details else 0
         is_bulky = bulk > 0 and not self._bulk_shares.take(sender, bulk // BULK_BYTES_PER_SHARE, now)
         is_light = self._shares.take(sender, weight, now)

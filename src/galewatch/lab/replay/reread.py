@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Frame, Rows
 from galewatch.evidence.frames.index import ALERTS, QUERIES, SeriesIndex
-from galewatch.evidence.frames.label_book import LabelBook, Sent
+from galewatch.evidence.frames.label_book import LabelBook
+from galewatch.evidence.frames.label_table import Sent
 from galewatch.evidence.frames.variants import GAP, MARKS, Origin, origin_of, scoped
 from galewatch.ingest import remote_write
 from galewatch.ingest.collector import AS_TOTAL, Collector
@@ -175,8 +176,12 @@ class Rereader:
         """The metric and labels of a row that is to be read again. An `up` tells of its target's series."""
         detail = stored.frame.details.get(row)
         signal = detail.key[0] if detail and detail.key else None
-        if position := stored.labelled_at.item(row):
-            if not (self._reads_otherwise and (sent := self._book.at(position))):
+        position = stored.labelled_at.item(row)
+        if not self._reads_otherwise and (position or not detail):
+            return None
+        sent = self._book.at(position) if position else stored.frame.sent_at(row)
+        if sent:
+            if not self._reads_otherwise:
                 return None
             name = sent.labels.get(NAME) or signal or self._catalog.block_of(stored.series.item(row)).signal
             return name, sent
