@@ -8,7 +8,7 @@ conditions:
   deadlocked: {signal: kernel_deadlock, fires: {above: 0.5}, clears: {below: 0.5, for_s: 120}}
 actions:
   drain_for_reset: {target: host, verb: drain_host, when: [{condition: deadlocked, is: firing}], settles_s: 30}
-  # This also follows a drain that failed or was refused, so it has a budget of its own.
+  # Only while the node is wholly drained. A drain that fails, is refused or is undone pages instead.
   power_cycle:
     {target: host, after: drain_for_reset, when: [{condition: deadlocked, is: firing}], actuator: scripts, settles_s: 900}
   undrain_for_reset:

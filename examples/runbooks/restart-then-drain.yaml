@@ -8,7 +8,7 @@ conditions:
   node_down: {signal: node_ready, fires: {below: 0.5}, for_s: 300, clears: {above: 0.5, for_s: 30}}
 actions:
   restart_kubelet: {target: host, when: [{condition: node_down, is: firing}], actuator: scripts, settles_s: 300}
-  # A last step pages only if it has no undo. So a person removes the taint, even if the node recovers.
+  # It has no undo, so a person removes the taint, even if the node recovers.
   evacuate:
     {target: host, verb: drain_host, after: restart_kubelet, when: [{condition: node_down, is: firing}], settles_s: 1800}
 rules:

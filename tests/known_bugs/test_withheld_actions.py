@@ -12,8 +12,6 @@ from tests.check.scene import INVENTORY, edited
 from tests.check.test_stories import Story
 from tests.gate.deploys.test_spikes_in_verdicts import outcomes
 from tests.known_bugs.test_disagreements import bug
-from tests.runbooks.test_ladders import REBOOT, RESTART, taken
-from tests.runbooks.test_outcomes import go_on, no_better, rig_with
 
 
 def violations_with_no_action(story):
@@ -76,18 +74,6 @@ def test_1142_four_noes_excuse_a_miss_although_more_ayes_follow():
     story.wait(1)
     story.send([api.Event(story.time - ago_s, "hw_errors", host="h7", value=20.0) for ago_s in (0.2, 0.1, 0)])
     assert violations_with_no_action(story) == []
-
-
-@bug("1160: a step that ends well despite an abort is `unknown`, which admits nothing and pages nobody")
-def test_1160_a_step_that_outran_a_stop_and_did_not_help_leads_to_the_next_or_to_a_page():
-    rig = rig_with(RESTART, REBOOT)
-    rig.vote("restart", "h1")
-    rig.claim(act := rig.last_act())
-    rig.record(records.Stop(stopped=True))
-    rig.result(act, "done")
-    rig.record(records.Stop(stopped=False))
-    go_on(rig, 600)
-    assert taken(rig) != ["restart"] or no_better(rig)
 
 
 @bug("1161: the checker applies a stop before an approval that ran out by the stop's own entry")

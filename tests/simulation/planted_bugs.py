@@ -86,7 +86,7 @@ BUGS = [
         "runbooks",
         "an action was repeated before",
         "gate/arbiter/targets.py",
-        {"if one.outcome is None or one.kind": "if one.kind"},
+        {"if one.outcome is None or one.step": "if one.step"},
     ),
     Bug(
         "judge by samples from before the settling time",
@@ -107,7 +107,7 @@ BUGS = [
         "runbooks",
         "a step was repeated",
         "gate/arbiter/targets.py",
-        {" or one.kind in self._kinds.first_steps": ""},
+        {"is None or one.step": "is None"},
     ),
     Bug(
         "let one unit's step admit another's",

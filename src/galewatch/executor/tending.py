@@ -62,13 +62,12 @@ class Tending:
                 force.verb,
             )
             for force in overview.in_force
-            if not force.shadow and force.target not in busy and is_ours(force.action)
+            if not (force.shadow or force.is_bypassed) and force.target not in busy and is_ours(force.action)
             if self._settings.actuator_for(force.kind) == actuator
         ]
         undone = await self._targets.tend(actuator, ours, partial(self._permit, actuator)) if ours else {}
-        unfinished = {act.target for act in overview.unfinished}  # The gate takes no such news of these.
         for standing in ours:
-            if standing.id in undone and standing.target not in unfinished:
+            if standing.id in undone:
                 await self._gates.append(
                     Reverted(standing.id, standing.kind, standing.target, undone[standing.id])
                 )

@@ -420,6 +420,8 @@ class InForce(msgspec.Struct, frozen=True):
     actuator: str = ""
     """The address of the one that carried it out, if that is known."""
     verb: str = ""
+    is_bypassed: bool = False
+    """Another action's undo has lifted its effect."""
 
 
 class Departed(msgspec.Struct, frozen=True):

@@ -15,6 +15,15 @@ VERBS: dict[str, Subject] = {
     "delete_pod": "instance",
 }
 """Each with its sort of target."""
+DRAIN = "drain_host"
+SWITCHES = DRAIN, "throttle_tenant"
+"""The verbs whose effect a target has only once, however many actions asked for it."""
+
+
+def switch_of(kind: str, action: Action) -> str | None:
+    """Its verb, if that is one of `SWITCHES`."""
+    verb = action.verb or kind
+    return verb if verb in SWITCHES and VERBS[verb] == action.target and not action.undoes else None
 
 
 def verb_problem(kind: str, action: Action) -> str | None:

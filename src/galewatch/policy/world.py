@@ -34,6 +34,7 @@ from galewatch.policy.patching.patcher import Patcher
 from galewatch.policy.schema import HoldDown, Policy, Subject, Target
 from galewatch.policy.slots import NO_CHOICES, Numbering
 from galewatch.policy.topology import ClosedEpoch, StoredTopology, Topology, Touched
+from galewatch.policy.verbs import DRAIN, switch_of
 
 SERIES_MAX = 30_000_000
 _BULK = (
@@ -98,17 +99,35 @@ class Needs:
         """The longest of those that hold for every kind."""
         self.undos = {action.undoes: kind for kind, action in policy.actions.items() if action.undoes}
         """For each kind that stays in force until it is undone: its undo."""
-        self.drains = [
+        self.taking_out = {
             kind
-            for kind, action in policy.actions.items()
-            if kind in self.undos and action.target == "host" and not action.stays_in_service
-        ]
-        """The kinds that take a host out of service until they are undone."""
+            for kind, one in policy.actions.items()
+            if one.target == "host" and not (one.stays_in_service or one.undoes)
+        }
+        """The kinds that take a host out of service."""
+        drains = dict.fromkeys(self.taking_out & self.undos.keys(), DRAIN)
+        effects = {kind: switch_of(kind, one) or drains.get(kind) for kind, one in policy.actions.items()}
+        self.rivals = {
+            kind: [other for other, its in effects.items() if its == effect and other != kind]
+            for kind, effect in effects.items()
+            if effect
+        }
+        """For each kind that drains or throttles: the others that do. The undo of any one lifts them all."""
+        self.waiting_undos = {
+            name: undos
+            for kind, rivals in self.rivals.items()
+            if (undos := [self.undos[one] for one in rivals if one in self.undos])
+            for name in (kind, self.undos.get(kind, kind))
+        }
+        """For such a kind and for its undo: its rivals' undos, which wait for its symptom."""
+        self.lasting = self.undos.keys() | self.rivals.keys()
+        """The kinds that leave their target in a state, such as drained, until something undoes that."""
         self.next_steps = {action.after: kind for kind, action in policy.actions.items() if action.after}
-        steps = {*self.next_steps, *self.next_steps.values()}
-        self.first_steps = {kind: [kind, *policy.steps_before(kind)][-1] for kind in steps}
-        """For each step of a ladder: the one that begins it."""
-        self.patient = steps | {kind for kind, one in policy.actions.items() if one.settles_s is not None}
+        self.steps = {*self.next_steps, *self.next_steps.values()}
+        """Of all ladders."""
+        self.patient = self.steps | {
+            kind for kind, one in policy.actions.items() if one.settles_s is not None
+        }
         """The kinds that are not taken again while the last one awaits its outcome."""
         sources = {
             kind: sources_of(policy.actions[one.undoes or kind]) for kind, one in policy.actions.items()

@@ -71,7 +71,7 @@ class Arbiter:
         self._lifecycle = lifecycle
         self.expiry = Expiry(outline, clock, targets)
         self._aftercare = Aftercare(outline, clock, targets, cases, plans)
-        self._trials = Trials(outline, clock, targets, cases, Ladders(outline, targets, cases, plans))
+        self._trials = Trials(outline, clock, targets, cases, Ladders(outline, targets, cases, plans, rules))
         self.outages = outages = Outages(outline, clock, targets, cases, pages, state.outages)
         unremedied = Unremedied(outline, clock, targets, plans, rules, outages, state.bad_deploys)
         self.slots = Slots(

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
-from galewatch.gate.arbiter.targets import Spent, TargetState
+from galewatch.gate.arbiter.targets import Past, Spent, Step, TargetState, Trial, step_after
 from galewatch.gate.records import SetMode
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import (
@@ -29,6 +29,8 @@ def check(old: Policy, new: Policy, states: dict[str, TargetState], controls: Co
 
 def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> Iterator[str]:
     dropped = _lacking(old, new)
+    added_on = {new.actions[kind].target for kind in _lacking(new, old) if not new.actions[kind].undoes}
+    renamed = {kind for kind in dropped if old.actions[kind].target in added_on}
     stranded = {
         kind for kind in old.actions if old.undo_of(kind) and (kind in dropped or not new.undo_of(kind))
     }
@@ -42,12 +44,23 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
             elif kind in dropped and not force.shadow:
                 until = "Resolve it" if force.half_done else "Let its symptom go, or resolve it,"
                 yield f"{kind} is in force on the {of} {target} ({force.action}). {until} first"
+        for kind in sorted(renamed & _still_ailing(state)):
+            yield (
+                f"the {of} {target} still has the symptom that it had {kind} for, and no other name would"
+                f" know that. Let the symptom go first, or drop {kind} in one edit and add kinds in the next"
+            )
     for hold in (one for one in controls.holds.values() if one.kind in dropped):
         whole = controls.holds.get(replace(hold, kind=None).name)
         if not whole or (whole.expires or math.inf) < (hold.expires or math.inf):
             what = hold.subject if hold.select else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
             yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
+
+
+def _still_ailing(state: TargetState) -> set[str]:
+    """The kinds that a target remembers until their symptoms go, though they may not be in force."""
+    steps = {one.kind for one in state.trials if one.step and not one.shadow}
+    return steps | {state.undone.kind} if state.undone else steps
 
 
 def _lacking(one: Policy, other: Policy) -> set[str]:
@@ -69,6 +82,36 @@ def _bequeathed(spent: tuple[Spent, ...], dropped: set[str], added: set[str]) ->
     return tuple(dict.fromkeys([*spent, *inherited]))
 
 
+def _without(trials: tuple[Trial, ...], dropped: set[str]) -> tuple[Trial, ...]:
+    """With no kind, a trial is judged as unknown at its next review."""
+    return tuple(replace(one, kind="", step=None) if one.kind in dropped else one for one in trials)
+
+
+def place_steps(policy: Policy, states: dict[str, TargetState]) -> None:
+    """Gives each of the agent's actions that is now a step its place in an episode, if it has none.
+
+    A step whose predecessor has been dropped follows the one that the policy now names, or begins an episode.
+    """
+    steps = {name for kind, one in policy.actions.items() if one.after for name in (kind, one.after)}
+
+    def place(one: Trial | Past, is_agents: bool, earlier: list[Trial]) -> Step | None:
+        if not (one.step or (is_agents and one.kind in steps)):
+            return None
+        is_linked = one.step and (not one.step.after or one.step.after in [each.kind for each in earlier])
+        after = one.step.after if one.step and is_linked else policy.actions[one.kind].after
+        return step_after(after, one.kind, one.item, earlier)._replace(halt=one.step.halt if one.step else "")
+
+    for key, state in states.items():
+        trials: list[Trial] = []
+        for trial in state.trials:
+            trials.append(replace(trial, step=place(trial, not trial.by_person, trials)))
+        past = state.past
+        if act := state.unfinished:
+            past = *past[:-1], replace(past[-1], step=place(past[-1], act.by == AGENT, trials))
+        if (placed := replace(state, trials=tuple(trials), past=past)) != state:
+            states[key] = placed
+
+
 def follow_policy(
     old: Policy,
     new: Policy,
@@ -87,9 +130,9 @@ def follow_policy(
             rollbacks=tuple(pair for pair in state.rollbacks if pair[1] not in dropped),
             spent=_bequeathed(expiry.spent(key, None, dropped), dropped, added),
             departures=expiry.departures(key, dropped),
-            # With no kind, a trial is judged as unknown at its next review.
-            trials=tuple(replace(one, kind="") if one.kind in dropped else one for one in state.trials),
+            trials=_without(state.trials, dropped),
         )
+    place_steps(new, states)
     for hold in [hold for hold in controls.holds.values() if hold.kind in dropped]:
         controls.hold(replace(hold, held=False, prefix=None), position)
     for kind in sorted(dropped):

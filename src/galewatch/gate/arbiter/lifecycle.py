@@ -21,12 +21,13 @@ from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
+from galewatch.gate.arbiter.effects import switched
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
-from galewatch.gate.arbiter.targets import Force, Past, Targets, Trial, Undone
+from galewatch.gate.arbiter.targets import REFUSED, Force, Past, Targets, Trial, Undone, step_after
 from galewatch.gate.arbiter.vetoes import UNAPPROVED, Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
@@ -99,7 +100,9 @@ class Lifecycle:
         state = self._targets[key := act.key]
         if state.unfinished:
             raise AssertionError(f"{act.id} would start while {state.unfinished.id} is unfinished")
-        past = [*state.past, Past(act.kind, act.params, is_shadow, clock.now, item=act.item)]
+        is_step = by == AGENT and act.kind in self._outline.steps
+        step = step_after(declared.after, act.kind, act.item, state.trials) if is_step else None
+        past = [*state.past, Past(act.kind, act.params, is_shadow, clock.now, item=act.item, step=step)]
         if len(past) > COUNT_MAX and len(alike := [one for one in past if one.kind == act.kind]) > COUNT_MAX:
             past.remove(alike[0])  # No rule counts further.
         if is_shadow:
@@ -124,12 +127,14 @@ class Lifecycle:
     ) -> None:
         clock, state, is_shadow = self._clock, self._targets[key := act.key], ending == "shadow"
         *past, own = state.past
+        if own.step and (refused or overruled):
+            own = replace(own, step=own.step._replace(halt=REFUSED if refused else "was overruled"))
         if effect == "none":
             kept = (one for one in state.departures if not (one.is_tentative and one.action == act.id))
             state = replace(state, departures=tuple(kept))
         effect = "none" if state.has_left else effect
         if ending != "cancelled" and not state.has_left:
-            past.append(replace(own, finished=clock.now, refused=refused))
+            past.append(replace(own, finished=clock.now, refused=refused, step=None))
         in_force, rollback = dict(state.in_force), self._rollback_of(act)
         declared = self._outline.policy.actions.get(act.kind)
         name = (declared.undoes or act.kind if declared else act.kind) + act.item
@@ -146,8 +151,8 @@ class Lifecycle:
                 if force.half_done and not last.shadow and act.kind in self._outline.undos:
                     force = replace(force, over=last.over or last)
             in_force[name] = replace(force, rollback=rollback) if force.half_done else force
-        if declared and effect == "all" and not is_shadow and len(self._outline.drains) > 1:
-            in_force |= self._other_drains(in_force, declared.undoes or act.kind, bool(declared.undoes))
+        if declared and not is_shadow and (effect == "all" or (effect == "some" and declared.undoes)):
+            in_force = switched(self._outline, in_force, act.kind, act.item)
         if rollback and effect == "all":
             state = state.rolled_back(rollback, act.kind if is_shadow else None)
         if spent := state.spent:
@@ -163,7 +168,7 @@ class Lifecycle:
             in_force=in_force,
             spent=spent,
             has_left=False,
-            trials=state.trials + self._trial_of(act, ending, overruled or state.has_left),
+            trials=state.trials + self._trial_of(act, own, ending, effect, overruled or state.has_left),
         )
         self._targets.put(key, ended.settled(clock.position, is_shadow))
         self._targets.live.pop(act.id, None)
@@ -179,7 +184,9 @@ class Lifecycle:
         )
         self._notices.tell_of(self._targets.acts[-1])
 
-    def _trial_of(self, act: Act, ending: State, is_moot: bool) -> tuple[Trial, ...]:
+    def _trial_of(
+        self, act: Act, own: Past, ending: State, effect: Effect, is_moot: bool
+    ) -> tuple[Trial, ...]:
         """One or none. An action that was stopped for no fault of its own shows nothing about the remedy."""
         declared, is_shadow, by_person = (
             self._outline.policy.actions.get(act.kind),
@@ -188,27 +195,25 @@ class Lifecycle:
         )
         if ending == "cancelled" or declared is None or declared.undoes:
             return ()
-        if (is_shadow or by_person) and act.kind not in self._outline.patient:
+        if (is_shadow or by_person) and not (own.step or act.kind in self._outline.patient):
             return ()
-        is_moot = is_moot or act.abort not in ("", OVERDUE, SYMPTOM_GONE)
+        if act.abort not in ("", OVERDUE, SYMPTOM_GONE):
+            is_moot |= not (ending == "done" and own.step and not own.step.halt and self._was_only_held(act))
         is_cut_short = is_moot or ending == "failed"
         trial = Trial(act.kind, act.number, self._clock.now, None, is_cut_short, is_shadow, by_person)
-        if act.item:
-            trial = replace(trial, item=act.item, began=self._targets[act.key].past[-1].committed.time)
+        trial = replace(trial, item=act.item, began=own.committed.time if act.item else 0.0, step=own.step)
         if is_cut_short:
             trial = self._targets.judge(
                 trial, "unknown" if is_moot or act.abort == SYMPTOM_GONE else "did_not_help"
             )
-        return (trial,)
+        is_void = self._targets[act.key].has_left or (trial.was_interrupted and effect == "none")
+        return () if is_void else (trial,)
 
-    def _other_drains(self, in_force: dict[str, Force], kind: str, is_undone: bool) -> dict[str, Force]:
-        """A host's other drains, once one kind has taken the host out or its undo has returned it."""
-        drains = self._outline.drains
-        return {
-            name: replace(force, is_bypassed=is_undone)
-            for name, force in in_force.items()
-            if kind in drains and kind != force.kind(name) in drains
-        }
+    def _was_only_held(self, act: Act) -> bool:
+        """Whether it was aborted by something like a stop, which says nothing against the remedy itself."""
+        if any(act.abort == one.because for one in self._outline.policy.actions[act.kind].unless):
+            return False
+        return not self._rules.is_held_back(act.need, act.item)
 
     def _rollback_of(self, act: Act) -> Rollback | None:
         """As of now. If its claimant's own result did not come, it may have ended at any time since."""
@@ -256,7 +261,8 @@ class Lifecycle:
         deadline, what, details = self._deadline(act), f"{act.kind} of {act.target}", {"action": act.id}
         if act.state == "unknown":
             summary = f"Find out whether {what} ran, and resolve it" + _quoted(act.note)
-            return [Cause(f"unknown {act.id}", summary, details)], NEVER
+            # It may be running after all, and must then be aborted at its deadline.
+            return [Cause(f"unknown {act.id}", summary, details)], deadline if time < deadline else NEVER
         if act.approve_by is not None:
             return [Cause(f"approve {act.id}", f"Approve {what}", details)], act.approve_by
         # A target that keeps turning it away has it claimed again and again, and that is no start.
@@ -358,7 +364,9 @@ class Lifecycle:
         self._vetoes.cast(act.need, by, note, act.reverts, act.item)
         if act.state == "pending":
             self.end(act, "cancelled", "none", note)
-        elif act.abort in ("", SYMPTOM_GONE):
+            return
+        self._targets.halt_after(act.need, act.item, f"was cancelled by {by}")
+        if act.abort in ("", SYMPTOM_GONE):
             self._targets.put_act(replace(act, abort=note))
 
     def doubt(self, act: Act, reason: str) -> None:
@@ -446,6 +454,8 @@ class Lifecycle:
             act = replace(act, note=note, blocked_since=since if note.startswith(BLOCKED) else None)
         if result.outcome == "started" and not note and (act.state == "unknown" or not act.started):
             act = replace(act, note="", blocked_since=None)  # It said why the target could not be reached.
+        if result.outcome == "done":
+            act = replace(act, note=note)  # An earlier note told of its progress, and is no longer true.
         if result.outcome == "started" and act.state == "unknown":
             act = replace(act, state="claimed", never_ran=None)  # The target answers after all.
         act = replace(act, reported_position=self._clock.position)
@@ -470,14 +480,16 @@ class Lifecycle:
             return
         key = self._outline.key_of(need)
         state = self._targets[key]
-        for kind, force in () if state.unfinished else state.forces():
-            if (kind, force.action) == (news.kind, news.action):
+        if state.unfinished and state.unfinished.state != "pending":
+            return  # What was seen may be that action's work.
+        for kind, force in state.forces():
+            if (kind, force.action) == (news.kind, news.action) and not force.is_bypassed:
                 self._end_force(key, kind, force.item, note := news.note[:NOTE_CHARACTERS_MAX])
                 self._vetoes.cast(need, AGENT, note, item=force.item)
 
     def _end_force(self, key: str, kind: str, item: Item, note: str) -> None:
         """Someone else has undone what was in force."""
-        state = self._targets[key]
+        state = self._targets[key].halted(kind, item, "was undone by someone else")
         in_force = dict(state.in_force)
         undone = Undone(kind, self._clock.time, note, item) if in_force.pop(kind + item).by == AGENT else None
         trials = tuple(
@@ -496,7 +508,7 @@ class Lifecycle:
         is_certain = not act.settling or act.state == "unknown"
         match outcome:
             case "done":
-                self.end(act, "done", "all")
+                self.end(act, "done", "all", act.note)
             case "failed":
                 self._fail(act, "some", act.note)
             case "overruled":

@@ -8,14 +8,15 @@ from galewatch.evidence.premises import AGENT
 from galewatch.gate import records
 from galewatch.gate.arbiter.cases import Blocked, Cases
 from galewatch.gate.arbiter.commons.commons import SOURCE_QUEUE
+from galewatch.gate.arbiter.effects import OTHER_CAUSE
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.lifecycle import Lifecycle
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.notices import Notices
-from galewatch.gate.arbiter.rules import OTHER_CAUSE, STOP_QUEUE
-from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.arbiter.rules import STOP_QUEUE
+from galewatch.gate.arbiter.targets import Targets, TargetState
 from galewatch.gate.lasting import refill
-from galewatch.gate.state.actions import Act
+from galewatch.gate.state.actions import Act, number_of
 from galewatch.gate.state.controls import check_tenants
 from galewatch.gate.state.memory import Answer, Memory
 from galewatch.gate.state.pages import Cause, Pages
@@ -202,6 +203,8 @@ class Orders:
                         earliest = min(rollback.earliest, rollback.time)  # A person finished it since then.
                         rollback = rollback._replace(time=self._clock.time, earliest=earliest)
                         state = state.rolled_back(rollback)
+                    if order.state == "failed":
+                        state = _untried(state, number_of(order.action))
                     return self._targets.put(
                         key, replace(state, in_force=in_force, settled_at=self._clock.position)
                     )
@@ -218,6 +221,12 @@ class Orders:
         for act in sorted(self._targets.live.values(), key=lambda act: act.number):
             self._lifecycle.doubt(act, order.cause)
         self.stop_unasked(f"generation {order.generation}", order.cause)
+
+
+def _untried(state: TargetState, number: int) -> TargetState:
+    """A step that was interrupted, and has left no effect, is still to be taken."""
+    kept = (one for one in state.trials if not (one.number == number and one.was_interrupted))
+    return replace(state, trials=tuple(kept))
 
 
 def _may_never_end(act: Act) -> bool:

@@ -146,14 +146,10 @@ class Requests:
             self._targets.changed.add(key)
             self._veto_what_it_undoes(need, item, by)
             return True
-        is_whole = (
-            force
-            and not (force.half_done or force.half_undone or force.is_bypassed)
-            and is_alike(force.params, params)
-        )
         if (
             force
-            and is_whole
+            and force.is_whole
+            and is_alike(force.params, params)
             and not (act and (act.kind, act.item) == (self._outline.undos[need.kind], item))
         ):
             self._targets.put(
@@ -187,4 +183,5 @@ class Requests:
 
     def _veto_what_it_undoes(self, need: Need, item: Item, by: str) -> None:
         if undoes := self._outline.policy.actions[need.kind].undoes:
+            self._targets.halt_after(Need(undoes, need.target), item, f"was undone by {by}")
             self._vetoes.cast(Need(undoes, need.target), by, f"{by} undid it", item=item)

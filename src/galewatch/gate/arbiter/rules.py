@@ -6,14 +6,14 @@ The rules about its own target are here, and come first. For the others it asks 
 import math
 
 from galewatch.evidence.premises import AGENT
-from galewatch.gate.arbiter.cases import Cases, Idle
+from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.brakes import Brakes
 from galewatch.gate.arbiter.commons.commons import Commons
+from galewatch.gate.arbiter.effects import Effects
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Past, Targets
 from galewatch.gate.arbiter.vetoes import is_unapproved
-from galewatch.gate.levels import Persistence
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
@@ -28,13 +28,6 @@ from galewatch.policy.schema import HoldDown, Params, Rate, Target, Window
 from galewatch.policy.world import Need
 
 STOP_QUEUE = "stop"
-OTHER_CAUSE = "other_cause"
-
-_PERSISTS = {
-    Persistence.FIRES: "still fires",
-    Persistence.OWES_A_RUN: "fired, and has had no healthy run since",
-    Persistence.UNPROVEN: "is an alert whose recovery is not proven yet",
-}
 
 
 class Rules:
@@ -49,8 +42,9 @@ class Rules:
         brakes: Brakes,
         coverage: Coverage,
     ) -> None:
-        self._outline, self._targets, self._cases, self._commons = outline, targets, cases, commons
+        self._outline, self._targets, self._commons = outline, targets, commons
         self._controls, self._clock, self._brakes, self._coverage = controls, clock, brakes, coverage
+        self._effects = Effects(outline, targets, cases, controls)
         rules = outline.rules.items()
         self._of_target = [(name, rule) for name, rule in rules if isinstance(rule, HoldDown | Rate)]
         self._windows = [(name, rule) for name, rule in rules if isinstance(rule, Window)]
@@ -75,7 +69,7 @@ class Rules:
         if act := state.unfinished:
             reason = f"{act.kind} ({act.id}) is still {act.state}"
             return Block("unfinished", reason, "", math.inf, f"blocked by {act.id}", PAGE_AFTER_S, True)
-        if not by_person and (block := self._other_cause(need, is_shadow) or self._brakes.check(need)):
+        if not by_person and (block := self._for_the_agent(need, item, is_shadow)):
             return block
         if state.past:
             taken = [past for past in state.past if is_shadow or not past.shadow]
@@ -93,7 +87,7 @@ class Rules:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
         need, by_person = act.need, act.by != AGENT
         if not by_person and (
-            block := self._closed_window(need) or self._other_cause(need, False) or self._brakes.check(need)
+            block := self._closed_window(need) or self._for_the_agent(need, act.item, False)
         ):
             return block
         if earlier := self._targets[act.key].past[:-1]:
@@ -112,31 +106,8 @@ class Rules:
                     return Block(name, reason, wait_s=windows.unchanged_for_s(rule, time))
         return None
 
-    def _other_cause(self, need: Need, is_shadow: bool) -> Block | None:
-        """An undo that returns a host to service waits while anything else should keep the host out.
-
-        A real undo waits for no shadow, and so for no kind that is only pretended on this host.
-        """
-        drains, own, host = self._outline.drains, self._outline.policy.actions[need.kind].undoes, need.target
-        if own not in drains:
-            return None
-        others = set()
-        for kind, force in self._targets[self._outline.key_of(need)].forces():
-            if kind != own and kind in drains and (is_shadow or not force.shadow):
-                if force.by != AGENT:
-                    return Block(OTHER_CAUSE, f"{force.by}'s {kind} keeps {host} out of service")
-                others.add(kind)
-        for kind, persistence in self._cases[need].level.other_causes:
-            if is_shadow or kind in others or self._controls.mode(kind) != "shadow":
-                reason = f"the symptom of {kind} on {host} {_PERSISTS[persistence]}"
-                # In every other case that kind's own action or pages account for the host.
-                is_unneeded = (
-                    persistence is Persistence.FIRES and self._cases[Need(kind, host)].state == Idle()
-                )
-                is_unexplained = kind not in others and (is_unneeded or persistence is Persistence.OWES_A_RUN)
-                page_key = f"{OTHER_CAUSE} {need.kind}" if is_unexplained else ""
-                return Block(OTHER_CAUSE, reason, page_key=page_key, page_after_s=PAGE_AFTER_S)
-        return None
+    def _for_the_agent(self, need: Need, item: Item, is_shadow: bool) -> Block | None:
+        return self._effects.other_cause(need, item, is_shadow) or self._brakes.check(need)
 
     def _on_target(
         self, need: Need, params: Params, taken: list[Past], override_hold_down: bool
@@ -164,6 +135,11 @@ class Rules:
             reason = f"{need.target} is protected, so only a person may act on it"
             return Block("protected", reason, page_key=f"protected {need.kind}", page_after_s=0)
         return None
+
+    def is_held_back(self, need: Need, item: Item) -> bool:
+        """Whether a person has vetoed this very kind on the target, or put it on hold."""
+        block = self._hold(need, self._outline.policy.actions[need.kind].target, False, item)
+        return block is not None and block.rule == "operator" and not block.page_key
 
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
         if hold := self._coverage.hold_on_item(of, need.target, item):

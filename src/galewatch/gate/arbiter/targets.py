@@ -3,6 +3,7 @@
 Invariant: a target has at most one unfinished action, and `unknown` is unfinished.
 """
 
+from collections.abc import Iterable
 from functools import lru_cache
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
@@ -27,7 +28,19 @@ from galewatch.policy.schema import Params
 from galewatch.policy.world import Need, Needs, split_key
 
 ROLLBACKS_KEPT = 8
+REFUSED = "was refused"
 _SHADOW, _PRETENDED = attrgetter("shadow"), itemgetter(1)
+
+
+class Step(NamedTuple):
+    """An action's place in an episode of a ladder. It is given at the commit, so that no edit moves it."""
+
+    first: str
+    """The kind that began the episode."""
+    after: str = ""
+    """The kind that admitted it, unless it began the episode."""
+    halt: str = ""
+    """Why nothing may follow it, such as `REFUSED`."""
 
 
 class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -41,6 +54,8 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     refused: bool = False
     """The target declined it, so it never ran."""
     item: Item = WHOLE
+    step: Step | None = None
+    """While it is unfinished. Its trial then takes this over."""
 
     @property
     def dated(self) -> Moment:
@@ -62,7 +77,7 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     half_undone: str = ""
     """The id of an undo that started and failed. It still counts, but may no longer have its effect."""
     is_bypassed: bool = False
-    """It took a host out of service, and another kind's undo has since returned the host."""
+    """Another action's undo has since lifted its effect. See `effects.py`."""
     rollback: Rollback | None = None
     """If it is a half-done one: what it becomes once a person has finished it."""
     params: Params = {}
@@ -77,6 +92,11 @@ class Force(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     def kind(self, name: str) -> str:
         """Given the name under which it is in force."""
         return name.removesuffix(self.item)
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether it is known to have all its effect."""
+        return not (self.half_done or self.half_undone or self.is_bypassed)
 
 
 class Window(NamedTuple):
@@ -140,10 +160,27 @@ class Trial(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
     item: Item = WHOLE
     began: float = 0.0
     """For an item: the log time of its commit."""
+    step: Step | None = None
+    """If the agent took it as a step, even though a person has since made it theirs."""
 
     @property
-    def admits_a_step(self) -> bool:
+    def calls_for_more(self) -> bool:
         return self.outcome == "did_not_help" and not (self.shadow or self.by_person)
+
+    @property
+    def was_interrupted(self) -> bool:
+        """It is a step that ended part way, as at a stop, though nobody had anything against it."""
+        return (
+            self.step is not None and not self.step.halt and self.is_cut_short and self.outcome == "unknown"
+        )
+
+
+def step_after(after: str | None, kind: str, item: Item, earlier: Iterable[Trial]) -> Step:
+    """The place of an action that follows `after`. With no such step before it, it begins an episode."""
+    for one in earlier:
+        if one.step and one.kind == after and overlap(item, one.item):
+            return Step(one.step.first, one.kind)
+    return Step(kind)
 
 
 class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -185,6 +222,19 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     def vetoed_items(self, kind: str) -> list[Item]:
         return [item for its, item in self.vetoed if its == kind]
+
+    def halted(self, kind: str, item: Item, why: str) -> "TargetState":
+        """Nothing more follows that step in its episode, whether it has ended or is under way."""
+        trials = tuple(
+            msgspec.structs.replace(one, step=one.step._replace(halt=why))
+            if one.step and (one.kind, one.item) == (kind, item)
+            else one
+            for one in self.trials
+        )
+        past = self.past
+        if past and (step := past[-1].step) and (past[-1].kind, past[-1].item) == (kind, item):
+            past = *past[:-1], msgspec.structs.replace(past[-1], step=step._replace(halt=why))
+        return msgspec.structs.replace(self, trials=trials, past=past)
 
     def rolled_back(self, rollback: Rollback, pretended: str | None = None) -> "TargetState":
         """`pretended` is its kind, if it was only a shadow. Those push out no real one."""
@@ -279,10 +329,34 @@ class Standings:
 
     def with_turn(self, standing: Standing, need: Need, item: Item) -> Standing:
         """As if it were this item's turn. Only a step that was about the same item admits it."""
-        after, trials = self._kinds.policy.actions[need.kind].after, self[self._kinds.key_of(need)].trials
-        admits = any(one.kind == after and one.admits_a_step and overlap(one.item, item) for one in trials)
+        after, state = self._kinds.policy.actions[need.kind].after, self[self._kinds.key_of(need)]
+        before = (one for one in state.trials if one.kind == after and overlap(one.item, item))
+        admits = any(self.admits_a_step(state, one) for one in before)
         turns = self._turns({need.kind: item})
         return msgspec.structs.replace(standing, turns=turns, admitted=(need.kind,) * admits)
+
+    def admits_a_step(self, state: TargetState, trial: Trial) -> bool:
+        return trial.calls_for_more and not self.halt(state, trial)
+
+    def halt(self, state: TargetState, trial: Trial) -> str:
+        """Why its ladder may not go on after it, if so. A step rests on all that came before it, in its
+        episode or in today's policy. One that followed several items needs only one of those to stand."""
+        before = {*self._kinds.policy.steps_before(trial.kind), trial.step and trial.step.after}
+        faults = {trial.kind: [self._fault(state, trial)]}
+        for one in reversed(state.trials):
+            if one.step and not one.shadow and one.kind in before and overlap(trial.item, one.item):
+                before.add(one.step.after)
+                faults.setdefault(one.kind, []).append(self._fault(state, one))
+        return next((f"{kind} {its[0]}" for kind, its in faults.items() if all(its)), "")
+
+    def _fault(self, state: TargetState, trial: Trial) -> str:
+        """The steps after a drain count on the host being drained, and likewise for any lasting kind."""
+        if trial.step and trial.step.halt:
+            return trial.step.halt
+        if trial.kind not in self._kinds.lasting:
+            return ""
+        force = state.in_force.get(trial.kind + trial.item)
+        return "" if force and force.is_whole else "is not wholly in force"
 
     def _turns(self, items: dict[str, Item]) -> dict[str, Turn]:
         return {kind: Turn(item, params_of(self._kinds.sources[kind], item)) for kind, item in items.items()}
@@ -332,13 +406,14 @@ class Standings:
     def _steps(self, state: TargetState, with_shadows: bool) -> tuple[tuple[str, ...], tuple[str, ...]]:
         """A standing's `tried` and `admitted`."""
         patient, next_steps = self._kinds.patient, self._kinds.next_steps
-        trials = [one for one in state.trials if one.kind in patient and (with_shadows or not one.shadow)]
-        admitted = (next_steps[one.kind] for one in trials if one.admits_a_step and one.kind in next_steps)
-        tried = (
-            one.kind + one.item
+        heeded = (one for one in state.trials if with_shadows or not one.shadow)
+        trials = [one for one in heeded if one.step or one.kind in patient]
+        admitted = (
+            next_steps[one.kind]
             for one in trials
-            if one.outcome is None or one.kind in self._kinds.first_steps
+            if one.kind in next_steps and self.admits_a_step(state, one)
         )
+        tried = (one.kind + one.item for one in trials if one.outcome is None or one.step)
         return tuple(tried), tuple(admitted)
 
     def shadow_standings(self, key: str) -> dict[str, Standing]:
@@ -372,6 +447,10 @@ class Targets(Standings):
     def put(self, key: str, state: TargetState) -> None:
         self.states[key] = state
         self.changed.add(key)
+
+    def halt_after(self, need: Need, item: Item, why: str) -> None:
+        if (key := self._kinds.key_of(need)) in self.states:
+            self.put(key, self.states[key].halted(need.kind, item, why))
 
     def put_act(self, act: Act) -> None:
         """For a change within an unfinished action, which leaves its target's standing as it was."""

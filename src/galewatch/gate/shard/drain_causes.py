@@ -1,9 +1,8 @@
-"""Which other reasons to keep a host out of service still stand, when one of them has gone.
+"""Which other reasons to keep a host drained, or a tenant throttled, still stand when one of them has gone.
 
-A *drain* here is any kind of action that takes a host out of service and has an undo. A policy may have
-several, such as one for heat and one for ECC errors. Any of their undos returns the host, so each must wait
-for all the causes. This reads their evidence. The arbiter adds what depends on actions and modes
-(`arbiter/rules.py`).
+A policy may have several kinds of drain, such as one for heat and one for ECC errors. Any of their undos
+returns the host, so each must wait for all the causes. This reads their evidence. The arbiter adds what
+depends on actions and modes (`arbiter/effects.py`).
 """
 
 from itertools import filterfalse
@@ -16,9 +15,9 @@ from galewatch.policy.world import Need
 
 
 def other_causes(undo: Premises) -> tuple[DrainCause, ...]:
-    """The drains, other than the one that this undoes, whose symptoms stand on its host."""
-    drains, own = undo.seen.world.drains, undo.action.undoes
-    others = (Need(kind, undo.need.target) for kind in drains if kind != own and own in drains)
+    """The rivals of the kind that this undoes, whose symptoms stand on its target."""
+    rivals = undo.seen.world.rivals.get(undo.action.undoes or "", ())
+    others = (Need(kind, undo.need.target) for kind in rivals)
     suspects = filterfalse(undo.seen.tables.plainly_lacks_symptom, others)
     found = ((need.kind, _persistence(Premises(need, undo.seen, undo.time))) for need in suspects)
     return tuple(DrainCause(kind, persistence) for kind, persistence in found if persistence is not None)

@@ -182,9 +182,8 @@ class Needs:
             return {}, {}
         undos = self._shard.seen.world.undos
         due.update([Need(undos[kind], target) for kind, target in due if kind in undos])
-        if len(drains := self._shard.seen.world.drains) > 1:  # Each one's undo waits for the others' causes.
-            returns = {undos[kind] for kind in drains}
-            due.update([Need(undo, host) for kind, host in due if kind in returns for undo in returns])
+        if waiting := self._shard.seen.world.waiting_undos:
+            due.update([Need(undo, target) for kind, target in due for undo in waiting.get(kind, ())])
         self.due, self._voted = set(), set()
         levels, tallies, time = {}, {}, self._shard.time
         for need in sorted(due | voted):

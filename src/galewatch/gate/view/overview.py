@@ -16,7 +16,7 @@ def _crew_view(crew: list[Worker], clock: Clock) -> WorkerView:
 
 
 def overview(view: View) -> Overview:
-    lasting = kinds_that_count(view.kinds).union(view.kinds.undos)
+    lasting = kinds_that_count(view.kinds).union(view.kinds.lasting)
     return Overview(
         workers=[_crew_view(view.roster.crew(one.name), view.clock) for one in view.roster.machines],
         open_slots=view.counts.open_slots,
@@ -33,6 +33,7 @@ def overview(view: View) -> Overview:
                 force.half_done or bool(force.half_undone),
                 force.actuator,
                 view.kinds.policy.actions[kind].verb or "",
+                force.is_bypassed,
             )
             for key, state in view.targets.items()
             for kind, force in state.forces()

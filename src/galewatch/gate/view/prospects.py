@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from galewatch.evidence.portrait import NeedView, Portrait
 from galewatch.evidence.premises import Standing, plan
 from galewatch.gate.api import Explanation, Prospect
-from galewatch.gate.arbiter.rules import OTHER_CAUSE
+from galewatch.gate.arbiter.effects import OTHER_CAUSE
 from galewatch.gate.records import Hold
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.view.view import View
@@ -64,9 +64,8 @@ def _taken(view: View, need: Need) -> Prospect | None:
 
 def _on_its_ladder(view: View, need: Need, standing: Standing) -> Prospect | None:
     kind, heeds_shadows = need.kind, view.standings.is_shadow(need)
-    trials = [
-        one for one in view.standings[view.kinds.key_of(need)].trials if heeds_shadows or not one.shadow
-    ]
+    state = view.standings[view.kinds.key_of(need)]
+    trials = [one for one in state.trials if heeds_shadows or not one.shadow]
     turn, earlier = standing.turns.get(kind), list(view.kinds.policy.steps_before(kind))
     for one in reversed(trials):
         if one.kind == kind and kind + one.item in standing.tried and (not turn or turn.item == one.item):
@@ -75,6 +74,8 @@ def _on_its_ladder(view: View, need: Need, standing: Standing) -> Prospect | Non
     if not earlier or kind in standing.admitted:
         return None
     for one in trials:
+        if one.kind in earlier and not one.shadow and (halt := view.standings.halt(state, one)):
+            return Prospect("waiting", f"its ladder has halted, since {halt}")
         if one.kind in earlier and one.outcome == "unknown" and not one.shadow:
             return Prospect("waiting", f"its ladder has halted, since the outcome of {one.kind} is unknown")
     return Prospect("waiting", f"it is taken only once {earlier[0]} has not helped")

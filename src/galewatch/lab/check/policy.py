@@ -157,6 +157,7 @@ class Kind(_Declared, frozen=True):
     select: tuple[str, ...] = ()
     settles_s: float | None = None
     after: str | None = None
+    verb: str | None = None
 
     @property
     def target(self) -> Target:
@@ -370,15 +371,23 @@ class Policy(_Declared, frozen=True):
     def undo_of(self, kind: str) -> str | None:
         return next((name for name, other in self.actions.items() if other.undoes == kind), None)
 
-    def kinds_taking_out(self) -> list[str]:
-        """Those that take a host out of service, and have an undo."""
-        kinds = self.kinds_on("host")
-        return [name for name in kinds if self.undo_of(name) and not self.actions[name].stays_in_service]
+    def takes_out(self, name: str) -> bool:
+        kind = self.actions[name]
+        return kind.target == "host" and not kind.undoes and not kind.stays_in_service
 
-    def rival_causes(self, undo: str) -> list[str]:
-        """If this undo returns a host to service: the other kinds that take a host out."""
-        taking_out, undone = self.kinds_taking_out(), self.actions[undo].undoes
-        return [name for name in taking_out if name != undone] if undone in taking_out else []
+    def has_one_effect(self, name: str) -> bool:
+        """Whether it drains or throttles its whole target, whichever item it is for."""
+        kind = self.actions[name]
+        return (kind.target, kind.verb or name) in (("host", "drain_host"), ("tenant", "throttle_tenant"))
+
+    def shuts_off(self, name: str) -> bool:
+        """Whether it leaves a host drained, or a tenant throttled, until something undoes that."""
+        return self.has_one_effect(name) or (self.takes_out(name) and self.undo_of(name) is not None)
+
+    def rivals_of(self, name: str) -> list[str]:
+        """The other kinds that have the same effect on its target."""
+        others = self.kinds_on(self.actions[name].target) if self.shuts_off(name) else []
+        return [other for other in others if other != name and self.shuts_off(other)]
 
     def kinds_on(self, target: Target) -> list[str]:
         return [name for name, kind in self.actions.items() if kind.target == target]

@@ -13,6 +13,7 @@ from galewatch.gate.state.pages import Cause
 from galewatch.gate.timers import NEVER
 from galewatch.policy.items import (
     WHOLE,
+    Item,
 )
 from galewatch.policy.schema import Budget, HoldDown, Rate
 from galewatch.policy.world import Need, split_key
@@ -71,26 +72,33 @@ class Aftercare:
             level = self._cases.level(kind, target).of(item)
             if not (level.persists if level.notices else level.symptoms):
                 continue
-            if kind in self._outline.closely_judged and (force is None or force.by == AGENT):
-                continue  # Its trial pages for it.
+            if self._has_a_trial(state, kind, item, force):
+                continue
             due_at = finished + self._outline.policy.actions[kind].settling_s
             wake_at = min(wake_at, until if time >= due_at else due_at)
             if time >= due_at:
                 causes.append(no_better(Need(kind, target), f"{kind} of {target} did not help"))
         return causes, wake_at
 
-    def _bypassed(self, host: str, in_force: dict[str, Force]) -> list[Cause]:
-        """The agent takes no action twice while it is in force, so only a person can take this host out."""
+    def _has_a_trial(self, state: TargetState, kind: str, item: Item, force: Force | None) -> bool:
+        """Whether its trial pages for it. A kind that an edit has made a step may have none left."""
+        if any(one.step and (one.kind, one.item) == (kind, item) for one in state.trials):
+            return True
+        is_judged = kind in self._outline.closely_judged and kind not in self._outline.steps
+        return is_judged and (force is None or force.by == AGENT)
+
+    def _bypassed(self, target: str, in_force: dict[str, Force]) -> list[Cause]:
+        """The agent takes no action twice while it is in force, so only a person can restore its effect."""
         return [
             Cause(
                 f"back in service {kind}",
-                f"{host} needs {kind}, which counts as in force, but another kind's undo has returned the"
-                f" host. If it is serving, run `galewatch act {kind} {host}`",
-                {"action": force.action, "target": host},
+                f"{target} needs {kind}, which counts as in force, but another action's undo has lifted it."
+                f" To take it again, run `galewatch act {kind} {target}`",
+                {"action": force.action, "target": target},
             )
             for name, force in in_force.items()
             if force.is_bypassed and not force.shadow
-            if self._cases[Need(kind := force.kind(name), host)].level.of(force.item).symptoms
+            if self._cases[Need(kind := force.kind(name), target)].level.of(force.item).symptoms
         ]
 
     def _still_undone(self, key: str) -> Undone | None:
@@ -168,7 +176,16 @@ class Aftercare:
         return force.item not in self._cases[Need(undo, need.target)].level.items
 
     def _is_spent(self, kind: str, target: str, force: Force) -> bool:
-        """An action with no undo counts until its symptom has gone. A half-done one must be resolved."""
+        """An action with no undo counts until its symptom has gone. A half-done one must be resolved.
+
+        A person's drain or throttle needs no symptom, so it counts for as long as an undo could lift it.
+        """
+        if (
+            force.by != AGENT
+            and kind in self._outline.waiting_undos
+            and not (force.is_bypassed or force.shadow)
+        ):
+            return False
         return (
             kind not in self._outline.undos
             and not force.half_done

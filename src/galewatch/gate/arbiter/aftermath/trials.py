@@ -46,7 +46,7 @@ class Trials:
             return [], wake_at
         if (kept := self._that_matter(target, trials)) != state.trials:
             self._targets.states[key] = replace(state, trials=kept)
-            if any(trial.kind in self._outline.closely_judged for trial in trials):
+            if any(trial.step or trial.kind in self._outline.closely_judged for trial in trials):
                 self._targets.changed.add(key)
         return [cause for trial in kept if (cause := self._page(trial, target))], wake_at
 
@@ -68,10 +68,10 @@ class Trials:
         for at, trial in enumerate(trials):
             if trial.outcome is None:
                 matters = True
+            elif trial.step:
+                matters = self._ladders.is_in_episode(trial, trial.step, target, kept, trials)
             elif trial.by_person or trial.kind not in self._outline.closely_judged:
                 matters = False
-            elif trial.kind in self._outline.first_steps:
-                matters = self._ladders.is_in_episode(trial, target, kept, trials)
             else:
                 is_latest = (trial.kind, trial.item) not in [
                     (one.kind, one.item) for one in trials[at + 1 :] if one.outcome
@@ -81,32 +81,19 @@ class Trials:
         return tuple(kept)
 
     def _page(self, trial: Trial, target: str) -> Cause | None:
-        kind = trial.kind
-        if (
-            trial.shadow
-            or trial.is_cut_short
-            or not self._level(trial, target).lasts_after(trial.item, trial.began)
+        if trial.shadow or not (
+            trial.outcome and self._level(trial, target).lasts_after(trial.item, trial.began)
         ):
             return None
-        if trial.outcome == "unknown" and kind in self._outline.first_steps:
-            summary = f"The agent cannot tell whether {kind} of {target} helped, so it takes no further step"
-        elif (
-            trial.outcome == "did_not_help"
-            and not self._may_contain_it(trial, target)
-            and not self._ladders.goes_on_after(trial, target)
+        summary = None
+        if trial.step:
+            summary = self._ladders.why_it_ends(trial, target)
+        # Outside a ladder, a failure has its own page, and a kind with an undo need not end its symptom.
+        elif trial.outcome == "did_not_help" and not (
+            trial.is_cut_short or trial.kind in self._outline.undos
         ):
-            summary = f"{kind} of {target} did not help"
-        else:
-            return None
-        return no_better(Need(kind, target), summary)
-
-    def _may_contain_it(self, trial: Trial, target: str) -> bool:
-        """A kind with an undo need not end its symptom. But a step that has been undone is not taken again
-        in its episode, so it leaves the symptom with no remedy."""
-        if trial.kind not in self._outline.undos:
-            return False
-        state = self._targets[self._outline.key_of(Need(trial.kind, target))]
-        return trial.kind not in self._outline.first_steps or trial.kind + trial.item in state.in_force
+            summary = f"{trial.kind} of {target} did not help"
+        return no_better(Need(trial.kind, target), summary) if summary else None
 
 
 def no_better(need: Need, summary: str) -> Cause:

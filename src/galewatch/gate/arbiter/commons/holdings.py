@@ -89,16 +89,11 @@ def keep_queue(service: str) -> str:
     return f"keep {service}"
 
 
-def _taking_out(kinds: Needs) -> set[str]:
-    actions = kinds.policy.actions.items()
-    return {kind for kind, a in actions if a.target == "host" and not (a.undoes or a.stays_in_service)}
-
-
 def kinds_that_count(kinds: Needs) -> set[str]:
     """Those that take a budget, or a host out of service, for as long as they are in force."""
     rules = kinds.rules.values()
     budgets = [rule for rule in rules if isinstance(rule, Budget) and not rule.within_s]
-    return _taking_out(kinds).union(*(counted_kinds(rule, rules) for rule in budgets))
+    return kinds.taking_out.union(*(counted_kinds(rule, rules) for rule in budgets))
 
 
 class Holdings:
@@ -116,7 +111,7 @@ class Holdings:
         for name, rule in self._budgets.items():
             for kind in () if rule.within_s else counted_kinds(rule, rules.values()):
                 self._budgets_of.setdefault(kind, []).append(name)
-        self._takes_out = _taking_out(outline)
+        self._takes_out = outline.taking_out
         exclusive = {kind for rule in rules.values() if isinstance(rule, Exclusive) for kind in rule.actions}
         self._unfinished = {kind: array("i") for kind in exclusive}
         """By kind and service: how many of the targets that it touches have that kind unfinished."""

@@ -102,8 +102,10 @@ class ActionChecks:
 
     def no_other_cause(self, decision: Decision, action: Action, subject: Subject) -> None:
         """At its commit, and again at its claim."""
-        if self._world.policy.rival_causes(action.kind):
-            causes = self._world.other_causes(action.kind, subject, self._log.orders.at(self._position()))
+        if self._world.policy.actions[action.kind].undoes:
+            causes = self._world.other_causes(
+                self._remedy(action), subject, self._log.orders.at(self._position())
+            )
             why = next((cause.why for cause in causes if cause.binding), None)
             self._findings.expect(
                 Check.OTHER_CAUSE,

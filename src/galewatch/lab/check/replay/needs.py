@@ -279,7 +279,7 @@ class Needs:
         self, remedy: Remedy, subject: Subject, time: float, controls: Controls
     ) -> Iterator[Conflict]:
         yield from self._world.restraints(remedy.kind, subject, time)
-        yield from self._world.other_causes(remedy.kind, subject, controls)
+        yield from self._world.other_causes(remedy, subject, controls)
         for params in self._world.params(self._world.policy.kind_of(remedy), subject, time):
             yield from self._world.ledger.conflicts(remedy.kind, subject, params or {}, time)
 

@@ -441,6 +441,8 @@ class Replay:
 
     def _resolve(self, order: Resolve) -> None:
         if subject := self._world.resolve(order.action, order.state):
+            if order.state == "failed":
+                self._trials.left_nothing(order.action, subject)
             self._review_around(subject)
 
     # Decisions
@@ -449,6 +451,9 @@ class Replay:
         request, epoch = self._history.requests.get(decision.number), self._world.epoch
         if decision.outcome == "act" and decision.action:
             self._act(decision, decision.action, by_operator=request is not None)
+        is_granted = decision.outcome in ("act", "merged")
+        if request and is_granted and (subject := epoch.subject_of(request.kind, request.target)):
+            self._trials.requested(epoch.policy.remedy(request.kind, request.params), subject)
         if decision.outcome == "blocked":
             self._world.brakes.blocked(decision.rule, self._time)
         if request is None:

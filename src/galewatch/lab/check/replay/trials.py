@@ -14,6 +14,7 @@ from galewatch.lab.check.evidence.conditions import State
 from galewatch.lab.check.fleet import Subject
 from galewatch.lab.check.policy import Kind, Remedy
 from galewatch.lab.check.promises import Check, Findings, OwedPage
+from galewatch.lab.check.reading.coverage import Held
 from galewatch.lab.check.reading.history import History
 from galewatch.lab.check.reading.log import ROUNDING_S, Log
 from galewatch.lab.check.reading.outages import Outages
@@ -49,7 +50,7 @@ class _Trial:
     """As it applies to the action's item."""
     is_done: bool
     is_agents: bool
-    """The agent took it, and it really ran. No other gets an outcome, or is a step."""
+    """The agent took it, and it really ran. No other gets an outcome, or admits a step."""
     reported: Outcome | None
     settles_at: float
     """Minus infinity if it is judged at once."""
@@ -61,6 +62,10 @@ class _Trial:
     may_be_over: bool = False
     """Of its episode."""
     page_from: float = math.inf
+    is_step: bool = False
+    """The agent began it as a step of a ladder. A person may have asked for it since."""
+    is_rejected: bool = False
+    """Its target refused it, or a person cancelled, overruled or undid it."""
 
     @property
     def may_be_judged(self) -> bool:
@@ -117,7 +122,14 @@ class Trials:
         )
         self._of[taken.subject].append(trial)
         claimed = (view and view.claimed_position) or taken.position
-        if taken.orphaned or ending == "overruled" or self._was_stopped(taken, claimed, position - 1):
+        is_cancelled = self._was_cancelled(taken, claimed, position - 1)
+        is_stopped = self._was_stopped(taken, claimed, position - 1)
+        in_ladder = bool(self._world.policy.ladder_of(taken.action.kind) and view and view.state != "shadow")
+        trial.is_step = in_ladder and decision.number not in self._history.requests
+        trial.is_rejected = taken.refused or is_cancelled or ending == "overruled"
+        if is_stopped and trial.is_step and trial.is_done:  # It outran the abort, and is judged as usual.
+            is_stopped = reported == "unknown" and self._may_be_held_back(taken, position)
+        if taken.orphaned or ending == "overruled" or is_cancelled or is_stopped:
             trial.allowed, trial.settles_at = {"unknown"}, -math.inf
         elif ending != "done":
             trial.allowed, trial.settles_at = {"did_not_help"}, -math.inf
@@ -125,18 +137,43 @@ class Trials:
             trial.allowed.add("unknown")
         if trial.settles_at == -math.inf:
             self._conclude(trial)
+            if trial.is_step and not taken.orphaned:
+                trial.page_from = taken.ended
+                self._look_at(self._log.first_at(taken.ended + PAGE_STANDS_S), taken.subject)
+            if ending == "refused":
+                self.left_nothing(taken.action.id, taken.subject)
         else:
             self._look_at(self._log.first_at(trial.settles_at - ROUNDING_S), taken.subject)
 
     def _was_stopped(self, taken: Taken, first: int, last: int) -> bool:
-        """Whether a person aborted it between these positions."""
-        orders, host = self._log.orders, self._world.policy.host_of(taken.remedy)
+        """Whether a stop or a hold aborted it between these positions."""
+        host, controls = self._world.policy.host_of(taken.remedy), self._log.orders.during(first, last)
+        return any(each.forbids(taken.action.kind, taken.subject, host) for each in controls)
+
+    def _was_cancelled(self, taken: Taken, first: int, last: int) -> bool:
         return any(
-            each.forbids(taken.action.kind, taken.subject, host) for each in orders.during(first, last)
-        ) or any(
             isinstance(order, Approve) and not order.approved and first <= at <= last
-            for at, order in orders.about.get(taken.action.id, ())
+            for at, order in self._log.orders.about.get(taken.action.id, ())
         )
+
+    def _may_be_held_back(self, taken: Taken, position: int) -> bool:
+        """By a veto, or by a hold on its very kind."""
+        controls = self._log.orders.at(position)
+        is_held = Held(taken.action.kind, taken.subject) in controls.holds | controls.covered
+        return is_held or taken.remedy in self._world.ledger.of[taken.subject].vetoed
+
+    def requested(self, remedy: Remedy, subject: Subject) -> None:
+        """A person has asked for this. If it is an undo, they have gone against that step."""
+        undone = remedy.of_kind(self._world.policy.actions[remedy.kind].undoes)
+        for trial in self._of.get(subject, ()):
+            trial.is_rejected |= trial.taken.remedy == undone
+
+    def left_nothing(self, action: str, subject: Subject) -> None:
+        """A step that was only interrupted, and has no effect, is still to be taken."""
+        for trial in list(self._of.get(subject, ())):
+            is_interrupted = trial.reported == "unknown" and not (trial.is_done or trial.is_rejected)
+            if trial.taken.action.id == action and trial.is_step and is_interrupted:
+                self._drop(trial)
 
     def left(self, subject: Subject) -> None:
         for trial in list(self._of.get(subject, ())):
@@ -255,9 +292,11 @@ class Trials:
             return False
         if world.evidence.symptom(trial.kind, subject) & State.CLEAR:
             return False
-        if trial.reported == "unknown":
-            return bool(policy.ladder_of(name))
-        return not policy.undo_of(name) and not any(
+        if trial.is_step and trial.may_be_over:
+            return False
+        if trial.reported == "unknown" or (trial.is_step and self._is_halted(trial)):
+            return trial.is_step
+        return (trial.is_step or not policy.undo_of(name)) and not any(
             world.epoch.selects(kind.select, subject)
             and (policy.item_names(step) or not world.evidence.lacking(kind, subject, surely=False))
             for step, kind in policy.actions.items()
@@ -276,14 +315,14 @@ class Trials:
         world, steps, key = self._world, self._world.policy.ladder_of(first.kind), (subject, first)
         related = self._steps(subject, steps, first)
         own = [trial for trial in related if trial.taken.remedy.item == first.item]
-        roots = [trial.kind for trial in related if trial.taken.action.kind == first.kind and trial.is_agents]
+        roots = [trial.kind for trial in related if trial.taken.action.kind == first.kind and trial.is_step]
         symptoms = [world.evidence.symptom(kind, subject) for kind in roots] or [State.CLEAR]
         unfinished = [each for each in world.ledger.of[subject].unfinished if each.action.kind in steps]
         views = (
             self._history.states.get(each.action.id) for each in unfinished if each.remedy.item == first.item
         )
         is_running = any(view and (view.claimed_position or math.inf) < position for view in views)
-        is_settled = all(trial.may_be_judged for trial in own if trial.is_agents)
+        is_settled = all(trial.may_be_judged for trial in own if trial.is_step)
         if any(each & State.CLEAR for each in symptoms) and is_settled and not is_running:
             for trial in own:
                 trial.may_be_over = True
@@ -297,6 +336,26 @@ class Trials:
             for trial in own:
                 self._drop(trial)
 
+    def _is_halted(self, trial: _Trial) -> bool:
+        """Whether it, or every trial of some earlier step, was rejected or has lost its effect."""
+        name, steps = trial.taken.action.kind, self._world.policy.ladder_of(trial.taken.action.kind)
+        for step in steps[: steps.index(name)] if steps else ():
+            earlier = [
+                each for each in self._steps(trial.taken.subject, [step], trial.taken.remedy) if each.is_step
+            ]
+            if earlier and not any(map(self._stands, earlier)):
+                return True
+        return not self._stands(trial)
+
+    def _stands(self, trial: _Trial) -> bool:
+        policy, taken = self._world.policy, trial.taken
+        if trial.is_rejected or not (
+            policy.undo_of(taken.action.kind) or policy.shuts_off(taken.action.kind)
+        ):
+            return not trial.is_rejected
+        holder = self._world.ledger.holding[taken.remedy].get(taken.subject.id)
+        return holder is not None and not (holder.failed or holder.half_undone or holder.bypassed)
+
     def objection(self, remedy: Remedy, subject: Subject, surely: bool) -> str | None:
         """Why the agent may not take it yet, or again. With `surely`, why it need not."""
         policy = self._world.policy
@@ -305,14 +364,14 @@ class Trials:
         for trial in self._steps(subject, [remedy.kind], remedy):
             if not (trial.is_judged if surely else trial.may_be_judged):
                 return f"{trial.taken.action.id} has yet to be judged"
-            is_spent = trial.is_agents and not (trial.may_be_over or trial.taken.by_operator)
+            is_spent = trial.is_step and not trial.may_be_over
             if policy.ladder_of(remedy.kind) and (surely or is_spent):
                 return f"{trial.taken.action.id} was this step, in the same episode"
         before = policy.actions[remedy.kind].after
         if before is None or any(
             trial.is_judged and not trial.may_be_over if surely else trial.may_be_judged
             for trial in self._steps(subject, [before], remedy)
-            if trial.reported == "did_not_help"
+            if trial.reported == "did_not_help" and not self._is_halted(trial)
         ):
             return None
-        return f"no {before} has been found not to help in this episode"
+        return f"no {before} has been found not to help in this episode, or the ladder has halted"

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from galewatch.lab.check.api import Action, Retract
+from galewatch.lab.check.evidence.conditions import State
 from galewatch.lab.check.evidence.evidence import Evidence
 from galewatch.lab.check.evidence.versions import Release
 from galewatch.lab.check.fleet import Epoch, Subject
@@ -84,8 +85,8 @@ class World:
             undone.half_undone = taken.action.id
         if outcome == "done" and declared.undoes:
             undone_on.pop(subject.id, None)
-        if outcome == "done" and (declared.undoes or kind) in (taking_out := self.policy.kinds_taking_out()):
-            for other in (each for name in taking_out for each in ledger.holders_of(name, subject.id)):
+        if outcome == "done" or (outcome == "failed" and declared.undoes):
+            for other in self._with_same_effect(taken.remedy.of_kind(declared.undoes or kind), subject):
                 other.bypassed = bool(declared.undoes)
         if outcome == "done" and declared.reverts_deploy_within_s and self.epoch.fleet.knows(subject):
             versions = self.evidence.versions(subject.id)
@@ -96,6 +97,11 @@ class World:
                 versions.add(restored._replace(date=taken.time))
             else:
                 versions.supersede(str(taken.action.params.get("from")), taken.position)
+
+    def _with_same_effect(self, remedy: Remedy, subject: Subject) -> list[Taken]:
+        names = self.policy.rivals_of(remedy.kind) + [remedy.kind] * self.policy.has_one_effect(remedy.kind)
+        holders = (each for name in names for each in self.ledger.holders_of(name, subject.id))
+        return [each for each in holders if each.remedy != remedy]
 
     def _is_about_latest(self, rollback: Taken) -> bool:
         """Whether no deploy has come since it was committed."""
@@ -200,7 +206,7 @@ class World:
             kind, holders = self.policy.kind_of(remedy), self.ledger.holding[remedy]
             running = any(taken.remedy == remedy for taken in standing.unfinished)
             holds = subject.id in holders and not running and not self.policy.undo_of(remedy.kind)
-            holds = holds and not holders[subject.id].failed
+            holds = holds and not self._outlasts_its_symptom(holders[subject.id])
             vetoed = remedy in standing.vetoed and not kind.reverts_deploy_within_s
             if holds and self.evidence.is_gone(kind, subject, surely=False):
                 self.ledger.maybe_over.add(holders[subject.id])
@@ -218,6 +224,11 @@ class World:
                     self.ledger.maybe_over.discard(holders.pop(subject.id))
                     freed = True
         return freed
+
+    def _outlasts_its_symptom(self, taken: Taken) -> bool:
+        """Of an action with no undo: a failed one does, and so does a person's that an undo could lift."""
+        could_be_lifted = any(map(self.policy.undo_of, self.policy.rivals_of(taken.action.kind)))
+        return taken.failed or (taken.by_operator and could_be_lifted and not taken.bypassed)
 
     # Questions
 
@@ -281,19 +292,42 @@ class World:
         yield from self.ledger.closed_windows(kind, subject, time)
         yield from self.brakes.conflicts(kind, subject, self._position(), time)
 
-    def other_causes(self, undo: str, host: Subject, controls: Controls) -> Iterator[Conflict]:
-        """What keeps the agent from returning a host to service. A kind in shadow mode is no cause for a real
-        undo, unless it is really in force."""
-        for name in self.policy.rival_causes(undo):
-            kind, holders = self.policy.actions[name], self.ledger.holders_of(name, host.id)
+    def other_causes(self, remedy: Remedy, subject: Subject, controls: Controls) -> Iterator[Conflict]:
+        """What keeps the agent from lifting a drain or a throttle."""
+        undone = self.policy.actions[remedy.kind].undoes
+        if undone and self.policy.shuts_off(undone):
+            yield from self._other_kinds(remedy.kind, undone, subject, controls)
+            yield from self._other_actions(remedy.of_kind(undone), subject)
+
+    def _other_actions(self, undone: Remedy, subject: Subject) -> Iterator[Conflict]:
+        """Those for other items of its kind, and those that took the host out and have no undo."""
+        policy, ledger = self.policy, self.ledger
+        for each in self._with_same_effect(undone, subject):
+            if each.remedy.kind == undone.kind:
+                symptom = self.evidence.symptom(policy.kind_of(each.remedy), subject)
+                if each.by_operator or symptom != State.CLEAR:
+                    binding = each.by_operator or not symptom & State.CLEAR
+                    yield Conflict("other_cause", None, f"{each.action.id} is still needed", binding)
+        for name in policy.kinds_on("host") if policy.takes_out(undone.kind) else ():
+            for each in ledger.holders_of(name, subject.id):
+                if policy.takes_out(name) and not (policy.shuts_off(name) or each.failed):
+                    why = f"{each.action.id} keeps it out"
+                    yield Conflict("other_cause", OtherCause(), why, each not in ledger.maybe_over)
+
+    def _other_kinds(
+        self, undo: str, undone: str, subject: Subject, controls: Controls
+    ) -> Iterator[Conflict]:
+        """A kind in shadow mode is no cause for a real undo, unless it is really in force."""
+        for name in self.policy.rivals_of(undone):
+            kind, holders = self.policy.actions[name], self.ledger.holders_of(name, subject.id)
             is_rehearsed = controls.mode(name) == "shadow" and not holders
             if any(each.by_operator for each in holders):
                 yield Conflict("other_cause", None, f"a person's {name} is in force")
-            elif self.evidence.symptom_stands(kind, host, surely=False) and (
+            elif self.evidence.symptom_stands(kind, subject, surely=False) and (
                 not is_rehearsed or controls.mode(undo) == "shadow"
             ):
-                is_untold = not holders and self.evidence.lacking(kind, host, surely=False)
-                binding = not is_rehearsed and self.evidence.symptom_stands(kind, host, surely=True)
+                is_untold = not holders and self.evidence.lacking(kind, subject, surely=False)
+                binding = not is_rehearsed and self.evidence.symptom_stands(kind, subject, surely=True)
                 why = f"the symptom of {name} stands"
                 yield Conflict("other_cause", OtherCause() if is_untold else None, why, binding)
 

@@ -1,0 +1,98 @@
+"""The one account of which actions share an effect on a target, so that no undo lifts another's.
+
+A host is out of service or it is not, and a tenant is throttled or it is not, however many actions asked for
+that. So the undo of any one of them lifts them all.
+
+Invariants:
+- The agent's undo waits until no other action, and no other symptom, still calls for the effect.
+- A force whose effect another's undo has lifted `is_bypassed`, until some action restores the effect.
+"""
+
+from msgspec.structs import replace
+
+from galewatch.evidence.conditions.conditions import CLEAR
+from galewatch.evidence.premises import AGENT
+from galewatch.gate.arbiter.cases import Cases, Idle
+from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
+from galewatch.gate.arbiter.targets import Force, Targets
+from galewatch.gate.levels import Persistence
+from galewatch.gate.state.controls import Controls
+from galewatch.policy.items import Item
+from galewatch.policy.verbs import switch_of
+from galewatch.policy.world import Need, Needs
+
+OTHER_CAUSE = "other_cause"
+
+_PERSISTS = {
+    Persistence.FIRES: "still fires",
+    Persistence.OWES_A_RUN: "fired, and has had no healthy run since",
+    Persistence.UNPROVEN: "is an alert whose recovery is not proven yet",
+}
+
+
+def sharing(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> dict[str, Force]:
+    """The other forces that have the same effect as this kind on this item.
+
+    Each item has its own effect, as two unmounted disks do, unless the verb says otherwise.
+    """
+    if kind not in kinds.rivals:
+        return {}
+    alike = kinds.rivals[kind] + [kind] * bool(switch_of(kind, kinds.policy.actions[kind]))
+    return {name: one for name, one in in_force.items() if one.kind(name) in alike and name != kind + item}
+
+
+def switched(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) -> dict[str, Force]:
+    """What is in force, once an action of this kind has put its effect on or, if it is an undo, off."""
+    undoes = kinds.policy.actions[kind].undoes
+    others = sharing(kinds, in_force, undoes or kind, item)
+    return in_force | {name: replace(one, is_bypassed=bool(undoes)) for name, one in others.items()}
+
+
+class Effects:
+    def __init__(self, kinds: Needs, targets: Targets, cases: Cases, controls: Controls) -> None:
+        self._kinds, self._targets, self._cases, self._controls = kinds, targets, cases, controls
+
+    def other_cause(self, need: Need, item: Item, is_shadow: bool) -> Block | None:
+        """Why the agent's undo must wait. A real one waits for nothing that is only pretended."""
+        own = self._kinds.policy.actions[need.kind].undoes
+        if own not in self._kinds.rivals:
+            return None
+        every = self._targets[self._kinds.key_of(need)].in_force
+        in_force = {name: one for name, one in every.items() if is_shadow or not one.shadow}
+        others, target = sharing(self._kinds, in_force, own, item), need.target
+        for name, force in in_force.items():
+            kind = force.kind(name)
+            if name in others and force.by != AGENT:
+                return Block(OTHER_CAUSE, f"{force.by}'s {kind} is in force on {target}")
+            if name in others and kind == own and self._lasts(Need(kind, target), force):
+                return Block(OTHER_CAUSE, f"the symptom of another {kind} on {target} ({force.action}) lasts")
+            if self._keeps_the_host_out(own, kind, force):
+                reason = f"{kind} took {target} out of service, and its symptom has not gone"
+                return _paging(need, reason)
+        return self._other_symptom(need, {one.kind(name) for name, one in others.items()}, is_shadow)
+
+    def _lasts(self, need: Need, force: Force) -> bool:
+        return self._cases[need].level.of(force.item).shows is not CLEAR
+
+    def _keeps_the_host_out(self, own: str, kind: str, force: Force) -> bool:
+        """An action with no undo, such as a reboot, does so while it is in force: until its symptom has gone.
+        One that failed stays in force however well the host is, and so shows nothing."""
+        taking_out = self._kinds.taking_out
+        return (
+            own in taking_out and kind in taking_out and not (kind in self._kinds.lasting or force.half_done)
+        )
+
+    def _other_symptom(self, need: Need, in_force: set[str], is_shadow: bool) -> Block | None:
+        for kind, persistence in self._cases[need].level.other_causes:
+            if is_shadow or kind in in_force or self._controls.mode(kind) != "shadow":
+                reason = f"the symptom of {kind} on {need.target} {_PERSISTS[persistence]}"
+                is_idle = self._cases[Need(kind, need.target)].state == Idle()
+                is_unneeded = persistence is Persistence.FIRES and is_idle
+                if kind not in in_force and (is_unneeded or persistence is Persistence.OWES_A_RUN):
+                    return _paging(need, reason)
+                return Block(OTHER_CAUSE, reason)  # That kind's own action or pages account for the target.
+        return None
+
+
+def _paging(need: Need, reason: str) -> Block:
+    return Block(OTHER_CAUSE, reason, page_key=f"{OTHER_CAUSE} {need.kind}", page_after_s=PAGE_AFTER_S)
