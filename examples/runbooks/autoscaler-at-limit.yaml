@@ -7,11 +7,14 @@ signals:
   spare_replicas:
     of: service
     # The labels `namespace` and `service` must name the autoscaler's workload.
+    # Without `honor_labels`, `namespace` may be the exporter's own, and `exported_namespace` the workload's.
     query: >-
-      min by (namespace, service) (label_replace(
+      min by (namespace, service) (label_replace(label_replace(
       (kube_horizontalpodautoscaler_spec_max_replicas - kube_horizontalpodautoscaler_status_current_replicas)
-      * on (namespace, horizontalpodautoscaler, instance) group_left (scaletargetref_name) kube_horizontalpodautoscaler_info,
-      "service", "$1", "scaletargetref_name", "(.+)"))
+      * on (namespace, exported_namespace, horizontalpodautoscaler, instance)
+      group_left (scaletargetref_name) kube_horizontalpodautoscaler_info,
+      "service", "$1", "scaletargetref_name", "(.+)"),
+      "namespace", "$1", "exported_namespace", "(.+)"))
 conditions:
   maxed_out: {signal: spare_replicas, fires: {below: 0.5}, for_s: 900, clears: {above: 0.5, for_s: 60}}
 actions:

@@ -8,14 +8,20 @@ signals:
   deploy: {of: service, role: deploy}
   excess_errors:
     of: instance
+    # The `exported_` labels name the pod if these metrics are federated without `honor_labels`.
     query: >-
-      sum by (namespace, destination_workload, pod) (rate(istio_requests_total{reporter="destination", response_code=~"5.."}[1m])
+      sum by (namespace, destination_workload, pod, exported_namespace, exported_pod)
+      (rate(istio_requests_total{reporter="destination", response_code=~"5.."}[1m])
       or 0 * rate(istio_requests_total{reporter="destination"}[1m]))
-      / sum by (namespace, destination_workload, pod) (rate(istio_requests_total{reporter="destination"}[1m]))
-      - on (namespace, destination_workload) group_left quantile by (namespace, destination_workload) (0.5,
-      sum by (namespace, destination_workload, pod) (rate(istio_requests_total{reporter="destination", response_code=~"5.."}[1m])
+      / sum by (namespace, destination_workload, pod, exported_namespace, exported_pod)
+      (rate(istio_requests_total{reporter="destination"}[1m]))
+      - on (namespace, exported_namespace, destination_workload) group_left
+      quantile by (namespace, exported_namespace, destination_workload) (0.5,
+      sum by (namespace, destination_workload, pod, exported_namespace, exported_pod)
+      (rate(istio_requests_total{reporter="destination", response_code=~"5.."}[1m])
       or 0 * rate(istio_requests_total{reporter="destination"}[1m]))
-      / (sum by (namespace, destination_workload, pod) (rate(istio_requests_total{reporter="destination"}[1m])) > 0))
+      / (sum by (namespace, destination_workload, pod, exported_namespace, exported_pod)
+      (rate(istio_requests_total{reporter="destination"}[1m])) > 0))
 conditions:
   worse_than_peers: {signal: excess_errors, fires: {above: 0.02}, clears: {below: 0.01}, for_s: 300, reset_by_deploy: true}
 actions:

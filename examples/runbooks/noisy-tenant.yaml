@@ -7,9 +7,12 @@ signals:
   launch: {of: tenant, role: fact}
   cpu_of_requested:
     of: tenant
+    # Without `honor_labels`, `namespace` may be the exporter's own, and `exported_namespace` the tenant's.
     query: >-
-      sum by (namespace) (rate(container_cpu_usage_seconds_total{container!=""}[2m]))
-      / (sum by (namespace) (kube_pod_container_resource_requests{resource="cpu"}) > 0)
+      sum by (namespace) (label_replace(rate(container_cpu_usage_seconds_total{container!=""}[2m]),
+      "namespace", "$1", "exported_namespace", "(.+)"))
+      / (sum by (namespace) (label_replace(kube_pod_container_resource_requests{resource="cpu"},
+      "namespace", "$1", "exported_namespace", "(.+)")) > 0)
 conditions:
   greedy: {signal: cpu_of_requested, fires: {above: 1.5}, clears: {below: 1}, for_s: 300}
 actions:

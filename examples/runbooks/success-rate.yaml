@@ -9,10 +9,13 @@ signals:
     of: instance
     every_s: 60
     # Without `or`, a pod that has never succeeded would have no value, and so would not fail.
+    # The `exported_` labels name the pod if these metrics are federated without `honor_labels`.
     query: >-
-      sum by (namespace, pod) (rate(istio_requests_total{reporter="destination", response_code!~"5.."}[1m])
+      sum by (namespace, pod, exported_namespace, exported_pod)
+      (rate(istio_requests_total{reporter="destination", response_code!~"5.."}[1m])
       or 0 * rate(istio_requests_total{reporter="destination"}[1m]))
-      / sum by (namespace, pod) (rate(istio_requests_total{reporter="destination"}[1m]))
+      / sum by (namespace, pod, exported_namespace, exported_pod)
+      (rate(istio_requests_total{reporter="destination"}[1m]))
 conditions:
   unsuccessful:
     {signal: success_rate, fires: {below: 0.95}, clears: {above: 0.95}, samples: 3, out_of: 10, reset_by_deploy: true}

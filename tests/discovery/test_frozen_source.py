@@ -18,6 +18,7 @@ from galewatch.discovery.source import Found, SourceFailed
 from galewatch.discovery.table import Changed, Table
 from galewatch.executor.troubles import GRACE_S
 from galewatch.gate.records import Follow
+from tests.runbooks.site import policy_of
 
 PROMISED_S = 60
 
@@ -89,3 +90,19 @@ def test_a_hang_is_a_trouble_in_time_for_a_page_within_a_minute(monkeypatch):
         return (await server._status(None)).troubles
 
     assert [trouble.key for trouble in asyncio.run(troubles())] == ["discovery_stalled"]
+
+
+def test_node_conditions_are_repeated_only_when_the_source_has_confirmed_them(monkeypatch):
+    now = 0
+    monkeypatch.setattr(follower, "time", SimpleNamespace(time=lambda: now, monotonic=lambda: now))
+    policy = policy_of("signals: {kubernetes_node_condition: {of: host}}\nconditions: {}")
+    one = follower.Follower("session", b"", AsyncMock(), AsyncMock())
+    one._logged = SimpleNamespace(fleet=Table(), policy=policy, version=0, read_at=0, is_compared=True)
+    one._send = AsyncMock()
+    for now in range(60):  # The node fails at 25 s, and the server freezes a second later.
+        statuses = {"h1": {"Ready": str(now < 25)}}
+        found = Found(Table(), Changed(), {}, 0, statuses, min(now - now % 10, 20))
+        asyncio.run(one._step(AsyncMock(read=AsyncMock(return_value=found)), 0))
+
+    sent = [(event.ts, event.value) for call in one._send.await_args_list for event in call.args[1]]
+    assert sent == [(0, 1), (10, 1), (20, 1), (25, 0)]

@@ -112,6 +112,9 @@ class Playback(Backtest):
         async for one in read_history(URL(f"http://{address}"), [self.policy], start, start + length_s):
             if isinstance(one, Samples):
                 one.points["ts"] += shift
+            else:
+                for measurement in one.measured:
+                    measurement.ts += shift
             history.append(one._replace(time=one.time + shift))
         return history
 
@@ -122,7 +125,7 @@ class Playback(Backtest):
         for key, values in nodes.items():
             host, condition = key.split()
             statuses[host][condition] = str(_at(values, second))
-        self.send(self._discovery.due(statuses, self.time))
+        self.send(self._discovery.due(statuses, self.time, self.time))
 
     def store(self, time, collected):
         rows = super().store(time, collected)

@@ -1,5 +1,8 @@
 """For each example, stories in which it acts, and stories in which it must not."""
 
+import re
+from dataclasses import replace
+
 from tests.examples.playback import Playback, Rising, Story
 
 
@@ -402,4 +405,19 @@ STORIES = [
         pages=["storm restart_kubelet"],
         withheld=["storm"],
     ),
+]
+
+
+def without_honor_labels(name):
+    """As Prometheus stores a series that it got from a pod on h5, whose own labels it adds."""
+    if not name.startswith(("kube_", "container_", "istio_")):
+        return name
+    name = re.sub(r"(?<=[{,])(node|namespace|pod|service)=", r"exported_\1=", name)
+    return name[:-1] + ',node="h5",namespace="monitoring",pod="exporter-0",service="exporter"}'
+
+
+STORIES += [
+    replace(story, name=f"{story.name}, without honor_labels", metrics=metrics)
+    for story in STORIES
+    if (metrics := {without_honor_labels(name): its for name, its in story.metrics.items()}) != story.metrics
 ]

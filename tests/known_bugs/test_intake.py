@@ -1,19 +1,12 @@
 """What gateways take slowly, or not at all."""
 
-import asyncio
-import contextlib
-from types import SimpleNamespace
-
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from galewatch.evidence.frames.index import SeriesIndex
-from galewatch.gateway.api import promql
 from galewatch.gateway.intake.statements import UNBOOKED_SHARE, WORK_S
 from galewatch.ingest import series
 from galewatch.ingest.directory import Directory
-from galewatch.ingest.queries import Element
 from galewatch.ingest.series import SeriesReader
 from galewatch.log.raft.ration import Ration
 from galewatch.log.requests import Declined
@@ -54,45 +47,3 @@ def test_796_a_healthy_line_of_json_becomes_no_python_object(more, monkeypatch):
 def test_785_a_fact_for_each_of_600_000_subjects_can_be_scraped_every_15_s():
     book, booked_s = Ration().book, 600_000 / 15 * WORK_S["fact"] - UNBOOKED_SHARE
     assert not any(isinstance(book({"fact": booked_s}, second), Declined) for second in range(120))
-
-
-@still_open("bug 795: only the leader sends queries")
-def test_795_another_member_sends_a_query_that_the_leader_cannot(monkeypatch):
-    signal = replace(POLICY.signals["hw_errors"], query="errors", every_s=1e-9)
-    settings = SimpleNamespace(policy=SimpleNamespace(signals={"hw_errors": signal}, unknown_after_s=3600))
-    batches = asyncio.Queue()
-
-    async def nothing():
-        pass
-
-    async def status():
-        return SimpleNamespace(leader="n1")
-
-    def member(name):
-        return SimpleNamespace(
-            site=SimpleNamespace(machine=SimpleNamespace(name=name, holds_log=True)),
-            settings=settings,
-            log=SimpleNamespace(status=status),
-            names=SimpleNamespace(load_directory=nothing),
-            until_ready=nothing,
-            catch_up=nothing,
-        )
-
-    async def ask(backend, *_):
-        if backend.site.machine.name == "n1":
-            raise TimeoutError
-        return [Element({"host": "h1"}, (0, "50"))]
-
-    async def first_batches():
-        running = asyncio.gather(*(promql.Queries(member(f"n{n}"), None).run() for n in range(1, 6)))
-        taken = [await batches.get() for _ in range(20)]
-        running.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await running
-        return taken
-
-    monkeypatch.setattr(promql, "ask", ask)
-    monkeypatch.setattr(promql, "next_beat", lambda _: asyncio.sleep(0))
-    monkeypatch.setattr(promql, "reader_of", lambda _: SeriesReader(POLICY, Directory()))
-    monkeypatch.setattr(promql, "store", lambda *given: batches.put(given[-1]))
-    assert any(50 in batch.value for batch in asyncio.run(asyncio.wait_for(first_batches(), 60)))

@@ -151,7 +151,7 @@ def test_a_week_of_samples_comes_whole_and_once_past_the_limit_on_samples(server
 def test_a_week_of_answers_comes_whole_and_once(server):
     found = history(server, {"query": "clock", "every_s": 35}, WEEK)
 
-    assert [(one.time, float(one.elements[0].value[1])) for one in found] == [
+    assert [(one.time, one.measured[0].value) for one in found] == [
         (ts, ts - ts % 20) for ts in range(NOW - WEEK, NOW + 1) if ts % 35 == 0
     ]
 
@@ -166,7 +166,7 @@ def test_a_step_need_not_be_whole_seconds(server):
     found = history(server, {"query": "vector(time())", "every_s": 1.001}, 1001)
 
     assert len(found) == 1000
-    assert all(float(one.elements[0].value[1]) == one.time for one in found)
+    assert all(one.measured[0].value == one.time for one in found)
 
 
 @pytest.mark.parametrize("piece_ms", [5000, 35_000, 10_000_000])

@@ -7,6 +7,7 @@ import pytest
 from galewatch.errors import InvalidInput
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer, elements_of
+from galewatch.ingest.scrape_dates import Query
 from tests.runbooks.gateway import Gateway
 
 DISKS = """
@@ -24,13 +25,14 @@ def answer(gateway, times=1, failure="", **by_mount):
     body = json.dumps({"status": "success", "data": {"resultType": "vector", "result": result}}).encode()
     for _ in range(times):
         gateway.time += 1
-        collected = decode_answer("free", elements_of(body), gateway.reader, gateway.time, failure)
+        measured = Query("avail / size", 1, 120, 60).measurements(elements_of(body), gateway.time)
+        collected = decode_answer("free", measured, gateway.reader, gateway.time, failure)
         assert not collected.rows(gateway.index, Directory()).unmatched
         gateway.take(collected)
     return gateway.states()["full"]
 
 
-def test_each_answer_is_one_reading_whatever_the_scrape_interval():
+def test_each_answer_that_names_no_scrapes_is_one_reading():
     gateway = Gateway(DISKS)
     assert [answer(gateway, var=0.01, boot=0.5, proc="NaN") for _ in range(3)] == ["clear", "clear", "firing"]
     assert answer(gateway, 3, var=0.5, boot=0.5, proc="NaN") == "clear"
@@ -68,6 +70,7 @@ def test_nothing_that_is_sent_counts_for_a_query(route):
         ),
         ({"status": "success", "data": {"resultType": "scalar", "result": [1, "2"]}}, "a scalar"),
         ({"status": "success", "data": {"resultType": "matrix", "result": []}}, "a matrix"),
+        ({"status": "success", "isPartial": True, "data": {"resultType": "vector", "result": []}}, "partial"),
         ([], "not Prometheus's"),
     ],
 )

@@ -136,7 +136,8 @@ class Follower:
             await self._write(logged, await self._patch_for(found, logged), found.deploys, AUTHOR)
             self._logged, logged.is_compared, self._is_unguarded = logged, True, False
             if found.node_conditions and node_conditions.are_read_by(logged.policy):
-                await self._send(logged, self._conditions.due(found.node_conditions, time.time()))
+                due = self._conditions.due(found.node_conditions, time.time(), found.nodes_confirmed_at)
+                await self._send(logged, due)
             if (
                 self._reported_at < found.answered_at
                 and time.monotonic() - self._reported_at >= REPORT_EVERY_S

@@ -21,12 +21,13 @@ def are_read_by(policy: Policy) -> bool:
 class NodeConditions:
     def __init__(self) -> None:
         self._sent: Statuses = {}
-        self._all_sent_at = -math.inf
+        self._confirmed_at = -math.inf
 
-    def due(self, statuses: Statuses, now: float) -> list[Event]:
-        """Those that have changed, and every `EVERY_S` all of them. `now` is Unix time."""
-        if not 0 <= now - self._all_sent_at < EVERY_S:
-            self._sent, self._all_sent_at = {}, now
+    def due(self, statuses: Statuses, now: float, confirmed_at: float) -> list[Event]:
+        """Those that have changed, and about every `EVERY_S` all of them, if the source has confirmed them
+        again. A frozen server's last word is one reading. `now` is Unix time."""
+        if confirmed_at - self._confirmed_at >= 0.9 * EVERY_S:  # The server's timer may be a little early.
+            self._sent, self._confirmed_at = {}, confirmed_at
         if statuses == self._sent:
             return []
         sent, self._sent = self._sent, dict(statuses)

@@ -52,6 +52,8 @@ class Found(msgspec.Struct, frozen=True):
     answered_at: float = math.inf
     """When a watched source last showed that it is alive, by the monotonic clock."""
     node_conditions: Statuses = {}
+    nodes_confirmed_at: float = -math.inf
+    """When the source last showed that it had told of every change to those, by the monotonic clock."""
 
 
 def agreed_labels(each: Iterable[Mapping[str, str]]) -> dict[str, str]:

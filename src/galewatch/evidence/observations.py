@@ -272,6 +272,8 @@ class Observations(Readings):
         gone = [name for name, one in old.policy.signals.items() if world.policy.signals.get(name) != one]
         for signal in gone:
             self.changed[old.series[signal]] = 0
+        queried = {name for name, one in world.policy.signals.items() if one.query}
+        self.answers = {name: one for name, one in self.answers.items() if name in queried}
         self.tables = edits.carry_tables(self.tables, world, position, self.time)
         self.world, self.histories = world, Histories(world, self.rations)
         self._equip(FactBook(world, (one for one in self.facts.items() if old.signal_of(one[0]) not in gone)))
@@ -332,6 +334,7 @@ class Observations(Readings):
             notices=histories.by_series.copy(),
             ledgers=histories.ledgers.copy(),
             time=self.time,
+            answers=self.answers,
             awaited=self._waiting.save(),
             newcomers=histories.unlisted.newcomers,
             gaps=histories.unlisted.gaps,
@@ -351,7 +354,7 @@ class Observations(Readings):
         """Takes what the parts have of its own series, which must have no evidence yet. A fold that is
         running must stand where the parts were captured. The watcher is not told."""
         for saved in parts:
-            self.time = saved.time
+            self.time, self.answers = saved.time, saved.answers or self.answers
             self.tables.restore(saved.tables, saved.records, self.numbers)
             self.tables.set_time(saved.time)
             for series, its in self._owned(saved.facts):

@@ -14,6 +14,7 @@ import msgspec
 
 from galewatch.evidence.causes import Excuse
 from galewatch.evidence.deploys.census import Census, Instance
+from galewatch.evidence.deploys.look_back import error_dates
 from galewatch.evidence.deploys.releases import (
     Notice,
     Release,
@@ -45,7 +46,8 @@ class Symptoms(msgspec.Struct, frozen=True, array_like=True, gc=False):
     began: int
     """The position of the first sample of the run that made them true. No earlier call counts."""
     dated: float
-    """The newest whole runs that show them hold no sample older than this `ts`."""
+    """The newest whole runs that show them hold no sample older than this `ts`. For a rollback, nor do
+    they show older errors."""
     came_by: float = math.inf
     """They are a deploy's only if it had come by this `ts`. An alert may have begun before it. And a notice
     that repeats the version may follow a rollback, so that pods which were firing ran the restored one."""
@@ -95,7 +97,7 @@ class Premises:
             # The longest-standing instances make the premise true, so a flap in the rest voids nothing.
             since.append(witnesses[enough - 1].since)
             began = max(began, *[one.began for one in witnesses[:enough]])
-            dated = min(dated, census.dates(witnesses)[-enough])
+            dated = min(dated, error_dates(census, witnesses, self.seen)[-enough])
             if len(self.notices) > 1:
                 came_by = min(came_by, self._latest_deploy(census))
         return Symptoms(

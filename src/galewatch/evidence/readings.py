@@ -4,9 +4,11 @@ import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
+from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions import silence, unions
-from galewatch.evidence.conditions.conditions import CLEAR, Reading, reading_of, readings_of_each
+from galewatch.evidence.conditions.conditions import CLEAR, UNKNOWN, Reading, reading_of, readings_of_each
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import Tables
 from galewatch.evidence.deploys.histories import Histories
@@ -30,6 +32,7 @@ class Readings:
         """`changed_at`, by series."""
         self.labels: dict[int, Kept] = {}
         """By series. A variant's are kept until a change makes them needless."""
+        self.answers: Answers = {}
 
     # Conditions
 
@@ -42,10 +45,21 @@ class Readings:
         ]
         return found or [(series, condition)]
 
+    def _as_member(self, condition: str, it: Reading) -> Reading:
+        """`any` leaves out a member that has never reported, as RAID does on a host that has none. While the
+        member's query fails, nobody knows whether it has anything to report."""
+        answered = self.answers.get(self.world.policy.conditions[condition].signal)
+        if answered and answered.failing_since and it.heard == -math.inf and it.state is CLEAR:
+            return replace(it, state=UNKNOWN, since=answered.failing_since, began=answered.failing_since)
+        return it
+
     def reading(self, series: int, condition: str, time: float | None = None) -> Reading:
         """All of a series' pods that count, taken together."""
         if condition in self.tables.unions:
-            return unions.together([self.reading(*one, time) for one in self.members(series, condition)])
+            members = self.members(series, condition)
+            return unions.together(
+                [self._as_member(name, self.reading(its, name, time)) for its, name in members]
+            )
         table, slot = self.tables.by_condition[condition], self.tables.slots.item(series)
         return reading_of(table.read(slot, self.time if time is None else time))
 
@@ -59,7 +73,12 @@ class Readings:
         tables = self.tables
         if condition in tables.unions:
             return [
-                unions.pods_together([self.pods(*member, time) for member in self.members(one, condition)])
+                unions.pods_together(
+                    [
+                        [self._as_member(name, pod) for pod in self.pods(its, name, time)]
+                        for its, name in self.members(one, condition)
+                    ]
+                )
                 for one in series
             ]
         table, slots = tables.by_condition[condition], list(map(tables.slots.item, series))

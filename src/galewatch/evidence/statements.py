@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
+from galewatch.evidence.answers import FAILED, Answered
 from galewatch.evidence.changes import Changes
 from galewatch.evidence.deploys import backlog
 from galewatch.evidence.deploys.deploys import Deploys
@@ -84,10 +85,27 @@ class Statements:
             # A rule that cannot be evaluated has no series, and so no subject. All its alerts are unknown.
             self._changes.change_all(key[0], lambda table: table.unjudge_alerts(time, position), position)
         elif declared.query and not any(key[1:]):  # This is the end of an answer. See `ingest/queries.py`.
-            self._changes.change_all(
-                key[0], lambda table: table.end_unanswered(sent_ts, time, position), position
-            )
+            self._end_answer(key[0], event)
         return None
+
+    def _end_answer(self, signal: str, end: Early) -> None:
+        seen, position, spared_from = self._seen, end.position, end.sent_ts
+        was = now = seen.answers.get(signal, Answered())
+        if not math.isnan(end.value):
+            now = (
+                Answered(was.ts, was.failing_since or position)
+                if end.value == FAILED
+                else Answered(end.sent_ts)
+            )
+            seen.answers, spared_from = dict(sorted((seen.answers | {signal: now}).items())), math.inf
+        numbers, changed = self._world.series[signal], set[int]()
+        members = {name for one in self._world.policy.conditions.values() for name in one.any}
+        for name, table in seen.tables.by_signal[signal].items():
+            changed.update(numbers[table.end_unanswered(spared_from, end.time, position)].tolist())
+            if name in members and was.failing_since != now.failing_since:  # See `Readings._as_member`.
+                present = numbers[self._world.present[numbers]].tolist()
+                changed.update(one for one in present if math.isnan(seen.newest(one)))
+        self._changes.note_all(changed, position)
 
     def _key_of(self, series: int) -> Key | None:
         return self._world.catalog.keys_of(np.array([series]))[0]

@@ -61,11 +61,5 @@ async def _webhook(caller: Caller, url: URL) -> str | None:
 
 
 async def _prometheus(caller: Caller, base: URL) -> str | None:
-    answer = await send_query(caller, base, "vector(1)")
-    if answer.status != 200:
-        return f"it answered {answer.quoted}"
-    try:
-        elements_of(answer.body)
-    except InvalidInput as error:
-        return answer.redact(str(error))
+    await send_query(caller, base, "vector(1)", elements_of)
     return None

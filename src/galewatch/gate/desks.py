@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions.heard import LastHeard, last_heard
 from galewatch.evidence.conditions.silence import silent_slots
 from galewatch.evidence.portrait import Portrait, portray
@@ -64,6 +65,7 @@ EVIDENCE: Method[api.EvidenceWanted, api.Parcel] = Method("evidence", api.Eviden
 PORTRAITS: Method[str, list[Portrait]] = Method("portraits", str, list[Portrait])
 """Of a shard's own targets that have this id."""
 HEARD: Method[None, LastHeard] = Method("heard", None, LastHeard)
+ANSWERED: Method[None, Answers] = Method("answered", None, Answers)
 
 
 class DealersDesk:
@@ -148,6 +150,7 @@ class ShardsDesk:
             EVIDENCE: self._evidence,
             PORTRAITS: self._portraits,
             HEARD: self._heard,
+            ANSWERED: self._answered,
             LIST: self._silent,
             PIECE: self._parcels.piece,
         }
@@ -169,6 +172,9 @@ class ShardsDesk:
 
     async def _heard(self, _: None) -> LastHeard:
         return last_heard(shard.seen.tables) if (shard := self._shard()) else {}
+
+    async def _answered(self, _: None) -> Answers:
+        return shard.seen.answers if (shard := self._shard()) else {}
 
     async def _portraits(self, target: str) -> list[Portrait]:
         if not (shard := self._shard()):

@@ -1,8 +1,8 @@
 """Prometheus's answer to an instant query, as a signal's samples.
 
-Each answer is one batch: a sample for each element, and then one event with no subject, whose text says how
-the query went. At that event the fold ends every series of the signal that the answer lacks. So whoever asks
-needs to remember nothing, and another machine can ask next.
+Each answer is one batch: a sample for each element, dated by `scrape_dates.py`, and then one event with no
+subject, which says how the query went. At that event the fold ends every series of the signal that the answer
+lacks. So whoever asks needs to remember nothing, and another machine can ask next.
 """
 
 from collections.abc import Iterator, Sequence
@@ -12,21 +12,21 @@ import msgspec
 import numpy as np
 
 from galewatch.errors import InvalidInput
+from galewatch.evidence.answers import ANSWERED, FAILED
+from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.index import QUERIES
 from galewatch.evidence.frames.variants import Origin
 from galewatch.ingest.collector import Collected, Collector
+from galewatch.ingest.scrape_dates import Element, Measurement
 from galewatch.ingest.series import Series, SeriesReader, traits_of
 from galewatch.native.library import Integers
 
 T = TypeVar("T")
 
-ANSWER_BYTES_MAX = 64 << 20
-
-
-class Element(msgspec.Struct, gc=False):
-    metric: dict[str, str] = {}
-    value: tuple[float, str] = (0, "NaN")
-    """A native histogram has none."""
+ANSWER_BYTES_MAX = 256 << 20
+"""The elements' dates may take three times as much as the elements do."""
+_HINT = "PromQL info:"
+"""Prometheus 2 puts these among the warnings, and 3 apart from them. The answer is whole."""
 
 
 class _Data(msgspec.Struct, rename="camel"):
@@ -34,11 +34,13 @@ class _Data(msgspec.Struct, rename="camel"):
     result: msgspec.Raw
 
 
-class _Answer(msgspec.Struct):
+class _Answer(msgspec.Struct, rename="camel"):
     status: Literal["success", "error"]
     data: _Data | None = None
     error: str = ""
     warnings: list[str] | None = None
+    is_partial: bool = False
+    """VictoriaMetrics says so when some of its storage nodes did not answer."""
 
 
 _VECTOR = msgspec.json.Decoder(list[Element] | None)
@@ -46,10 +48,7 @@ _VECTOR = msgspec.json.Decoder(list[Element] | None)
 
 def elements_of(body: bytes) -> list[Element]:
     """Raises `InvalidInput` for an answer that may not be whole, or is no vector."""
-    try:
-        return result_of(body, "vector", _VECTOR)
-    except InvalidInput as error:
-        raise InvalidInput(str(error)[:500]) from None
+    return result_of(body, "vector", _VECTOR)
 
 
 def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list[T] | None]") -> list[T]:
@@ -58,8 +57,10 @@ def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list
         answer = msgspec.json.decode(body, type=_Answer)
         if answer.status == "error" or answer.data is None:
             cause = f"Prometheus says: {answer.error}"
-        elif answer.warnings:
-            cause = f"Prometheus warns: {answer.warnings[0]}"
+        elif warnings := [one for one in answer.warnings or () if not one.startswith(_HINT)]:
+            cause = f"Prometheus warns: {warnings[0]}"
+        elif answer.is_partial:
+            cause = "the server says that its answer is partial"
         elif answer.data.result_type != result_type:
             cause = f"its answer is a {answer.data.result_type}, and not a {result_type}"
         else:
@@ -69,23 +70,27 @@ def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list
     raise InvalidInput(cause)
 
 
+def _provenance_of(measured: Sequence[Measurement]) -> Integers:
+    """Each one's span and a millisecond, in the bits that say of other samples how often they are scraped."""
+    one_ms, spans_s = provenance.SCRAPE & -provenance.SCRAPE, np.array([one.span_s for one in measured])
+    return np.array(np.fmin((np.rint(1000 * spans_s) + 1) * one_ms, provenance.SCRAPE), np.int64)
+
+
 def decode_answer(
-    signal: str, elements: Sequence[Element], reader: SeriesReader, ts: float, failure: str = ""
+    signal: str, measured: Sequence[Measurement], reader: SeriesReader, asked_at: float, failure: str = ""
 ) -> Collected:
     collector = Collector(QUERIES, reader)
 
     def read(rows: Integers) -> Iterator[Series]:
         for row in rows.tolist():
-            yield collector.read(signal, elements[row].metric, Origin.PLAIN, signals=[signal])
+            yield collector.read(signal, measured[row].labels, Origin.PLAIN, signals=[signal])
 
-    try:
-        values = np.array([*(one.value[1] for one in elements), "NaN"], np.float64)
-    except ValueError as error:
-        raise InvalidInput(f"the answer is not Prometheus's: {str(error)[:200]}") from None
-    keys = np.array([hash((QUERIES, signal, *one.metric.items())) for one in elements], np.int64)
-    times = np.full(len(values), ts)
+    values = np.array([*(one.value for one in measured), FAILED if failure else ANSWERED])
+    times = np.array([*(one.ts for one in measured), asked_at], np.float64)
+    keys = np.array([hash((QUERIES, signal, *one.labels.items())) for one in measured], np.int64)
     series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
-    outcome = f"The query failed: {failure}" if failure else f"The answer has {len(elements):,} series"
+    traits["kinship"] |= _provenance_of(measured)
+    outcome = f"The query failed: {failure}" if failure else f"The answer has {len(measured):,} series"
     series.append(collector.read(signal, {}, Origin.PLAIN, outcome, signals=[signal]))
     traits = np.concatenate([traits, traits_of(series[-1:])])
     return collector.collect(series, traits, times, values, traits["variant"].copy())

@@ -628,6 +628,28 @@ int64_t file_late(
     return true;
 }
 
+// Queries
+
+// An element of a query's answer. It is dated at the newest scrape behind it, and its `scrape_ms` reaches back to just
+// before the oldest. Unless all of those are newer than the row's last reading, it only shows that the series is
+// still there. See ingest/scrape_dates.py.
+__attribute__((noinline)) static int take_answer(struct table *t, int64_t slot, struct row *row, struct sample s) {
+    const double half_ms = 0.0005, before_oldest = s.sent_ts - s.scrape_ms / 1000.0;
+    double last_ts = -INFINITY;
+    for (int place = 0; row && silent_after(t, row) >= s.time && place < DEPTH; place++)
+        last_ts = larger(last_ts, row->sent_ts[place]);
+    // A failed query ends every row, although Prometheus may have scraped on.
+    const bool resumes = last_ts > -INFINITY && row->flags & ENDED && !isnan(s.value) && s.sent_ts >= last_ts;
+    if (resumes) row->flags &= ~ENDED, stir(t, slot);
+    s.scrape_ms = 0;
+    int news = END;
+    if (before_oldest + half_ms >= last_ts && (resumes || !row || !take_routine(t, row, &s))) news = take(t, slot, row, s, 0);
+    if (!(row = find(t, slot, &s))) return news;
+    if (resumes) settle(t, row, s.position), set_due(t, slot), news |= CHANGED;
+    row->flags |= ANSWERED;
+    return news;
+}
+
 // Silence
 
 // Files a value in a table that reads silence: as a healthy sample of its whole subject, dated at its arrival.
@@ -819,7 +841,8 @@ HOT int take_routed(const struct cursor *c, const struct route *route, int64_t m
             continue;
         }
         struct row *row = find(*t, route->slot, &sample);
-        if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
+        if (sample.scrape_ms && ORIGIN(variant) == PLAIN) news |= take_answer(*t, route->slot, row, sample);
+        else if (mark || !row || !take_routine(*t, row, &sample)) news |= take(*t, route->slot, row, sample, mark);
     }
     if (known >> LABELLED_SHIFT & 1) news |= name_rows(tables, route->slot, &sample);
     return news;

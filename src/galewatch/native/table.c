@@ -438,13 +438,16 @@ int64_t refresh(struct table *t, const int64_t *slots, int64_t count, int64_t po
     return changed;
 }
 
-// A query's answer is dated `ts`. Ends every row that has no sample of it, as a stale marker would.
+// At the end of a query's answer, ends every row that it lacked, as a stale marker would. A row that has a sample
+// from `ts` on is spared too: up to 0.8.0, that alone showed it to be in the answer.
 int64_t end_unanswered(struct table *t, double ts, double time, int64_t position, int64_t *out) {
     int64_t changed = 0;
     for (int64_t slot = 0; slot < t->slots && !t->rule.silent_for_s; slot++) {
         bool has_changed = false;
         FOR_ROWS(row, t, slot) {
-            if (row->flags & ENDED || row->sent_ts[DEPTH - 1] >= ts || row->heard == -INFINITY || silent_after(t, row) < time) continue;
+            const bool is_answered = row->flags & ANSWERED || row->sent_ts[DEPTH - 1] >= ts;
+            row->flags &= ~ANSWERED;
+            if (is_answered || row->flags & ENDED || row->heard == -INFINITY || silent_after(t, row) < time) continue;
             row->flags |= ENDED, row->ended = smaller(ts, time), has_changed = true;
             settle(t, row, position);
         }

@@ -39,6 +39,7 @@ enum {
     DOUBLED = 4096,  // A younger one of its family was heard beside it for over the silence limit.
     YOUNG = 8192,  // It began beside one of its family, and it is too soon to tell whether that one is DOUBLED.
     NAMED = 16384,  // Python keeps its labels. See evidence/conditions/labels.py.
+    ANSWERED = 32768,  // It is in the query's answer that is being folded. See `end_unanswered`.
 };
 
 struct row {

@@ -16,15 +16,19 @@ signals:
   unit_failed:  # Needs --collector.systemd.
     of: host
     query: node_systemd_unit_state{state="failed", name=~".+[.]service", type!="oneshot"}
-  # From kube-state-metrics
+  # From kube-state-metrics. Without `honor_labels`, `node` may be its own, and `exported_node` the one that it means.
   node_ready:
     of: host
-    query: max by (node) (kube_node_status_condition{condition="Ready", status="true"})
+    query: >-
+      max by (node) (label_replace(
+      kube_node_status_condition{condition="Ready", status="true"},
+      "node", "$1", "exported_node", "(.+)"))
   kernel_problem:  # Needs node-problem-detector.
     of: host
     query: >-
-      max by (node, condition) (
-      kube_node_status_condition{condition=~"KernelDeadlock|ReadonlyFilesystem", status="true"})
+      max by (node, condition) (label_replace(
+      kube_node_status_condition{condition=~"KernelDeadlock|ReadonlyFilesystem", status="true"},
+      "node", "$1", "exported_node", "(.+)"))
 
 conditions:
   disk_full: {signal: disk_free, fires: {below: 0.03}, clears: {above: 0.1}, samples: 2}
@@ -42,7 +46,7 @@ actions:
     params: {mount: {label: mountpoint}}
     actuator: scripts
     stays_in_service: true
-    settles_s: 120
+    settles_s: 180
   restart_time_service:
     target: host
     when: [{condition: clock_skewed, is: firing}]
@@ -55,7 +59,7 @@ actions:
     params: {unit: {label: name}}
     actuator: scripts
     stays_in_service: true
-    settles_s: 120
+    settles_s: 240
   restart_kubelet:
     target: host
     when: [{condition: node_down, is: firing}]

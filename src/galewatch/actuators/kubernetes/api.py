@@ -170,14 +170,15 @@ class Api:
         version: str,
         hear: Callable[[str, msgspec.Raw], None],
         begin: Callable[[], None],
+        at_most_s: float = WATCH_S,
         **selectors: str,
     ) -> None:
-        """Tells each event after `version`, and its type, for `WATCH_S`. If expired, it raises `ApiError`.
+        """Tells each event after `version`, and its type, for up to `WATCH_S`. Expiry raises `ApiError`.
 
         `begin` is called once the server has taken the request.
         """
         query = {"watch": "true", "resourceVersion": version, "allowWatchBookmarks": "true"}
-        query |= {**selectors, "timeoutSeconds": str(WATCH_S)}
+        query |= {**selectors, "timeoutSeconds": f"{min(at_most_s, WATCH_S):.0f}"}
         async with self._answer("GET", path, query, timeout_s=WATCH_TIMEOUT_S) as response:
             begin()
             rest = b""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from functools import partial
 from pathlib import Path
@@ -11,6 +12,7 @@ import msgspec
 
 from galewatch.actuators.kubernetes.api import WATCH_S, Api, ApiError, Connector, Page, Unreachable
 from galewatch.actuators.kubernetes.change import LIVE_PODS
+from galewatch.discovery import node_conditions
 from galewatch.discovery.kubernetes.cursor import Cursor, Rewound
 from galewatch.discovery.kubernetes.fleet import BUDGET, Fleet
 from galewatch.discovery.kubernetes.labels import LabelKeys
@@ -39,6 +41,7 @@ class _Kind(NamedTuple):
     path: str
     shape: type[Object]
     selector: str = ""
+    watch_s: float = WATCH_S
 
     def path_in(self, namespace: str) -> str:
         group, _, plural = self.path.rpartition("/")
@@ -47,7 +50,8 @@ class _Kind(NamedTuple):
 
 
 _KINDS = (
-    _Kind("Node", "api/v1/nodes", Node),
+    # Only the end of a quiet watch shows that the Nodes' conditions still hold.
+    _Kind("Node", "api/v1/nodes", Node, watch_s=node_conditions.EVERY_S),
     _Kind("Namespace", "api/v1/namespaces", Object),
     _Kind("Deployment", "apis/apps/v1/deployments", Workload),
     _Kind("StatefulSet", "apis/apps/v1/statefulsets", Workload),
@@ -67,6 +71,7 @@ class KubernetesSource:
         self._failures: dict[str, SourceFailed] = {}
         self._answered_at: dict[str, float] = {}
         """When each kind's last list or watch ended well. In between, a frozen server only seems quiet."""
+        self._nodes_confirmed_at = -math.inf
 
     async def read(self, logged: Table, policy: Policy) -> Found:
         while True:
@@ -81,7 +86,11 @@ class KubernetesSource:
                 raise min(self._failures.values(), key=str).with_traceback(None)
             if not self._unlisted:
                 found = self._fleet.find(logged, time.time())
-                return msgspec.structs.replace(found, answered_at=min(self._answered_at.values()))
+                return msgspec.structs.replace(
+                    found,
+                    answered_at=min(self._answered_at.values()),
+                    nodes_confirmed_at=self._nodes_confirmed_at,
+                )
 
     async def close(self) -> None:
         await self._stop_following()
@@ -103,6 +112,8 @@ class KubernetesSource:
                 relist_at = time.monotonic() + RELIST_EVERY_S
                 while time.monotonic() < relist_at:
                     began = self._answered_at[kind.name] = time.monotonic()
+                    if kind.shape is Node:
+                        self._nodes_confirmed_at = began
                     await self._watch(kind, cursor)
                     pause_s = RETRY_S
                     await asyncio.sleep(GATHER_S)  # A proxy may end every watch at once.
@@ -174,7 +185,9 @@ class KubernetesSource:
                         raise Unreachable("the kubeconfig now names another API server")
                     if not is_news:
                         await self._check(api, kind, cursor)
-                    await api.watch(kind.path, cursor.version, hear, begin, fieldSelector=kind.selector)
+                    await api.watch(
+                        kind.path, cursor.version, hear, begin, kind.watch_s, fieldSelector=kind.selector
+                    )
                     cursor.end_watch()
                     return await self._check(api, kind, cursor)
             except ApiError as error:

@@ -1,7 +1,7 @@
 """A condition with `any`, which has no table. It is read off its members whenever it is asked about.
 
 It fires while one member does, is clear while all are, and is otherwise unknown. A member that has never
-reported on the subject is left out.
+reported on the subject is left out, unless its query is failing.
 """
 
 import math

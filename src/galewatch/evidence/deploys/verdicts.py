@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from galewatch.evidence.conditions.conditions import Moment
 from galewatch.evidence.deploys.histories import longest_window_s
 from galewatch.evidence.deploys.ledger import KEPT_S, Ledger, Stay
+from galewatch.evidence.deploys.look_back import look_back_s, without_echo
 from galewatch.evidence.deploys.releases import (
     UNKNOWN,
     Headcount,
@@ -470,11 +471,13 @@ class Judge:
         series, traces, rule = stay.series[condition], stay.traces[condition], table.rule
         retractions = [one for one in self._ledger.retractions if series in one.series]
         by_pod: defaultdict[int, list[tuple[Word, Trace]]] = defaultdict(list)
+        back_s = look_back_s(self._seen.world.policy, condition)
         after_reset = self._after_resets.get(start, range(0))
         for trace in traces:
             is_pod = stay.version is None and (stay.is_named or trace.pod > 0)
             keeps_state = is_pod or not rule.is_reset_by_deploy
             word = word_of(trace, rule, start, end, keeps_state, retractions, after_reset)
+            word = without_echo(word, trace, back_s, start[0], is_pod)
             if word.standing > Standing.UNHEARD:
                 by_pod[trace.pod].append((word, trace))
         newest = max(traces, key=lambda trace: trace.heard, default=Trace(()))

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 import msgspec
 
+from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions.labels import Kept
 from galewatch.evidence.conditions.tables import StoredTable
 from galewatch.evidence.deploys.ledger import Ledger
@@ -40,11 +41,13 @@ class Observed(msgspec.Struct, frozen=True):
     absent: list[Absent] = []
     accounts: list[Account] = []
     view: FleetView | None = None
+    answers: Answers = {}
 
     def rooms(self) -> dict[int, "Observed"]:
         """What belongs to no series, by partition."""
         parts = defaultdict(
-            lambda: Observed(time=self.time), {COMMON: Observed(time=self.time, view=self.view)}
+            lambda: Observed(time=self.time),
+            {COMMON: Observed(time=self.time, view=self.view, answers=self.answers)},
         )
         for field in "awaited", "absent":
             for one in getattr(self, field):
@@ -57,7 +60,9 @@ class Observed(msgspec.Struct, frozen=True):
     def with_rooms(self, more: "Observed") -> "Observed":
         fields = "awaited", "absent", "newcomers", "gaps", "dropped", "accounts"
         both = {field: getattr(self, field) + getattr(more, field) for field in fields}
-        return msgspec.structs.replace(self, view=more.view or self.view, **both)
+        return msgspec.structs.replace(
+            self, view=more.view or self.view, answers=more.answers or self.answers, **both
+        )
 
 
 OBSERVED_BULK = (

@@ -7,11 +7,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from galewatch.evidence.answers import Answers
 from galewatch.evidence.conditions.heard import LastHeard, merged
 from galewatch.evidence.portrait import Portrait
 from galewatch.gate import api
 from galewatch.gate.crew.crew import Crew
 from galewatch.gate.desks import (
+    ANSWERED,
     EVIDENCE,
     FLEET_SERIES,
     HEARD,
@@ -63,6 +65,10 @@ class Desk(ABC):
 
     async def last_heard(self) -> LastHeard:
         return merged(await self._ask(self._all[1:], HEARD, None))
+
+    async def answered(self) -> Answers:
+        """Every shard that has a partition says the same."""
+        return max(await self._ask(self._all[1:], ANSWERED, None), key=len)
 
     async def silent(self, wanted: Wanted) -> Listing:
         """The shards' lists end to end. Each is asked in turn, for only the rows that fall to it."""

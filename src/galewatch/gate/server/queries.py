@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from galewatch.errors import Unavailable
+from galewatch.evidence import answers
 from galewatch.evidence.conditions.heard import LastHeard
 from galewatch.gate import api, desks, work
 from galewatch.gate.desks import Drafted
@@ -245,6 +246,10 @@ class Queries:
         await self._reach(index)
         return await self._desk.last_heard()
 
+    async def _answered(self, index: int) -> answers.Answers:
+        await self._reach(index)
+        return await self._desk.answered()
+
     async def _list(self, wanted: listings.Wanted) -> listings.Listing:
         await self._reach(wanted.index)
         if wanted.name in listings.OF_INVENTORY:
@@ -296,6 +301,7 @@ HELD: _Table = {
     api.OVERVIEW: Queries._overview,
     api.EXPLAIN: Queries._explain,
     api.HEARD: Queries._heard,
+    answers.LATEST: Queries._answered,
     listings.LIST: Queries._list,
     listings.PAGE: Queries._page,
     listings.RACKS: Queries._racks,

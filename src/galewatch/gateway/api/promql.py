@@ -1,12 +1,14 @@
 """Sends the policy's PromQL queries to the `prometheus` setting, and stores the answers.
 
-Only the gateway beside the log's leader asks, so Prometheus gets each query once, and the answers are dated
-by the clock that log time follows.
+One member asks for all, so that Prometheus gets each query once: the one whose answer is the last in the log.
+When no answer has come for too long, the others try too, one after another and the log's leader first.
+Only liveness rests on that. If several ask, the fold still counts each scrape once.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from typing import NoReturn
 
@@ -14,89 +16,148 @@ from galewatch.actuators import credentials
 from galewatch.actuators.http import Caller, NoAnswer
 from galewatch.actuators.prometheus import send_query
 from galewatch.errors import InvalidInput, Unavailable
+from galewatch.evidence.answers import LATEST, Answered
 from galewatch.gateway.api.telemetry import reader_of, store
 from galewatch.gateway.backend.backend import REFRESH_EVERY_S, Backend, next_beat
 from galewatch.gateway.intake.intake import Intake
-from galewatch.ingest.queries import ANSWER_BYTES_MAX, Element, decode_answer, elements_of
-from galewatch.policy.schema import QUERY_EVERY_S, Signal
+from galewatch.ingest.queries import ANSWER_BYTES_MAX, decode_answer, elements_of
+from galewatch.ingest.scrape_dates import Measurement, Query
 
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 10.0
+RETRY_S = 15.0
+"""While a query fails for all, members other than the leader try it no more often than this."""
 SENDER = -1
 """For the intake's shares, in which all queries count as one sender."""
+
+
+class Turn:
+    """When this member should send one signal's query. No IO, and `now` is monotonic."""
+
+    def __init__(self, now: float) -> None:
+        self.last_ts = 0.0
+        """Of the log's last whole answer."""
+        self.own_ts: tuple[float, ...] = ()
+        """Of the last that this member has stored, and of one that it has tried to store since."""
+        self.answered_at, self.asked_at = now, -math.inf
+        self.failure = ""
+        """Of this member's last try."""
+
+    def see(self, last_ts: float, now: float) -> None:
+        if last_ts != self.last_ts:
+            self.last_ts, self.answered_at = last_ts, now
+
+    def is_due(self, query: Query, rank: int, now: float) -> bool:
+        """The leader's `rank` is 0."""
+        is_own = self.last_ts in self.own_ts
+        rest_s = query.every_s if is_own or not rank else max(query.every_s, RETRY_S)
+        if now - self.asked_at < rest_s - REFRESH_EVERY_S / 2:
+            return False
+        # Whoever answered last gets time for a slow answer, but never so much that the series fall silent.
+        grace_s = min(PATIENCE_S, (query.unknown_after_s - query.every_s) / 4)
+        wait_s = query.every_s + grace_s * (1 + rank / 4) if self.last_ts else grace_s * rank
+        return is_own or now - self.answered_at >= wait_s
+
+
+class SlowScrapes:
+    """Finds series that are scraped so seldom that they fall silent in between, and so never make a run."""
+
+    def __init__(self) -> None:
+        self._overdue: dict[frozenset[tuple[str, str]], float] = {}
+
+    def gap_s(self, query: Query, measured: list[Measurement], asked_at: float) -> float:
+        """Between two scrapes of such a series, if this answer shows one. Otherwise 0."""
+        overdue, self._overdue, gap_s = self._overdue, {}, 0.0
+        for one in measured:
+            oldest = one.ts - one.span_s
+            if overdue:
+                gap_s = max(gap_s, oldest - overdue.get(frozenset(one.labels.items()), oldest))
+            if asked_at + 2 * query.every_s - oldest > query.unknown_after_s:
+                self._overdue[frozenset(one.labels.items())] = oldest
+        return gap_s if gap_s >= query.unknown_after_s else 0.0
 
 
 class Queries:
     def __init__(self, backend: Backend, intake: Intake) -> None:
         self._backend, self._intake = backend, intake
         self._caller = Caller(timeout_s=PATIENCE_S, bytes_max=ANSWER_BYTES_MAX)
+        self._signals: dict[str, tuple[Turn, SlowScrapes]] = {}
+        self._asking: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> NoReturn:
         await self._backend.until_ready()
-        asking: dict[tuple[str, Signal], asyncio.Task[NoReturn]] = {}
         async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
             stack.push_async_callback(self._caller.close)
             while True:
-                wanted = await self._wanted()
-                for one in asking.keys() - wanted:
-                    asking.pop(one).cancel()
-                for one in wanted - asking.keys():
-                    asking[one] = tasks.create_task(self._keep_asking(*one))
+                with contextlib.suppress(Unavailable):
+                    await self._start_due(tasks)
                 await next_beat(REFRESH_EVERY_S)
         raise AssertionError("the queries have stopped")
 
-    async def _wanted(self) -> set[tuple[str, Signal]]:
-        """The signals that this gateway is to ask for now."""
-        backend = self._backend
-        with contextlib.suppress(Unavailable):
-            queries = {(name, one) for name, one in backend.settings.policy.signals.items() if one.query}
-            machine = backend.site.machine
-            if queries and machine.holds_log and (await backend.log.status()).leader == machine.name:
-                return queries
-        return set()
+    def _queries(self) -> dict[str, Query]:
+        policy = self._backend.settings.policy
+        return {name: Query.of(one, policy) for name, one in policy.signals.items() if one.query}
 
-    async def _keep_asking(self, name: str, signal: Signal) -> NoReturn:
-        answered_at, has_failed = time.monotonic(), False
-        while True:
-            began = time.monotonic()
-            # An answer that the log does not take is lost, and its series fall silent like any others.
-            with contextlib.suppress(Unavailable, InvalidInput):
-                failure = await self._ask_and_store(name, signal)
-                if failure and not has_failed:
-                    log.warning("the query of %s fails: %s", name, failure)
-                if not (has_failed := bool(failure)):
-                    answered_at = time.monotonic()
-                elif time.monotonic() - answered_at >= self._backend.settings.policy.unknown_after_s:
-                    summary = f"The query of {name} is failing, so it supports no action or undo: {failure}"
-                    await self._backend.warn(f"query {name}", summary)
-            await asyncio.sleep(began + (signal.every_s or QUERY_EVERY_S) - time.monotonic())
+    async def _start_due(self, tasks: asyncio.TaskGroup) -> None:
+        backend, queries, clock = self._backend, self._queries(), asyncio.get_running_loop().time
+        self._asking = {name: task for name, task in self._asking.items() if not task.done()}
+        self._signals = {name: self._signals.get(name) or (Turn(clock()), SlowScrapes()) for name in queries}
+        if not (queries and backend.site.machine.holds_log):
+            return
+        leader, own = (await backend.log.status()).leader, backend.site.machine.name
+        members = {own, *(one.name for one in backend.settings.machines if one.holds_log)}
+        rank = sorted(members, key=lambda name: (name != leader, name)).index(own)
+        answers = await backend.gates.ask_any(LATEST, await backend.head_index())
+        for name, (turn, slow) in self._signals.items():
+            turn.see(answers.get(name, Answered()).ts, clock())
+            if name not in self._asking and turn.is_due(queries[name], rank, clock()):
+                turn.asked_at = clock()
+                self._asking[name] = tasks.create_task(self._take_turn(name, queries[name], turn, slow))
 
-    async def _ask_and_store(self, name: str, signal: Signal) -> str:
-        """Returns why the query failed, or "" if it did not."""
-        backend, ts, failure = self._backend, time.time(), ""
+    async def _take_turn(self, name: str, query: Query, turn: Turn, slow: SlowScrapes) -> None:
         try:
-            elements = await ask(backend, self._caller, signal.query or "", PATIENCE_S)
+            failure = await self._ask_and_store(name, query, turn, slow)
+        except (Unavailable, InvalidInput) as error:
+            failure = f"its answers cannot be stored: {error}"
+        if failure and not turn.failure:
+            log.warning("the query of %s fails: %s", name, failure)
+        turn.failure = failure
+        if failure and asyncio.get_running_loop().time() - turn.answered_at >= query.unknown_after_s:
+            summary = f"The query of {name} is failing, so it supports no action or undo: {failure}"
+            with contextlib.suppress(Unavailable, InvalidInput):  # The next failure tries again.
+                await self._backend.warn(f"query {name}", summary)
+
+    async def _ask_and_store(self, name: str, query: Query, turn: Turn, slow: SlowScrapes) -> str:
+        """Returns why the query failed, or "" if it did not."""
+        backend, ts, follows, failure = self._backend, time.time(), turn.last_ts, ""
+        try:
+            measured = await ask(backend, self._caller, query, PATIENCE_S)
             await backend.catch_up()
             await backend.names.load_directory()
-            if backend.settings.policy.signals.get(name) != signal:
-                return ""
-            collected = await asyncio.to_thread(decode_answer, name, elements, reader_of(backend), ts)
+            collected = await asyncio.to_thread(decode_answer, name, measured, reader_of(backend), ts)
+            if gap_s := await asyncio.to_thread(slow.gap_s, query, measured, ts):
+                collected.notices[f"query {name}"] = (
+                    f"The query of {name} reads series whose scrapes are {gap_s:.0f} s apart, so they fall"
+                    " silent in between. Raise the policy's `unknown_after_s`, or scrape them more often"
+                )
         except (InvalidInput, NoAnswer, TimeoutError) as error:
-            if backend.settings.policy.signals.get(name) != signal:
-                return ""
             failure = str(error) or f"Prometheus gave no answer within {PATIENCE_S:g} s"
+            slow.gap_s(query, [], ts)  # An outage of Prometheus is no scrape interval.
             collected = decode_answer(name, [], reader_of(backend), ts, failure)
+        answers = await backend.gates.ask_any(LATEST, await backend.head_index())
+        if self._queries().get(name) != query or answers.get(name, Answered()).ts != follows:
+            return ""  # Meanwhile the query was edited, or another member has answered.
+        if not failure:
+            turn.own_ts = (follows, ts) if follows in turn.own_ts else (ts,)
         await store(backend, self._intake, SENDER, collected)
         return failure
 
 
-async def ask(backend: Backend, caller: Caller, query: str, patience_s: float) -> list[Element]:
+async def ask(backend: Backend, caller: Caller, query: Query, patience_s: float) -> list[Measurement]:
     if (setting := backend.settings.controls.setting("prometheus")) is None:
         raise InvalidInput("no server is set. Run `galewatch settings set prometheus URL`")
-    base = credentials.resolve(backend.site.folder, setting)
+    base, ts = credentials.resolve(backend.site.folder, setting), time.time()
     async with asyncio.timeout(patience_s):
-        answer = await send_query(caller, base, query)
-    if answer.status != 200:
-        raise InvalidInput(f"{base.origin()} answered {answer.quoted}")
-    return await asyncio.to_thread(elements_of, answer.body)
+        elements = await send_query(caller, base, query.with_dates(), elements_of)
+    return await asyncio.to_thread(query.measurements, elements, ts)

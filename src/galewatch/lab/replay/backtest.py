@@ -14,8 +14,9 @@ from galewatch.ingest.collector import Collected, Collector
 from galewatch.ingest.queries import decode_answer
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import SOURCE, collect_samples
+from galewatch.ingest.scrape_dates import Query
 from galewatch.ingest.series import NAME, PLACED, SeriesReader
-from galewatch.lab.replay.prometheus import UP, Labels, Query, QueryAnswer, Samples, read_history
+from galewatch.lab.replay.prometheus import UP, Labels, QueryAnswer, Samples, read_history
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.lab.replay.reread import directory_of
 from galewatch.lab.replay.trial import Findings, Window, compare
@@ -36,7 +37,7 @@ class Backtest(Rehearsal):
         self._askers = defaultdict[Query, list[str]](list)
         for name, signal in policy.signals.items():
             if signal.query:
-                self._askers[Query.of(signal)].append(name)
+                self._askers[Query.of(signal, policy)].append(name)
         self._answered = set[Query]()
         """Those whose last answer had series."""
         self._labels, self._read_keys, self._up_keys = dict[int, Labels](), set[int](), set[int]()
@@ -51,12 +52,12 @@ class Backtest(Rehearsal):
         if isinstance(one, Samples):
             return self._write(one)
         # An empty answer after another has no series left to end.
-        if one.elements or one.query in self._answered:
-            (self._answered.add if one.elements else self._answered.remove)(one.query)
+        if one.measured or one.query in self._answered:
+            (self._answered.add if one.measured else self._answered.remove)(one.query)
             for signal in self._askers[one.query]:
                 self.offered.add(signal)
-                self.store(one.time, decode_answer(signal, one.elements, self._reader, one.time))
-        return np.full(len(one.elements), bool(self._askers[one.query]))
+                self.store(one.time, decode_answer(signal, one.measured, self._reader, one.time))
+        return np.full(len(one.measured), bool(self._askers[one.query]))
 
     def _write(self, samples: Samples) -> NDArray[np.bool_]:
         if samples.labels is not self._labels:

@@ -6,12 +6,10 @@ end. A range selector includes its start in Prometheus 2 and not in 3, so more i
 Invariant: what is given out does not depend on where the pieces join.
 """
 
-import json
 import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Iterator
 from contextlib import aclosing
-from dataclasses import replace
 from heapq import merge
 from operator import attrgetter
 from typing import NamedTuple
@@ -22,13 +20,16 @@ import numpy as np
 from yarl import URL
 
 from galewatch.actuators.http import Caller, NoAnswer
+from galewatch.actuators.prometheus import read_answer
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.ingest.queries import ANSWER_BYTES_MAX, Element, result_of
+from galewatch.ingest.queries import ANSWER_BYTES_MAX, result_of
+from galewatch.ingest.scrape_dates import Element, Measurement, Query
 from galewatch.matchers import compiled
 from galewatch.native.library import Integers
 from galewatch.native.protobuf import Points
+from galewatch.policy.promql import PLAIN_NAME, quoted
 from galewatch.policy.readers import Readers
-from galewatch.policy.schema import QUERY_EVERY_S, Policy, Signal
+from galewatch.policy.schema import Policy, Signal
 
 PATIENCE_S = 130.0
 """Prometheus gives up on a query after two minutes, and says so."""
@@ -45,21 +46,11 @@ SCRAPE_MS_MAX = 300_000
 UP = "up"
 
 _POINT = np.dtype([("key", np.int64), ("ms", np.int64), ("ts", float), ("value", float), ("has_ended", bool)])
-_PLAIN_NAME = re.compile(r"[a-zA-Z_][a-zA-Z0-9_]*")
 _NO_KEYWORD = re.compile(r"(?ai)(?!(inf|nan|bool|on|ignoring|group_left|group_right|atan2)$)[a-z_][\w:]*")
 """Metrics that PromQL takes as they are. It would take `inf` for a number, and `on` for an operator."""
 _TOO_MUCH = re.compile(rb'too many samples|"errorType": ?"timeout"')
 
 Labels = dict[str, str]
-
-
-class Query(NamedTuple):
-    text: str
-    every_ms: int
-
-    @classmethod
-    def of(cls, signal: Signal) -> "Query":
-        return cls(signal.query or "", round(1000 * (signal.every_s or QUERY_EVERY_S)))
 
 
 class Samples(NamedTuple):
@@ -74,7 +65,7 @@ class Samples(NamedTuple):
 class QueryAnswer(NamedTuple):
     time: float
     query: Query
-    elements: list[Element]
+    measured: list[Measurement]
 
 
 class _Series(msgspec.Struct, gc=False):
@@ -130,20 +121,16 @@ def _matchers_of(signal: Signal) -> set[str]:
     """They only save work, since `where` is applied again. In Prometheus 3, `!~` could leave out too much:
     its `.` matches a newline."""
     return {
-        one.label + one.operator + _quoted(one.value)
+        one.label + one.operator + quoted(one.value)
         for one in compiled(signal.where or ()).each
-        if one.operator != "!~" and _PLAIN_NAME.fullmatch(one.label) and one.label != "__name__"
+        if one.operator != "!~" and PLAIN_NAME.fullmatch(one.label) and one.label != "__name__"
     }
 
 
 def _selector(name: str, matchers: list[str]) -> str:
     if not _NO_KEYWORD.fullmatch(name):
-        name, matchers = "", [f"__name__={_quoted(name)}", *matchers]
+        name, matchers = "", [f"__name__={quoted(name)}", *matchers]
     return f"{name}{{{','.join(matchers)}}}" if matchers else name
-
-
-def _quoted(text: str) -> str:
-    return json.dumps(text, ensure_ascii=False)
 
 
 async def read_history(
@@ -151,7 +138,11 @@ async def read_history(
 ) -> AsyncIterator[Samples | QueryAnswer]:
     """All that the policies read, from `since` to `until` inclusive. Raises `Unavailable`."""
     selectors = selectors_of(policies := list(policies))
-    queries = sorted({Query.of(one) for policy in policies for one in policy.signals.values() if one.query})
+    queries = list(
+        dict.fromkeys(
+            Query.of(one, policy) for policy in policies for one in policy.signals.values() if one.query
+        )
+    )
     after, last = round(since * 1000) - 1, round(until * 1000)
     length, longest, scrapes = FIRST_PIECE_MS, PIECE_MS_MAX, _Scrapes()
     async with aclosing(_Server(base)) as server:
@@ -184,44 +175,48 @@ class _Server:
         """The raw samples, each query's, and the labels of them all."""
         labels, room = dict[int, Labels](), 8 * PIECE_SAMPLES
 
-        async def fetch(path: str, **parameters: str) -> Points:
+        async def fetch(path: str, text: str, **parameters: str) -> Points:
             nonlocal room
-            points = await self._matrix(path, parameters, labels)
+            points = await self._matrix(path, text, {"query": text} | parameters, labels)
             if (room := room - len(points)) < 0 and end - after > BATCH_MS:
                 raise _TooMuch
             return points[(after < points["ms"]) & (points["ms"] <= end)]
 
         back_s, answers = (end - after) // 1000 + 1, {}
-        raw = [await fetch("query", query=f"{one}[{back_s}s]", time=_seconds(end)) for one in selectors]
+        raw = [await fetch("query", f"{one}[{back_s}s]", time=_seconds(end)) for one in selectors]
         for query in queries:
             if times := _times_of(query, after, end):
                 # Prometheus would cut a step of 1.001 down to 1.000.
                 step = f"{times.step}ms" if times.step % 1000 else str(times.step // 1000)
                 answers[query] = await fetch(
                     "query_range",
-                    query=query.text,
+                    query.text,
+                    query=query.with_dates(),
                     start=_seconds(times[0]),
                     end=_seconds(times[-1]),
                     step=step,
                 )
         return _joined(raw), answers, labels
 
-    async def _matrix(self, path: str, parameters: dict[str, str], labels: dict[int, Labels]) -> Points:
-        """It adds the series' labels to `labels`."""
-        base, failed = self._base, f"no verdict, because the query {parameters['query']!r} failed"
+    async def _matrix(
+        self, path: str, text: str, parameters: dict[str, str], labels: dict[int, Labels]
+    ) -> Points:
+        """It adds the series' labels to `labels`. An error quotes `text` as the query."""
+        base, failed = self._base, f"no verdict, because the query {text!r} failed"
         try:
             answer = await self._caller.call("GET", (base / "api/v1" / path) % {**base.query, **parameters})
         except NoAnswer as error:
             may_be_too_long = isinstance(error.__cause__, aiohttp.ClientPayloadError)
             raise (_TooMuch if may_be_too_long else Unavailable)(f"{failed}: {error}") from None
-        if answer.status != 200:
-            failure = _TooMuch if _TOO_MUCH.search(answer.body) else Unavailable
-            # Only the base address is secret. The query's own words must stay readable.
-            raise failure(f"{failed}: {base.origin()} answered {replace(answer, url=base).quoted}")
+
+        def read(body: bytes) -> Points:
+            return _joined([_points_of(one, labels) for one in result_of(body, "matrix", _MATRIX)])
+
         try:
-            return _joined([_points_of(one, labels) for one in result_of(answer.body, "matrix", _MATRIX)])
-        except (InvalidInput, ValueError) as error:
-            raise Unavailable(f"{failed}: {replace(answer, url=base).redact(str(error))[:500]}") from None
+            return read_answer(answer, base, read)
+        except InvalidInput as error:
+            failure = _TooMuch if answer.status != 200 and _TOO_MUCH.search(answer.body) else Unavailable
+            raise failure(f"{failed}: {error}") from None
 
 
 def _seconds(ms: int) -> str:
@@ -230,7 +225,8 @@ def _seconds(ms: int) -> str:
 
 def _times_of(query: Query, after: int, end: int) -> range:
     """Multiples of the step, which is where a caching proxy would move them to anyway."""
-    return range((after // query.every_ms + 1) * query.every_ms, end + 1, query.every_ms)
+    step = round(1000 * query.every_s)
+    return range((after // step + 1) * step, end + 1, step)
 
 
 def _joined(parts: list[Points]) -> Points:
@@ -257,7 +253,12 @@ def _answers(
     by_time = {run["ms"].item(0): run for run in _runs(points, points["ms"])}
     for ms in _times_of(query, after, end):
         pairs = by_time[ms][["key", "value"]].tolist() if ms in by_time else []
-        yield QueryAnswer(ms / 1000, query, [Element(labels[key], (0, repr(value))) for key, value in pairs])
+        elements = [Element(labels[key], (0, repr(value))) for key, value in pairs]
+        try:
+            measured = query.measurements(elements, ms / 1000)
+        except InvalidInput:  # Like an empty answer, a useless one ends every series.
+            measured = []
+        yield QueryAnswer(ms / 1000, query, measured)
 
 
 class _Scrapes:

@@ -11,6 +11,7 @@ import math
 
 import msgspec
 
+from galewatch.evidence.deploys.look_back import look_back_s
 from galewatch.evidence.deploys.releases import UNKNOWN, Release
 from galewatch.evidence.premises import window
 from galewatch.gate.arbiter.cases import Blocked, Case, Dismissed, Open
@@ -150,6 +151,9 @@ class Unremedied:
                 "too soon",
                 "a recording rule may still be averaging the errors of the pods that it replaced",
             )
+        looks_back = any(look_back_s(self._outline.policy, one.condition) for one in action.when)
+        if level.symptoms and looks_back and level.symptoms.dated < release.ts:
+            return "too soon", "a query's range may still hold the errors of the version before it"
         if level.symptoms and level.symptoms.came_by < release.ts:
             return "too soon", "its errors began before it did"
         if self._clock.time > expires:

@@ -26,6 +26,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.backend.unmatched import UnmatchedView, joined
 from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, takes_turns
 from galewatch.ingest.queries import ANSWER_BYTES_MAX
+from galewatch.ingest.scrape_dates import Query
 from galewatch.wire.rpc import Link
 
 READY_WITHIN_S = 4.0
@@ -58,7 +59,11 @@ async def get_doctor(request: web.Request) -> web.Response:
         heard = await backend.gates.ask_any(api.HEARD, index)
     policy, listed, grants = backend.settings.policy, backend.settings.machines, backend.tokens.listed()
     values = {name: one.value for name, one in backend.settings.controls.settings.items() if one.value}
-    barren = [(name, one.query) for name, one in policy.signals.items() if one.query and not heard.get(name)]
+    barren = [
+        (name, Query.of(one, policy))
+        for name, one in policy.signals.items()
+        if one.query and not heard.get(name)
+    ]
     statuses, probes, queried = await asyncio.gather(
         asyncio.gather(*(_status(request, machine) for machine in listed)),
         asyncio.gather(*(_probe(backend, machine, values) for machine in listed)),
@@ -110,16 +115,16 @@ async def _probe(backend: Backend, machine: Machine, values: checks.Values) -> d
     return None
 
 
-async def _try_queries(backend: Backend, queries: dict[str, str]) -> dict[str, str]:
+async def _try_queries(backend: Backend, queries: dict[str, Query]) -> dict[str, str]:
     """By signal: why its query gives no sample, or "" if it does."""
     caller = Caller(bytes_max=ANSWER_BYTES_MAX)
 
-    async def problem(query: str) -> str:
+    async def problem(query: Query) -> str:
         try:
-            elements = await promql.ask(backend, caller, query, PROBE_PATIENCE_S)
-            if any(not math.isnan(float(one.value[1])) for one in elements):
+            measured = await promql.ask(backend, caller, query, PROBE_PATIENCE_S)
+            if any(not math.isnan(one.value) for one in measured):
                 return ""
-        except (InvalidInput, NoAnswer, ValueError) as error:
+        except (InvalidInput, NoAnswer) as error:
             return f"Its query fails: {error}."
         except TimeoutError:
             return f"Its query got no answer within {PROBE_PATIENCE_S:g} s: see `prometheus`, or simplify it."

@@ -1,0 +1,62 @@
+"""A query such as `rate(errors[5m])` goes on showing errors for five minutes after they have stopped. This
+works out since when an instance's errors are certain, so that no version is blamed for an earlier one's."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from galewatch.evidence.deploys.census import Census, Instance, listing
+from galewatch.evidence.deploys.traces import Standing, Trace, Word, traces_at
+from galewatch.evidence.readings import Readings
+from galewatch.native.layouts import CLEAR
+from galewatch.policy.promql import outline_of
+from galewatch.policy.schema import Policy
+
+
+def look_back_s(policy: Policy, condition: str) -> float:
+    query = policy.signals[policy.conditions[condition].signal].query
+    return outline_of(query).look_back_s if query else 0.0
+
+
+def error_dates(census: Census, witnesses: Sequence[Instance], seen: Readings) -> list[float]:
+    """As `Census.dates`, but for a rollback each is the earliest time that its run may speak of."""
+    condition = census.premise.condition
+    is_blame = census.notices and census.premise.state == "firing"
+    if not (is_blame and (back_s := look_back_s(seen.world.policy, condition))):
+        return census.dates(witnesses)
+    series, pods = np.array([one.series for one in witnesses]), np.array([one.pod for one in witnesses])
+    traces = traces_at(seen.tables.by_condition[condition], seen.tables.slots_of(series).tolist())
+    dates = []
+    for one, its, dated in zip(
+        witnesses, traces, seen.run_dates(series, pods, condition).tolist(), strict=True
+    ):
+        own = [trace for trace in its if trace.pod == one.pod]
+        since = [dated - back_s, *(_last_healthy(it, dated) for it in own if it.fired_ts < math.inf)]
+        # A series that names its pod holds no other pod's errors.
+        if one.pod or (listing(one.series, seen.world)[1] and not any(trace.by_host for trace in own)):
+            since.append(min(map(_first_sample, own if one.pod else its), default=-math.inf))
+        dates.append(min(dated, max(since)))
+    return sorted(dates)
+
+
+def without_echo(word: Word, trace: Trace, back_s: float, start: float, is_pod: bool) -> Word:
+    """A failure that may be what is left of errors from before `start` is no verdict on that period."""
+    if not back_s or word.standing is not Standing.FAILING:
+        return word
+    born = _first_sample(trace) if is_pod and not trace.by_host else -math.inf
+    if max(word.dated - back_s, _last_healthy(trace, word.dated), born) >= start:
+        return word
+    # A pod that fired before the period counts for the version that it ran then.
+    return word if is_pod and word.fired_ts < start else Word(Standing.UNCLEAR, word.last)
+
+
+def _last_healthy(trace: Trace, before: float) -> float:
+    """Errors that a healthy sample did not show came after it."""
+    return max(
+        (one.last for one in trace.stretches if one.leads == CLEAR and one.last < before), default=-math.inf
+    )
+
+
+def _first_sample(trace: Trace) -> float:
+    return min((one.first for one in trace.stretches), default=-math.inf)
