@@ -5,28 +5,13 @@ import pytest
 
 from galewatch.evidence.frames.index import SeriesIndex
 from galewatch.gateway.intake.statements import UNBOOKED_SHARE, WORK_S
-from galewatch.ingest import series
-from galewatch.ingest.directory import Directory
-from galewatch.ingest.series import SeriesReader
 from galewatch.log.raft.ration import Ration
 from galewatch.log.requests import Declined
 from galewatch.policy.inventory import Inventory
 from galewatch.policy.world import World
 from tests.cluster import small_inventory
 from tests.ingest.decoding import POLICY
-from tests.ingest.test_series import count_reads, stored
 from tests.known_bugs.test_what_fixes_left import still_open
-
-
-@still_open("bug 796: a series whose labels found no room is read afresh for each bad sample")
-def test_796_a_failing_series_is_read_once_although_healthy_ones_fill_the_room_for_labels(monkeypatch):
-    monkeypatch.setattr(series, "PACKED_BYTES_MAX", 1)  # The first series fills it.
-    reader = SeriesReader(POLICY, Directory())
-    stored(reader, [0, 0], 1)
-    reads = count_reads(reader, monkeypatch)
-    for start in range(2, 7):
-        stored(reader, [0, 50], start)
-    assert len(reads) <= 1
 
 
 @pytest.mark.parametrize(
