@@ -1,11 +1,16 @@
 """`metric` and `where`, and the labels that a series keeps."""
 
+import json
+import random
+
 import numpy as np
 import pytest
 
 from galewatch.errors import InvalidInput
 from galewatch.evidence.frames.frame import Frame
 from galewatch.evidence.frames.samples import Samples
+from galewatch.gateway.intake.columns import numbers_of
+from galewatch.matchers import Matchers
 from tests.runbooks.gateway import ROUTES, Gateway
 from tests.runbooks.site import policy_of
 
@@ -63,13 +68,70 @@ def test_a_fact_may_share_a_metric_with_samples(route):
     assert gateway.seen.fact(gateway.series("masked")) == 1
 
 
-def test_a_number_stands_for_its_signals_metric():
-    gateway = Gateway(UNITS)
+def send_columns(gateway, signal):
     for _ in range(3):
         gateway.time += 1
-        columns = np.array([gateway.series("failed")]), np.array([gateway.time]), np.ones(1)
+        columns = np.array([gateway.series(signal)]), np.array([gateway.time]), np.ones(1)
         gateway.store(gateway.index.rows_of_columns(*columns))
-    assert firing(gateway) == ["not_active"]
+
+
+def disks(**wheres):
+    signals = {name: {"of": "host", "metric": "disk", "where": its} for name, its in wheres.items()}
+    conditions = {
+        name: {"signal": name, "fires": {"above": 0.5}, "clears": {"below": 0.5}} for name in wheres
+    }
+    return Gateway(f"signals: {json.dumps(signals)}\nconditions: {json.dumps(conditions)}")
+
+
+def number_for(gateway, name):
+    index = gateway.index
+    return numbers_of([(index.routing.signal_for(name), None, "h0", None)], index, 64).item()
+
+
+@pytest.mark.parametrize(
+    ("signal", "fired"), [("root", ["root", "system", "each"]), ("data", ["data", "each"])]
+)
+def test_a_number_counts_for_its_signal_and_for_those_that_include_it(signal, fired):
+    gateway = disks(root=["mount=/"], data=["mount!=/"], system=["mount=~/|/boot"], each=[])
+    assert number_for(gateway, signal) == gateway.series(signal)
+    send_columns(gateway, signal)
+    assert firing(gateway) == fired
+
+
+def test_a_metrics_name_never_gets_the_number_of_a_signal_that_needs_a_label():
+    assert number_for(disks(root=["mount=/"]), "disk") == 0
+    gateway = disks(root=["mount=/"], each=[])
+    assert number_for(gateway, "disk") == gateway.series("each")
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_a_number_is_refused_or_counts_for_its_own_signal_and_none_that_could_be_another_series(seed):
+    draw = random.Random(seed)
+    matchers = [label + test for label in "ab" for test in ("=x", "=y", "!=x", "!=y", "=~x|y", "!~x|y")]
+    wheres = {name: draw.sample(matchers, draw.randrange(3)) for name in ("one", "two", "three")}
+    gateway = disks(**wheres)
+    if not number_for(gateway, "one"):
+        with pytest.raises(InvalidInput, match="send JSON Lines"):
+            send_columns(gateway, "one")
+        return
+    send_columns(gateway, "one")
+    assert "one" in firing(gateway)
+    for labels in ({"a": a, "b": b} for a in ("", *"xyz") for b in ("", *"xyz")):
+        if Matchers(wheres["one"]).match(labels):
+            assert all(Matchers(wheres[name]).match(labels) for name in firing(gateway))
+
+
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize(("where", "labels"), [("[type=Ready]", {"type": "Ready"}), ("[]", {})])
+def test_a_renamed_metric_reaches_its_signal_by_every_route(route, where, labels):
+    gateway = Gateway(f"""
+labels: {{signals: {{kubernetes_node_condition: ready}}}}
+signals: {{ready: {{of: host, where: {where}}}}}
+conditions: {{down: {{signal: ready, fires: {{below: 0.5}}, clears: {{above: 0.5}}}}}}
+""")
+    for _ in range(3):
+        gateway.sample(route, "kubernetes_node_condition", 0, **labels)
+    assert firing(gateway) == ["down"]
 
 
 @pytest.mark.parametrize("route", ROUTES[1:])

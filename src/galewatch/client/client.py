@@ -307,7 +307,8 @@ class Client:
                 "POST", "/v1/series", some, query={"bits": 64}, repeatable=True, shape=list[int]
             )
         if 0 in numbers:
-            raise InvalidInput(f"the policy and inventory declare no series {dict(names[numbers.index(0)])}")
+            name = dict(names[numbers.index(0)])
+            raise InvalidInput(f"the policy and inventory declare no series {name} that columns can carry")
         return numbers
 
     async def call(

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from galewatch.errors import InvalidInput
+from galewatch.errors import InvalidInput, Refusal
 from galewatch.evidence.event import EXACT_BELOW, FINER_THAN_SECONDS, Event, parse_pieces, pod_numbers
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail, Rows
@@ -214,13 +214,17 @@ class SeriesIndex:
         details, pods = [], None
         is_keyed = self._always_keyed.take(series) | self._absent.take(series) | self._spells_out
         if len(rows := np.flatnonzero(is_keyed)):
-            metric_of = self.routing.metric_of
-            keys = [(metric_of(key[0]), *key[1:]) for key in self.catalog.keys_of(series[rows]) if key]
-            ids = self.catalog.instance_ids_of(series[rows])
-            details = [
-                Detail(row, key=key, instance=id_)
-                for row, key, id_ in zip(rows.tolist(), keys, ids, strict=True)
-            ]
+            keys, ids = list[Key](), self.catalog.instance_ids_of(series[rows])
+            own_keys = filter(None, self.catalog.keys_of(series[rows]))
+            for row, key, id_ in zip(rows.tolist(), own_keys, ids, strict=True):
+                if (event := self.routing.numbered(key[0])) is None:
+                    raise Refusal(
+                        "stale",
+                        f"row {row + 1}: the policy now reads {key[0]} by labels or text that columns cannot"
+                        " carry, so its number has expired: send JSON Lines",
+                    )
+                keys.append((event.metric, *key[1:]))
+                details.append(Detail(row, None, event.labels or None, keys[-1], instance=id_))
             series, pods = series.copy(), np.zeros_like(series)
             series[rows], pods[rows] = self._locate(keys, ids)
         return self._finish(series, ts, value, details, None, None, pods)

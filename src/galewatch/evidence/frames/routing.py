@@ -6,6 +6,7 @@ Each other signal that reads it gets a *copy*, after the batch's own rows.
 
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from galewatch.evidence.frames import provenance
 from galewatch.evidence.frames.frame import Detail
 from galewatch.evidence.frames.variants import PLAIN, of_text
+from galewatch.matchers import compiled
 from galewatch.native.library import Floats, Integers
 from galewatch.policy.catalog import STRAY, Catalog
 from galewatch.policy.items import always_labelled_signals
@@ -22,12 +24,24 @@ from galewatch.policy.schema import Labels, Policy, Signal
 _NEVER_CALM = Calm(math.inf, -math.inf)
 
 
+class Numbered(NamedTuple):
+    """The event that a signal's numbers stand for."""
+
+    metric: str
+    labels: dict[str, str]
+    """Those that the signal's `where` gives a value."""
+
+
 class Routing:
     def __init__(self, catalog: Catalog, signals: Mapping[str, Signal], labels: Labels) -> None:
         self._catalog, self._signals, self._readers = catalog, signals, Readers(signals)
         metrics = {signal.metric for signal in signals.values() if signal.metric}
-        # These events name their signals outright, so `labels.signals` only leads them to a `metric`.
-        self._renamed = {name: its for name, its in labels.signals.items() if its in metrics and its != name}
+        # An event with a signal's name is for that signal, so `labels.signals` only adds a `metric`.
+        self._renamed = {
+            name: its
+            for name, its in labels.signals.items()
+            if its != name and its in (metrics if name in signals else self._readers.by_metric)
+        }
         self.routed = metrics.union(
             self._renamed,
             (name for name, one in signals.items() if one.metric or one.where or one.pattern or one.query),
@@ -38,6 +52,7 @@ class Routing:
         self._has_meters = any(signal.window_s for signal in signals.values())
         self._policy: Policy | None = None
         self._calm: dict[str, Calm] = {}
+        self._numbered: dict[str, Numbered | None] = {}
 
     def follow(self, policy: Policy) -> None:
         """Until it is told, any labelled sample may be bad, and the fold is handed the labels of all."""
@@ -45,20 +60,42 @@ class Routing:
             self._policy, self._calm = policy, calm_values(self._signals, policy.conditions)
             self._calm |= dict.fromkeys(always_labelled_signals(policy), _NEVER_CALM)
 
-    def metric_of(self, signal: str) -> str:
-        """A series' number stands for its signal's metric, so other signals may read what is sent to it."""
-        declared = self._signals.get(signal)
-        return (declared.metric if declared else None) or signal
+    def numbered(self, signal: str) -> Numbered | None:
+        """None if the signal can have no numbers. Columns bring no labels or text, so its own `where`
+        must be enough to show that it reads them, and that every other signal which would is right to."""
+        if signal not in self._numbered:
+            self._numbered[signal] = self._event_of(signal)
+        return self._numbered[signal]
+
+    def _event_of(self, signal: str) -> Numbered | None:
+        if (declared := self._signals.get(signal)) is None:
+            return Numbered(signal, {})
+        metric, own = declared.metric or signal, compiled(declared.where).each
+        fixed = {one.label: one.value for one in own if one.operator == "="}
+        readers = self.readers_of(metric, fixed, None)
+        is_the_metric = metric == signal and not own
+        are_sure = is_the_metric or all(
+            one.label in fixed or str(one) in map(str, own)
+            for reader in readers
+            for one in compiled(self._signals[reader].where).each
+        )
+        labels = {label: value for label, value in fixed.items() if value}
+        return Numbered(metric, labels) if signal in readers and are_sure else None
 
     def signal_for(self, name: str) -> str:
-        """The signal whose numbers serve a sender who names this metric."""
-        return name if name in self._signals else self._readers.by_metric.get(name, [name])[0]
+        """The signal whose numbers serve a sender who gives this name, or "" if none do.
+
+        A metric's name stands for that metric with no labels.
+        """
+        if name in self._signals:
+            return name if self.numbered(name) else ""
+        return next((one for one in self.readers_of(name, {}, None) if self.numbered(one)), name)
 
     def readers_of(self, name: str, labels: Mapping[str, str], text: str | None) -> list[str]:
         signals = self._readers.of(name, labels, text)
         if name in self._renamed:
             others = self._readers.of(self._renamed[name], labels, text)
-            signals += [one for one in others if self._signals[one].metric]
+            signals += [one for one in others if self._signals[one].metric or name not in self._signals]
         return signals
 
     def copies(self, details: list[Detail], series: Integers) -> list[Detail]:
