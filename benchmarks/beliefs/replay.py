@@ -143,7 +143,7 @@ class Player:
     def end_calls(self, now):
         while self._thinking and self._thinking[0][0] <= now:
             _, _, question, conclusion = heapq.heappop(self._thinking)
-            self.stances.conclude(question, conclusion.bounded())
+            self.stances.conclude(question, conclusion.bounded(question.params))
 
     def end_pass(self, now):
         stances = self.stances

@@ -63,17 +63,25 @@ class Conclusion:
     cause: Culprit | None = None
     """What is to blame instead, if the action is not right."""
 
-    def bounded(self) -> "Conclusion":
-        """As it may enter the log. Raises if it is not what it claims to be."""
+    def bounded(self, asked: Params) -> "Conclusion":
+        """As it may enter the log. Raises if it is not what it claims to be.
+
+        `asked` are the question's parameters. Those come from labels, so they may be of any length.
+        """
+        repeated = {
+            name: its for name, its in asked.items() if isinstance(its, str) and self.params.get(name) == its
+        }
         trace = [line[:LINE_CHARACTERS_MAX] for line in self.trace[:TRACE_LINES_MAX]]
         fields = (
             self.act,
-            self.params,
+            self.params | dict.fromkeys(repeated, ""),
             self.summary[:LINE_CHARACTERS_MAX],
             trace,
             None if self.act else self.cause,
         )
-        return Conclusion(*_bounded_fields.decode(msgspec.msgpack.encode(fields)))
+        checked = Conclusion(*_bounded_fields.decode(msgspec.msgpack.encode(fields)))
+        checked.params.update(repeated)
+        return checked
 
 
 _bounded_fields = msgspec.msgpack.Decoder(

@@ -162,7 +162,7 @@ class BoundedReasoner:
         charge, began = Charge(self._meter, self._settings.tokens_per_hour), time.monotonic()
         try:
             async with asyncio.timeout(self._settings.timeout_s) as limit:
-                conclusion = (await (await self._opened()).answer(question, charge)).bounded()
+                conclusion = (await (await self._opened()).answer(question, charge)).bounded(question.params)
             if limit.expired():  # The reasoner caught its cancellation.
                 raise TimeoutError
         except asyncio.CancelledError as error:

@@ -315,7 +315,9 @@ class Worker:
         conclusion = None
         try:
             async with asyncio.timeout(VOTE_LASTS_S):
-                conclusion = (await self._reasoner.reason(await self._with_texts(question))).bounded()
+                conclusion = (await self._reasoner.reason(await self._with_texts(question))).bounded(
+                    question.params
+                )
             self._reasoner_failure = None
         except Abstention:  # A model's bounds count it, and say when it is a trouble.
             await asyncio.sleep(AFTER_FAILURE_S)
