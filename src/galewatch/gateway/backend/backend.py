@@ -24,6 +24,7 @@ from galewatch.gateway.backend.unmatched import Unmatched
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Head
 from galewatch.log.ledger.basis import Basis, Outdated
+from galewatch.policy.catalog import Key
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.wire.machine import MachineClient
@@ -130,13 +131,23 @@ class Backend:
             with contextlib.suppress(Unavailable):
                 if self.unmatched.has_suspects:
                     await self.catch_up(numbers=True)
-                patience_s = self.settings.policy.unknown_after_s
-                for example in self.unmatched.review(self.names.index.are_absent, time.time(), patience_s):
-                    await self.warn(
-                        f"unmatched {example.signal}",
-                        f"Telemetry has matched nothing in the inventory for over {patience_s:g} s, so it"
-                        f" leads to no action: {example}. `galewatch status` has more examples",
-                    )
+                await self.review_unmatched(time.time())
+
+    async def review_unmatched(self, now: float) -> None:
+        def are_unknown(keys: list[Key], instances: list[str | None]) -> list[bool]:
+            pairs = zip(self.names.index.are_absent(keys, instances), instances, strict=True)
+            return [is_absent and not self.names.directory.is_leaving(one) for is_absent, one in pairs]
+
+        patience_s = self.settings.policy.unknown_after_s
+        for example in self.unmatched.review(are_unknown, now, patience_s):
+            if example.instance:  # A large fleet's gateway may not yet know which pods have just left.
+                await self.names.load_directory()
+            if not self.names.directory.is_leaving(example.instance):
+                await self.warn(
+                    f"unmatched {example.signal}",
+                    f"Telemetry has matched nothing in the inventory for over {patience_s:g} s, so it"
+                    f" leads to no action: {example}. `galewatch status` has more examples",
+                )
 
     def configure(self, replaces: int, author: str, policy: bytes | None = None) -> records.Configure:
         """The record that applies a policy, which this validates. It has no patch yet."""
