@@ -112,7 +112,10 @@ PROXY, EXPORTER = "job=proxy instance=10.8.0.9:90 namespace=monitoring", "job=ce
         ("hw_errors", f"{EXPORTER} node=h0 host=h0", "exported_node=h3", "h3", "h3"),
         ("hw_errors", "job=node instance=h7:9100 host=h0", "", DISPUTED, DISPUTED),
         ("hw_errors", "job=node instance=h7:9100", "host=h3", DISPUTED, "h3"),
-        ("hw_errors", "job=central instance=h0", "node=h7", "h7", "h7"),
+        ("hw_errors", "job=central instance=h0", "node=h7", DISPUTED, "h7"),
+        ("hw_errors", "job=node instance=h7 host=h0", "", DISPUTED, DISPUTED),
+        ("hw_errors", "job=node instance=h7 node=h0", "", DISPUTED, DISPUTED),
+        ("hw_errors", "job=central instance=h0 node=h0", "node=h7", DISPUTED, "h7"),
         ("hw_errors", "job=ipmi instance=h0:9290", "host=h7", "h7", "h7"),
         ("hw_errors", "job=node instance=localhost:9100 host=h7", "", "h7", "h7"),
     ],
@@ -123,8 +126,9 @@ def test_a_targets_up_tells_the_scrapers_labels_from_the_series_own(signal, adde
     assert blamed(lambda: write(reader, signal, f"{added} {own}", added)) == with_up
 
 
-def test_a_host_that_the_scraper_adds_is_not_blamed_for_an_instance_that_names_another():
-    reader, labels = new_reader(), "job=node instance=h7 host=h0"
+@pytest.mark.parametrize("address", ["h7", "h7:9400", "10.0.0.7:9400"])
+def test_a_host_that_the_scraper_adds_is_not_blamed_for_an_instance_that_names_another(address):
+    reader, labels = new_reader(), f"job=node instance={address} host=h0"
     write(reader, "hw_errors", labels, labels)
     assert blamed(lambda: write(reader, "hw_errors", labels, labels)) == DISPUTED
 

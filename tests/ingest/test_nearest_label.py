@@ -76,7 +76,7 @@ def scraped_with_up(reader, signal, sender, own):
     """Only its target's `up` shows that a `tenant` beside an `exported_namespace` is the scraper's."""
     if "tenant" in sender and signal == "quota_used":
         sender = {"job": "probe", "instance": "10.8.0.1:80"} | sender
-        reader.read("up", dict(sender), Origin.SCRAPE)
+        reader.hear_up(dict(sender), 1, 1)
     return scraped(reader, signal, sender, own)
 
 

@@ -25,6 +25,7 @@ from galewatch.ingest.labelling import Labelling
 from galewatch.ingest.series import (
     ALWAYS_LABELLED,
     COPIED,
+    DISPUTED,
     NO_MATCH,
     PLACED,
     SAMPLED,
@@ -105,8 +106,6 @@ class Collector:
     def __init__(self, source: str, reader: SeriesReader) -> None:
         self._source, self._reader = source, reader
         self.notices: dict[str, str] = {}
-        self._disputes: dict[tuple[int, str], Dispute] = {}
-        """By target and signal."""
         self._added: list[tuple[Series, float, float]] = []
         self._packed: dict[bytes, bytes] = {b"": b""}
         """One copy of each `Series.packed`, since a sender's log records mostly have the same."""
@@ -124,6 +123,7 @@ class Collector:
         scope: bytes = b"",
         known: int = 0,
         signals: list[str] | None = None,
+        ts: float | None = None,
     ) -> Series:
         """Only a rate reads a running total. One that rests at 11 would be over 10 for ever."""
         # Counting characters reads none of them.
@@ -140,14 +140,10 @@ class Collector:
             if is_noticed := bool(may_be_unfit) and signals != reader.matching(name, labels, text):
                 self._notice_unfit(name, is_total)
                 name += AS_TOTAL if is_total and not signals else ""
-        series = reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known, signals)
+        series = reader.read(name, labels, origin, text, not is_noticed, of_point, scope, known, signals, ts)
         self._copies += len(series.copies)
         limits.check_rows(self._copies)
         for one in series, *series.copies:
-            if dispute := one.dispute:
-                # What is not scraped may never come again, so it cannot wait for its target's `up`.
-                is_scraped = origin in (Origin.SCRAPE, Origin.RULE)
-                self._disputes[dispute.target if is_scraped else 0, one.signal] = dispute
             # Each has its own copy of what records share, so these limits cannot wait for `collect`.
             if one.labels:
                 if self._copied_bytes + length > limits.EXPANDED_BYTES_MAX:
@@ -221,8 +217,7 @@ class Collector:
             series = list(compress(series, is_kept.tolist()))
             traits, ts, value, variants = traits[is_kept], ts[is_kept], value[is_kept], variants[is_kept]
             labelling = Labelling(series, traits, ts, value)
-        lasting = self._reader.referee.lasting(target for target, _ in self._disputes)
-        self.notices.update(one.notice(at[1]) for at, one in self._disputes.items() if at[0] in lasting)
+        self._notice_disputes(series, traits)
         left_out = f"{self._rejected:,} left out and the rest stored. The first: {self._first_rejection}"
         return Collected(
             self._source,
@@ -239,6 +234,18 @@ class Collector:
             set(np.flatnonzero(traits["flags"] & UNREAD).tolist()),
             labelling,
         )
+
+    def _notice_disputes(self, series: list[Series], traits: Traits) -> None:
+        by_target_and_signal: dict[tuple[int, str], Dispute] = {}
+        for row in np.flatnonzero(traits["flags"] & DISPUTED).tolist():
+            if dispute := series[row].dispute:
+                # What is not scraped may never come again, so it cannot wait for its target's `up`.
+                is_scraped = origin_of(traits["variant"].item(row)) in (Origin.SCRAPE, Origin.RULE)
+                by_target_and_signal[dispute.target if is_scraped else 0, series[row].signal] = dispute
+        lasting = self._reader.referee.lasting(target for target, _ in by_target_and_signal)
+        for (target, signal), dispute in by_target_and_signal.items():
+            if target in lasting:
+                self.notices.update([dispute.notice(signal)])
 
     def reject(self, name: str, cause: str, count: int = 1) -> None:
         if not self._first_rejection:

@@ -6,16 +6,16 @@ targets that it scrapes. Two things still tell. A target's `up` has exactly the 
 and a Collector's receiver names its target in a way of its own. Where neither does, the series is *disputed*:
 it is stored with no subject, and a person is paged.
 
-Each gateway goes by the `up` series that it has seen itself.
+Each gateway goes by the `up` series that it has seen itself: see `scrape_targets.py`.
 """
 
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from functools import lru_cache
 from typing import NamedTuple
 
 from galewatch.ingest.directory import Directory
+from galewatch.ingest.scrape_targets import ScrapeTargets, target_of
 from galewatch.ingest.subjects import Reading
 from galewatch.policy.aliases import without_port
 from galewatch.policy.label_names import EXPORTED, INSTANCE_ID, spelt
@@ -58,28 +58,15 @@ class Referee:
     def __init__(self, names: Labels, directory: Directory) -> None:
         self._directory, self._reads_addresses = directory, bool(names.address)
         self._watched = {*spelt(names.tenant), *spelt(names.host), *spelt(names.node)}
-        self._added: dict[int, tuple[int, ...]] = {}
-        """For each target: hashes of the watched labels of its `up`, by name and by name and value."""
-        self._relied_on = set[int]()
-        """The targets whose `up`, or the lack of it, has been consulted."""
+        self._targets = ScrapeTargets(names)
         self._requests = Counter[int]()
         """For each target: how many requests have had a disputed series of it since its `up` came."""
 
-    def hear_up(self, labels: dict[str, str]) -> bool:
+    def hear_up(self, labels: dict[str, str], ts: float, has_ended: bool) -> bool:
         """Returns whether all that has been read so far must be read again."""
-        if not (target := _target_of(labels)):
-            return False
-        pairs = [(key, labels[key]) for key in sorted(self._watched.intersection(labels))]
-        added = _shared(tuple(hash(part) for pair in pairs for part in (pair[0], pair)))
-        has_changed = target in self._relied_on and self._added.get(target) != added
-        if is_full := len(self._added) >= TARGETS_MAX and target not in self._added:
-            self._added.clear()
-        if has_changed or is_full:
-            self._relied_on.clear()
-        if self._added.get(target) != added:
-            self._added[target] = added
-            self._requests.pop(target, None)
-        return has_changed or is_full
+        if has_changed := self._targets.hear(labels, ts, has_ended):
+            self._requests.pop(target_of(labels), None)
+        return has_changed
 
     def lasting(self, targets: Iterable[int]) -> set[int]:
         """Takes the disputed targets of one request, and returns those that have had time to be settled."""
@@ -96,7 +83,7 @@ class Referee:
         if not (rivals := judge(reading, of_point)):
             return None
         shown = " and ".join(f"{key}={reading.labels[key][:100]!r}" for key in rivals)
-        return Dispute(_target_of(reading.labels), "tenant" if of == "tenant" else "host", shown)
+        return Dispute(target_of(reading.labels), "tenant" if of == "tenant" else "host", shown)
 
     def _about_tenant(self, reading: Reading, of_point: tuple[str, ...]) -> Rivals | None:
         """An `exported_namespace` outranks a `tenant` only if the scraper added that."""
@@ -108,7 +95,7 @@ class Referee:
             return None
         if labels[tenant] == labels[namespace]:
             return None
-        is_added = self._is_added(tenant, labels)
+        is_added = self._is_added(tenant, reading)
         if is_added is False:
             reading.forget("namespace")
         # With no `up`, a tenant that is named as the scraper's own namespace is taken for the scraper's.
@@ -124,7 +111,7 @@ class Referee:
         for rival in self._rivals_of(key, reading, target, of_point):
             if (host := reading.known_host(labels[key])) in (None, reading.known_host(labels[rival]) or host):
                 continue
-            is_added, is_rival_added = self._is_added(key, labels), self._is_added(rival, labels)
+            is_added, is_rival_added = self._is_added(key, reading), self._is_added(rival, reading)
             if rival.count(EXPORTED) > key.count(EXPORTED):
                 if is_added is not True:
                     return key, rival
@@ -160,12 +147,18 @@ class Referee:
 
     def _is_no_central(self, address: str, key: str, reading: Reading) -> bool:
         """A central exporter's `instance` is its own host, and no rival. But a node exporter has no other,
-        and a scraper that puts a bare host's name there, and adds `key` too, has named two subjects."""
+        and a scraper that names one host there, and adds another as `key`, has named two subjects.
+        With no `up` to tell, it may have done so if the `instance` is a bare host's name."""
         labels = reading.labels
-        if labels[address] != without_port(labels[address]):
-            return labels[address].endswith(NODE_EXPORTER_PORT)
+        if labels[address].endswith(NODE_EXPORTER_PORT):
+            return True
         is_another = reading.known_host(labels[address]) not in (None, reading.known_host(labels[key]))
-        return is_another and self._is_added(key, labels) is True
+        if not is_another or (is_added := self._is_added(key, reading)) is False:
+            return False
+        if is_added or labels[address] != without_port(labels[address]):
+            return bool(is_added)
+        # Under `honor_labels`, the series' own `key` replaces one in which the scraper repeats the address.
+        return not self._targets.judge(key, labels | {key: labels[address]}, reading.ts).is_added
 
     def _scraped_by_collector(self, reading: Reading, of_point: tuple[str, ...]) -> str:
         """The target's address, if the resource is one that a Collector's Prometheus receiver made."""
@@ -190,27 +183,13 @@ class Referee:
             reading.roles = reading.roles._replace(address=INSTANCE_ID)
         return None
 
-    def _is_added(self, key: str, labels: dict[str, str]) -> bool | None:
+    def _is_added(self, key: str, reading: Reading) -> bool | None:
         """Whether the scraper added this label. None if its target's `up` does not tell."""
-        if key not in self._watched or not (target := _target_of(labels)):
+        if key not in self._watched:
             return None
-        if len(self._relied_on) < TARGETS_MAX:
-            self._relied_on.add(target)
-        if (added := self._added.get(target)) is None:
-            return None
-        return True if hash((key, labels[key])) in added else None if hash(key) in added else False
-
-
-@lru_cache(1 << 16)
-def _shared(hashes: tuple[int, ...]) -> tuple[int, ...]:
-    """The targets on one node have the same labels, and keep one copy of them."""
-    return hashes
-
-
-def _target_of(labels: dict[str, str]) -> int:
-    job = labels.get("job") or labels.get("service.name")
-    address = labels.get("instance") or labels.get(INSTANCE_ID)
-    return hash((job, address)) if job and address else 0
+        verdict = self._targets.judge(key, reading.labels, reading.ts)
+        reading.rests_on_up, reading.lasts = True, reading.lasts and verdict.lasts
+        return verdict.is_added
 
 
 def _is_loopback(address: str) -> bool:

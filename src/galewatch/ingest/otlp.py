@@ -80,13 +80,14 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
     def read(rows: Integers) -> Iterator[Series]:
         columns = describe(numbers[rows]), suffixes[rows].tolist(), is_level[rows].tolist()
         knowns = np.where(points["is_delta"][rows], provenance.DELTA, 0).tolist()
-        for (name, shared, scope, own), suffix, level, known in zip(*columns, knowns, strict=True):
+        times = ts[rows].tolist()
+        for (name, shared, scope, own), suffix, level, known, at in zip(*columns, knowns, times, strict=True):
             name = name and suffixed(name, suffix)
             if shared is None or scope is None or own is None:
                 yield wrong(name, UNREADABLE)
             else:
                 yield collector.read(
-                    name, shared | own, scrape, None, not level, _news(shared, own), scope, known
+                    name, shared | own, scrape, None, not level, _news(shared, own), scope, known, ts=at
                 )
 
     check_size(len(body), OTLP_BYTES_MAX)
@@ -103,7 +104,7 @@ def decode_metrics(body: bytes, reader: SeriesReader, *, as_json: bool) -> Colle
         is_level = (kinds == _GAUGE) | (only_rises == points["is_delta"])
         ts, value = points["ts"], np.where(is_sum, points["sum"], points["value"])
         keys = points["key"] ^ (8 * points["is_delta"] + 2 * suffixes + is_level)
-        series, traits = reader.look_up(keys, ts, value, read)
+        series, traits = reader.look_up(keys, ts, np.where(points["has_ended"], np.nan, value), read)
 
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)
     # An SDK sends no point for an interval in which nothing was counted. Only the fold, which sees every

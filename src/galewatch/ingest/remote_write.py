@@ -116,14 +116,14 @@ def collect_samples(
     """`rules` is for a sender that evaluates recording rules. It takes over what `labels_at` gives."""
 
     def read(rows: Integers) -> Iterator[Series]:
-        for labels in labels_at(points[rows]):
+        for labels, ts in zip(labels_at(points[rows]), points["ts"][rows].tolist(), strict=True):
             if isinstance(labels, str):
                 yield wrong("", labels)
                 continue
             name = labels.pop("__name__", "")
             # The colon is reserved for recording rules.
             origin = Origin.RULE if ":" in name else Origin.SCRAPE
-            yield collector.read(name, labels, origin, None, is_total(name))
+            yield collector.read(name, labels, origin, None, is_total(name), ts=ts)
 
     series, traits = reader.look_up(points["key"], points["ts"], points["value"], read)
     variants = traits["variant"] | np.where(points["has_ended"], ENDED, 0)

@@ -63,6 +63,10 @@ UNREAD = 64
 """A signal has its name, and does not read it."""
 NO_MATCH = 128
 """It is a line of text for a pattern that does not match it."""
+RESTS_ON_UP = 256
+"""Its subject, or that of a copy, depends on its target's `up`."""
+DISPUTED = 512
+"""It has a `dispute`."""
 
 TRAITS = np.dtype(
     [
@@ -201,6 +205,7 @@ class _Record(NamedTuple):
     scope: bytes
     known: int
     version: int
+    ts: float | None
 
 
 _Meaning = tuple[Series, set[int], _Fields]
@@ -244,6 +249,10 @@ def _with_name(labels: dict[str, str], name: str, signal: str) -> dict[str, str]
     return labels if name == signal else {NAME: name, **labels}
 
 
+def without_name(labels: Mapping[str, str]) -> dict[str, str]:
+    return {key: value for key, value in labels.items() if key != NAME}
+
+
 def wrong(name: str, cause: str) -> Series:
     """One whose samples are left out. Its text says why."""
     return Series(0, name[:100], text=cause)
@@ -281,8 +290,9 @@ class SeriesReader:
         calm = calm_values(policy.signals, policy.conditions)
         return ours == (policy.labels, policy.signals, calm, policy.unknown_after_s)
 
-    def hear_up(self, labels: dict[str, str]) -> None:
-        if self.referee.hear_up(labels):
+    def hear_up(self, labels: dict[str, str], ts: float, value: float) -> None:
+        """`labels` are without the metric's name. A sample with no value is a stale marker."""
+        if self.referee.hear_up(labels, ts, math.isnan(value)):
             self._forget()
 
     def kinships(self, traits: Traits) -> Integers:
@@ -328,6 +338,23 @@ class SeriesReader:
         self, keys: Integers, ts: Floats, value: Floats, read: Callable[[Integers], Iterable[Series]]
     ) -> tuple[list[Series], Traits]:
         """Each row's series, by a hash of its name and labels. `read` gives those of rows that need it."""
+        kept = self._kept
+        series, traits = self._look_up(keys, ts, read)
+        for row in (ups := np.flatnonzero(traits["flags"] & UP).tolist()):
+            if labels := series[row].labels_of_up:
+                self.hear_up(labels, ts.item(row), value.item(row))
+        # A scrape's `up` comes after its other series, and may have changed what they mean.
+        if ups:
+            is_open = (traits["version"] == _NEVER) | (kept is not self._kept)
+            if len(again := np.flatnonzero(is_open & (traits["flags"] & RESTS_ON_UP != 0))):
+                series[again], traits[again] = self._look_up(
+                    keys[again], ts[again], lambda at: read(again[at])
+                )
+        return series.tolist(), traits
+
+    def _look_up(
+        self, keys: Integers, ts: Floats, read: Callable[[Integers], Iterable[Series]]
+    ) -> tuple[NDArray[np.object_], Traits]:
         series, traits = (kept := self._kept).get(keys)
         is_stale = greatest_at(self._directory.changed_at, traits["buckets"]) > traits["version"]
         until = traits["labelled_until"]
@@ -340,7 +367,7 @@ class SeriesReader:
             series[rows], traits[rows] = _objects(fresh)[which], theirs[which]
             if kept is self._kept:  # Otherwise some of these were read by what has just been forgotten.
                 self._keep(kept, keys[read_rows], fresh, theirs, stale)
-        return series.tolist(), traits
+        return series, traits
 
     def read(
         self,
@@ -353,19 +380,20 @@ class SeriesReader:
         scope: bytes = b"",
         known: int = 0,
         signals: Sequence[str] | None = None,
+        ts: float | None = None,
     ) -> Series:
         """It takes over `labels`. `of_point` are those that an OTLP point has put over its resource's.
 
         `known` is what the caller knows of its `provenance`, and `signals` those that read it.
+        `ts` is when it was scraped.
         """
         if not name or len(labels) > limits.LABELS_MAX:
             return wrong(name, f"has over {limits.LABELS_MAX} labels" if name else "has no name")
-        if labels_of_up := dict(labels) if name == "up" else None:
-            self.hear_up(labels)
+        labels_of_up = without_name(labels) if name == "up" else None
         if signals is None:
             signals = self.readers_of(name, labels, origin, text, known)
         record = _Record(
-            name, origin, text, of_point, scope, known, self._directory.version if keep else _NEVER
+            name, origin, text, of_point, scope, known, self._directory.version if keep else _NEVER, ts
         )
         if not signals:
             series, buckets, fields = self._unplaced(
@@ -378,7 +406,8 @@ class SeriesReader:
             for copy, its_buckets, its in others:
                 copy.traits, buckets = its.packed(set()), buckets | its_buckets
                 fields.low, fields.high = max(fields.low, its.low), min(fields.high, its.high)
-                fields.version, fields.flags = min(fields.version, its.version), fields.flags | COPIED
+                fields.version = min(fields.version, its.version)
+                fields.flags |= COPIED | its.flags & RESTS_ON_UP
                 series.copies, series.labelled_for_s = (
                     (*series.copies, copy),
                     min(series.labelled_for_s, copy.labelled_for_s),
@@ -395,17 +424,22 @@ class SeriesReader:
 
     def _read_as(self, signal: str, record: _Record, sent: dict[str, str]) -> _Meaning:
         """For one of the signals that read it."""
-        declared, (name, origin, text, of_point, scope, known, version) = self._signals[signal], record
+        declared, (name, origin, text, of_point, scope, known, version, ts) = self._signals[signal], record
         named, reading = NOBODY, self._subjects.reading(dict(sent), of_point)
-        if not (dispute := self.referee.judge(declared.of, reading, of_point)):
+        reading.ts = ts
+        dispute = self.referee.judge(declared.of, reading, of_point)
+        flags, version = RESTS_ON_UP * reading.rests_on_up, version if reading.lasts else _NEVER
+        if not dispute:
             named, reading = self._subjects.read(declared.of, reading, of_point)
         if not any(named):
             series, _, fields = self._unplaced(record, sent, signal, declared)
             # These were found not to be its subject, and the gate would take them for it.
             series.service, series.host, series.tenant = None if dispute else series.service, None, None
             series.dispute, fields.version = dispute, _NEVER if dispute else version
+            fields.flags |= flags | DISPUTED * bool(dispute)
             return series, buckets_of(reading.consulted), fields
         fields = _fields_of(record, sent, declared)
+        fields.flags, fields.version = fields.flags | flags, version
         if declared.pattern:
             is_match = self._readers.finds_pattern(signal, text or "")
             fields.flags |= 0 if is_match else NO_MATCH

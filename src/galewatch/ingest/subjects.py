@@ -125,12 +125,16 @@ class Subjects:
 class Reading:
     """The reading of one series' labels."""
 
-    __slots__ = "_directory", "consulted", "labels", "roles"
+    __slots__ = "_directory", "consulted", "labels", "lasts", "rests_on_up", "roles", "ts"
 
     def __init__(self, roles: Roles, directory: Directory, labels: dict[str, str]) -> None:
         self.roles, self._directory, self.labels = roles, directory, labels
         self.consulted: list[str] = []
         """Every name that it looked up. It holds for as long as the directory says the same of these."""
+        self.ts: float | None = None
+        """Of the sample that it is for, if that was scraped."""
+        self.rests_on_up, self.lasts = False, True
+        """Whether its target's `up` was asked for, and whether the answer holds at other times too."""
 
     def take(self, of: Subject) -> Named:
         """Names a whole subject or nothing. Once it has, the labels that gave it as an id are removed."""

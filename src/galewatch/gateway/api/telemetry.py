@@ -132,7 +132,7 @@ def reader_of(backend: Backend) -> SeriesReader:
         _readers[backend] = SeriesReader(*known)
         backend.siblings.ups.start_over(backend.site.number)
     for up in backend.siblings.ups.take(backend.site.number):
-        _readers[backend].hear_up(up.labels)
+        _readers[backend].hear_up(up.labels, up.ts, up.value)
         _rules.hear_up(up.labels, up.ts)
     return _readers[backend]
 
@@ -140,7 +140,9 @@ def reader_of(backend: Backend) -> SeriesReader:
 def _ups_in(collected: Collected) -> list[Up]:
     rows = np.flatnonzero(collected.traits["flags"] & UP).tolist()
     return [
-        Up(labels, collected.ts.item(row)) for row in rows if (labels := collected.series[row].labels_of_up)
+        Up(labels, collected.ts.item(row), collected.value.item(row))
+        for row in rows
+        if (labels := collected.series[row].labels_of_up)
     ]
 
 

@@ -4,6 +4,7 @@ A target's `up` settles what its other series' labels mean, and tells its scrape
 Prometheus spreads one target's series over several connections, which may lead to different gateways.
 """
 
+import math
 from itertools import islice
 
 import msgspec
@@ -11,8 +12,8 @@ import msgspec
 TARGETS_MAX = 100_000
 LABELS_BYTES_MAX = 3000
 """An `up` whose labels take more memory is not shared."""
-RETOLD_AFTER_S = 30.0
-"""One scrape's time is enough to tell whether later samples are in step with it."""
+RETOLD_AFTER_S = 0.5
+"""Each scrape is told, since a series with a new label waits for its target's next `up`."""
 
 _Key = tuple[tuple[str, str], ...]
 
@@ -20,6 +21,8 @@ _Key = tuple[tuple[str, str], ...]
 class Up(msgspec.Struct, frozen=True, array_like=True, gc=False):
     labels: dict[str, str]
     ts: float
+    value: float = 1.0
+    """NaN for a stale marker."""
 
 
 class Ups:
@@ -32,7 +35,8 @@ class Ups:
     def hear(self, ups: list[Up], source: int) -> None:
         for up in ups:
             known = self._known.get(key := tuple(up.labels.items()))
-            if known is not None and abs(up.ts - known.ts) < RETOLD_AFTER_S:
+            is_alike = known is not None and math.isnan(up.value) == math.isnan(known.value)
+            if known and is_alike and abs(up.ts - known.ts) < RETOLD_AFTER_S:
                 continue
             if sum(len(name) + len(value) + 64 for name, value in key) > LABELS_BYTES_MAX:
                 continue

@@ -15,7 +15,7 @@ from galewatch.ingest.queries import decode_answer
 from galewatch.ingest.recording_rules import RuleDetector
 from galewatch.ingest.remote_write import SOURCE, collect_samples
 from galewatch.ingest.scrape_dates import Query
-from galewatch.ingest.series import NAME, PLACED, SeriesReader
+from galewatch.ingest.series import NAME, PLACED, SeriesReader, without_name
 from galewatch.lab.replay.prometheus import UP, Labels, QueryAnswer, Samples, read_history
 from galewatch.lab.replay.rehearsal import Rehearsal
 from galewatch.lab.replay.reread import directory_of
@@ -66,8 +66,8 @@ class Backtest(Rehearsal):
         is_read = np.fromiter(map(self._read_keys.__contains__, keys), np.bool_)
         is_up = np.fromiter(map(self._up_keys.__contains__, keys), np.bool_)
         # An `up` that no signal reads is only heard of, as when it comes to another gateway.
-        for key, ts in points[is_up & ~is_read][["key", "ts"]].tolist():
-            self._reader.hear_up(self._labels[key])
+        for key, ts, value in points[is_up & ~is_read][["key", "ts", "value"]].tolist():
+            self._reader.hear_up(without_name(self._labels[key]), ts, value)
             self._rules.hear_up(self._labels[key], ts)
         if is_read.any():
             collector, labels = Collector(SOURCE, self._reader), partial(_copies_of, self._labels)

@@ -23,7 +23,7 @@ from galewatch.ingest.collector import AS_TOTAL, Collector
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.otlp import SEVERITY
 from galewatch.ingest.recording_rules import RuleDetector
-from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of
+from galewatch.ingest.series import NAME, SAMPLED, SeriesReader, traits_of, without_name
 from galewatch.log.entries import Entry
 from galewatch.native.library import Integers
 from galewatch.policy.schema import Policy, Signal
@@ -217,6 +217,9 @@ class Rereader:
     def _read(self, stored: _Stored, records: dict[int, tuple[str, Sent]], source: str) -> Rows:
         collector, series, kept = Collector(source, self._reader), [], []
         for row, (name, sent) in records.items():
+            if name == "up":
+                self._reader.hear_up(without_name(sent.labels), stored.ts.item(row), stored.value.item(row))
+        for row, (name, sent) in records.items():
             detail, labels = stored.frame.details.get(row), dict(sent.labels)
             text, known = detail.text if detail else None, sent.known & provenance.OF_LABELS
             origin = Origin.ALERT if source == ALERTS else Origin(origin_of(stored.variants.item(row)))
@@ -235,7 +238,8 @@ class Rereader:
             is_total = known & provenance.TOTAL or (
                 source == remote_write.SOURCE and remote_write.is_total(name)
             )
-            one = collector.read(name, labels, origin, text, bool(is_total), of_point, scope, known)
+            at = stored.ts.item(row) if origin in (Origin.SCRAPE, Origin.RULE) else None
+            one = collector.read(name, labels, origin, text, bool(is_total), of_point, scope, known, ts=at)
             if stored.variants.item(row) & MARKS != GAP or traits_of([one])["flags"] & SAMPLED:
                 series.append(one)
                 kept.append(row)
