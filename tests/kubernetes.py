@@ -3,6 +3,7 @@
 import json
 import secrets
 import shutil
+import signal
 import ssl
 import subprocess
 import urllib.error
@@ -69,6 +70,14 @@ class ControlPlane:
         finally:
             self.start_api_server()
             self.await_rights()
+
+    @contextmanager
+    def controllers_paused(self):
+        self.controllers.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.controllers.send_signal(signal.SIGCONT)
 
     @contextmanager
     def without_etcd(self):
@@ -229,7 +238,7 @@ def control_plane(folder, with_controllers=True):
         start_etcd()
         start_api_server()
         if with_controllers:
-            start("kube-controller-manager", controllers)
+            plane.controllers = start("kube-controller-manager", controllers)
         plane.kubectl("create", "--filename", RBAC)
         (folder / "agent.token").write_text(plane.kubectl("create", "token", "galewatch"))
         plane.write_config(plane.agent_config, {"tokenFile": "agent.token"})

@@ -160,24 +160,40 @@ def test_a_rollback_does_not_bring_back_a_throttle_that_was_lifted_meanwhile(pla
     assert quota(plane, name)["spec"] == {}
 
 
+def observed_status(plane, name):
+    """Empty until the controller has seen the newest spec. It may make ReplicaSets before any status."""
+    deployment = plane.get("deployment/web", "-n", name)
+    is_observed = deployment["status"].get("observedGeneration") == deployment["metadata"]["generation"]
+    return deployment["status"] if is_observed else {}
+
+
 def test_a_stall_of_the_bad_deploy_does_not_fail_its_rollback(plane, name):
     def set_deadline(seconds):
         patch = json.dumps({"spec": {"progressDeadlineSeconds": seconds}})
         plane.kubectl("patch", "deployment/web", "-n", name, "-p", patch)
 
     def status():
-        deployment = plane.get("deployment/web", "-n", name)
-        observed = deployment["status"]["observedGeneration"] == deployment["metadata"]["generation"]
-        return json.dumps(deployment["status"]) if observed else ""
+        return observed_status(plane, name)
 
-    deploy(plane, name, "v1", "v2", replicas=1)
+    def counts():
+        return [(now := status()).get("replicas"), now.get("updatedReplicas")]
+
+    with plane.controllers_paused():
+        plane.kubectl("create", "deployment", "web", "-n", name, "--image", "registry.test:5000/web:v1")
+        assert status() == {}
+    eventually(lambda: counts() == [1, 1], "v1's pod")
+    plane.kubectl("set", "image", "deployment/web", "*=registry.test:5000/web:v2", "-n", name)
+    eventually(
+        lambda: counts() == [2, 1], "v2's pod"
+    )  # Counted later, it would be progress, and end the stall.
     set_deadline(1)
-    eventually(lambda: "ProgressDeadlineExceeded" in status(), "the stall")
-    set_deadline(600)
+    eventually(lambda: "ProgressDeadlineExceeded" in str(status()), "the stall")
     rollback = roll_back(name, "v2", "v1")
-    execute(plane, rollback)
+    with plane.controllers_paused():
+        set_deadline(600)
+        assert [execute(plane, rollback), settle(plane, rollback)] == [Outcome.RUNNING] * 2
 
-    assert "ProgressDeadlineExceeded" in eventually(status, "the controller")
+    assert "ProgressDeadlineExceeded" in str(eventually(status, "the controller"))
     assert settle(plane, rollback) == Outcome.RUNNING
     finish_rollout(plane, name, rollback)
 

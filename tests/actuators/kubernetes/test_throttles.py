@@ -111,7 +111,7 @@ def test_a_rollout_that_cannot_use_its_room_is_not_lent_more_and_more(plane, nam
             if for_a_rollback:
                 settle(plane, rollback)
             tend(plane, throttle, beside=rollback if for_a_rollback else None)
-            eventually(lambda: (now := quota(plane, name))["status"]["hard"] == now["spec"]["hard"], "it")
+            eventually(lambda: (now := quota(plane, name))["status"].get("hard") == now["spec"]["hard"], "it")
             add_task(plane, name, f"task-{number}", containers=containers)
     assert 2 <= len(pods_in(plane, name)) <= 4
 
@@ -163,7 +163,7 @@ def test_no_other_pod_gets_the_room_that_was_lent_nor_that_of_the_pod_that_was_r
     plane.kubectl("delete", "quota/own", "-n", name)
     with running_pods(plane, name, [name]):
         eventually(lambda: web(plane, name) == ["web:v2"], "the update")
-    eventually(lambda: quota(plane, name)["status"]["used"] == {"pods": "1"}, "the old pod's room")
+    eventually(lambda: quota(plane, name)["status"].get("used") == {"pods": "1"}, "the old pod's room")
     assert (limit(plane, name), "lent to a rollout" in add_task(plane, name).stderr) == (2, True)
 
 
@@ -301,7 +301,7 @@ def test_a_stalled_rollout_leaves_other_pods_their_own_room(plane, name, monkeyp
     release(plane, name)  # No kubelet runs, so its new pod is never ready.
     eventually(lambda: tend(plane, throttle) or len(web(plane, name)) == 2, "the new pod")
     plane.kubectl("delete", "pod/first", "-n", name)
-    eventually(lambda: quota(plane, name)["status"]["used"]["pods"] == "2", "the quota's count")
+    eventually(lambda: quota(plane, name)["status"].get("used", {}).get("pods") == "2", "the quota's count")
     tend(plane, throttle)
     assert all(refusal(plane, name) for _ in range(5)), "it has not stalled yet"
     monkeypatch.setattr("galewatch.actuators.kubernetes.throttle.STALLED_S", 1)
