@@ -61,7 +61,17 @@ class Scene:
     def show(self, zone):
         if self._seen.get(zone) != (index := len(self.rig.entries)):
             self._seen[zone], settings = index, {"actuator": self.setting}
-            work = Work(index, index, False, [self.rig.acts[self.act.id]], settings, 0, [0, 1, 2], 3)
+            work = Work(
+                index,
+                index,
+                False,
+                [self.rig.acts[self.act.id]],
+                settings,
+                0,
+                [0, 1, 2],
+                3,
+                time=self.rig.gate.clock.time,
+            )
             self.executors[zone].see(work, self._now)
 
     def _step(self, zone, executor, now):
@@ -446,3 +456,18 @@ def test_resting_jobs_are_skipped_and_no_call_or_record_differs_for_it(seed, mon
     monkeypatch.setattr(Executor, "_end_of_rest", lambda *_: 0)
     *restless, more = story()
     assert rested == restless and fewer < more
+
+
+@pytest.mark.parametrize("claimant_dies", [False, True])
+@pytest.mark.parametrize(("remembers_s", "attempts", "state"), [(1, 1, "unknown"), (3600, 2, "done")])
+def test_only_a_record_that_is_older_than_an_attempt_can_void_it(claimant_dies, remembers_s, attempts, state):
+    def answer(zone, call, _):
+        if call.verb != "execute":
+            return Reply(Outcome.VOID, remembers_s=remembers_s)
+        if call.attempt.attempt == 1 and claimant_dies:
+            scene.usable[zone] = set()
+        return Outcome.LOST if call.attempt.attempt == 1 else Outcome.DONE
+
+    scene = Scene()
+    scene.run(answer, 30)
+    assert (len(scene.calls("execute")), scene.act.state) == (attempts, state)

@@ -31,7 +31,7 @@ def test_an_unforeseen_failure_is_a_trouble_or_a_lost_answer(tmp_path, monkeypat
     async def scenario():
         async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
             kept = targets.Targets(tmp_path, tasks)
-            kept.keep({SETTING}, {"actuator": SETTING})
+            kept.keep({SETTING: set()}, {"actuator": SETTING})
             while not (troubles := list(kept.troubles())):
                 await asyncio.sleep(0)
             while not kept.usable:
@@ -39,7 +39,7 @@ def test_an_unforeseen_failure_is_a_trouble_or_a_lost_answer(tmp_path, monkeypat
             reply = await kept.call(
                 Call("execute", Attempt("a", 1, 1, "drain_host", "h1", {}), SETTING, 1), unconditionally
             )
-            kept.keep(set(), {})
+            kept.keep({}, {})
         return troubles[0].summary, reply
 
     summary, reply = asyncio.run(scenario())

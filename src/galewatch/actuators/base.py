@@ -7,6 +7,7 @@ Just before each effect, with nothing left to wait for, an actuator awaits its c
 """
 
 import enum
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -100,6 +101,10 @@ class Reply:
     """How long the target asked to be left alone."""
     is_fenced: bool = False
     """With `REFUSED`: the fence was too low, or the target had voided or already had that attempt."""
+    remembers_s: float = math.inf
+    """With `VOID`: how far back the target's record goes. It says nothing of an older attempt."""
+    is_denied: bool = False
+    """The target did not accept the login."""
 
 
 class Actuator(Protocol):

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
@@ -18,7 +19,7 @@ EXECUTE_TIMEOUT_S = 300.0
 EXPIRES_HEADER, EXPIRES_AFTER_S = "Galewatch-Expires", 10
 """Lets a target that keeps no records turn away a call from an executor that was paused."""
 
-_FENCED = 409
+_FORBIDDEN, _FENCED = 403, 409
 _CALLER_REJECTED = 401, 407
 _BUSY = 408, 425, 429
 
@@ -26,6 +27,7 @@ _BUSY = 408, 425, 429
 class _Settlement(msgspec.Struct):
     state: Literal["done", "running", "failed", "overruled", "void", "unknown"]
     note: object = None
+    remembers_s: float = math.inf
 
 
 class Webhook:
@@ -112,7 +114,7 @@ class Webhook:
                 told = msgspec.json.decode(answer.body, type=_Settlement)
                 note = answer.redact(told.note) if isinstance(told.note, str) else ""
                 if told.state != "unknown":
-                    return Reply(Outcome(told.state), note)
+                    return Reply(Outcome(told.state), note, remembers_s=told.remembers_s)
                 if note:
                     return Reply(Outcome.CANNOT_SETTLE, note)
         # A redirect or a login page will be the same next time, so a person must look.
@@ -137,4 +139,5 @@ class Webhook:
 
 
 def _quoting(outcome: Outcome, answer: Answer) -> Reply:
-    return Reply(outcome, f"the target answered {answer.quoted}", answer.retry_after_s)
+    is_denied = answer.status in (*_CALLER_REJECTED, _FORBIDDEN)
+    return Reply(outcome, f"the target answered {answer.quoted}", answer.retry_after_s, is_denied=is_denied)

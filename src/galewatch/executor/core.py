@@ -10,6 +10,7 @@ Invariants:
 - An abort does not depend on the claimant, which may never hear of it. If the action goes on, each executor
   tells the target itself. Nor does it depend on the log, which takes no claim while its disks are full.
   Nor on the gates, if it is for a stop, which the log takes without them.
+- It believes that an attempt never ran only if the target's record is older than the attempt.
 - Lost entries may hold later attempts than the log knows. It settles each in turn, until one is not void.
 """
 
@@ -46,6 +47,8 @@ TARGET_WAIT_MAX_S = 60.0
 CALLS_IN_FLIGHT_MAX = 2048
 """No more than an actuator has connections for, or calls would be claimed only to time out unsent."""
 NOTE_MAX = 500
+VIEW_LAG_S = 3.0
+"""The most by which its idea of the log's time is behind, just after a call has checked for new orders."""
 
 Verb = Literal["execute", "settle", "abort"]
 
@@ -113,15 +116,23 @@ class Executor:
         self._settings: set[str] = set()
         self._setting_for: Callable[[str], str] = lambda kind: ""
         self._tickets = self._calling = 0
+        self._log_offset_s = 0.0
+        """The log's time, less `now`."""
 
     @property
     def actions(self) -> list[str]:
         return list(self._jobs)
 
     @property
-    def actuators(self) -> set[str]:
-        """The settings, and the former ones at which an attempt is unfinished."""
-        return {*self._settings, *(self._actuator_of(job.act) for job in self._jobs.values())} - {""}
+    def actuators(self) -> dict[str, set[str]]:
+        """The settings, and the former ones at which an attempt is unfinished.
+
+        Each has the settings to which the kinds of its unfinished attempts go now.
+        """
+        found: dict[str, set[str]] = {setting: set() for setting in self._settings}
+        for job in self._jobs.values():
+            found.setdefault(self._actuator_of(job.act), set()).add(self._setting_for(job.act.kind))
+        return {setting: its - {""} for setting, its in found.items() if setting}
 
     @property
     def has_running(self) -> bool:
@@ -153,7 +164,7 @@ class Executor:
         return (zones.index(zone) + xxhash.xxh32_intdigest(key.encode()) - tries) % len(zones)
 
     def see(self, work: Work, now: float) -> None:
-        self._zones = work.zones
+        self._zones, self._log_offset_s = work.zones, work.time - now
         self._settings, self._setting_for = set(work.actuators.values()), work.actuator_for
         if work.whole:
             listed = {act.id for act in work.acts}
@@ -217,6 +228,12 @@ class Executor:
         if job is None or job.ticket != call.ticket:
             return
         job.rests_until = -math.inf
+        if (
+            reply.outcome is Outcome.VOID
+            and job.deferred is None
+            and reply.remembers_s < self._age_s(job, now)
+        ):
+            reply = Reply(Outcome.CANNOT_SETTLE, "the target's record began after this attempt was sent")
         outcome, note, was_lost = reply.outcome, shorten(reply.note, NOTE_MAX), job.answer_lost
         if call.verb == "abort":
             job.abort_due = now + max(ABORT_PATIENCE_S, min(reply.wait_s, TARGET_WAIT_MAX_S))
@@ -250,6 +267,12 @@ class Executor:
         # The call to execute may have answered while the question was on its way, and it knows better.
         if not (job.result and result.outcome in ("unknown", "started")):
             job.result, job.due = result, now
+
+    def _age_s(self, job: Job, now: float) -> float:
+        """The longest ago that its attempt can have been sent."""
+        act = job.act
+        since = act.waiting_since if act.may_hide_attempts else act.claimed_at
+        return now + self._log_offset_s + VIEW_LAG_S - since
 
     def _next(self, job: Job, now: float, usable: bool) -> Claim | Result | Call | None:
         act, ours = job.act, job.act.claimant == self._claimant(job)

@@ -6,7 +6,6 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 from yarl import URL
@@ -46,6 +45,8 @@ class Target:
         self.failing: tuple[float, float, str] | None = None
         """The first and the last of an unbroken run of useless answers, and the last one's note."""
         self.calls = 0
+        self.login = setting
+        """The setting whose credentials it uses: its own, until the target denies those."""
         self._surprise = ""
 
     def surprised_by(self, error: Exception) -> str:
@@ -82,17 +83,17 @@ class Targets:
     ) -> None:
         self._folder, self._tasks, self._recognise, self._started = folder, tasks, recognise, started
         self._targets: dict[str, Target] = {}
-        self._wanted: set[str] = set()
+        self._wanted: Mapping[str, set[str]] = {}
         self._current: Mapping[str, str] = {}
 
     @property
     def usable(self) -> set[str]:
         return {name for name, target in self._targets.items() if target.actuator and not target.unreachable}
 
-    def keep(self, settings: set[str], current: Mapping[str, str]) -> None:
+    def keep(self, settings: Mapping[str, set[str]], current: Mapping[str, str]) -> None:
         """Opens these, and closes each of the others once its calls have ended.
 
-        `current` has those that are set now, by their settings' names.
+        Each has those that took its place. `current` has those that are set now, by their settings' names.
         """
         self._wanted, self._current = settings, current
         for setting in sorted(settings - self._targets.keys()):
@@ -103,7 +104,7 @@ class Targets:
         target = self._targets.get(call.actuator)
         if target is None or target.actuator is None:
             return Reply(Outcome.UNSENT)
-        target.calls += 1
+        target.calls, login = target.calls + 1, target.login
         try:
             if call.verb == "abort":
                 reply = await target.actuator.abort(call.attempt, call.reason)
@@ -117,6 +118,10 @@ class Targets:
             reply = Reply(Outcome.LOST, target.surprised_by(error))
         finally:
             target.calls -= 1
+        if reply.is_denied and (successor := self._successor(target.setting)) and successor != login:
+            target.login = successor
+            if call.verb != "execute":
+                return Reply(Outcome.LOST)  # So the question is asked again.
         target.note(reply, time.monotonic())
         return reply
 
@@ -142,7 +147,9 @@ class Targets:
                     yield Trouble("former_actuator", f"An action at {address} cannot be settled: {why}")
 
     async def _tend(self, target: Target) -> None:
-        url = partial(self._url, target.setting)
+        def url() -> URL:
+            return credentials.resolve(self._folder, target.login)
+
         actuator: Actuator | None = None
         probed = -math.inf
         while target.setting in self._wanted or target.calls:
@@ -160,13 +167,17 @@ class Targets:
         if actuator:
             await actuator.close()
 
-    def _url(self, setting: str) -> URL:
-        """A former setting that differs only in its password is the same actuator: it wants the new one."""
-        url = credentials.resolve(self._folder, setting)
-        for current in () if setting in self._current.values() else self._current.values():
-            if credentials.place_of(setting) == credentials.place_of(current):
-                with suppress(InvalidInput):
-                    newer = credentials.resolve(self._folder, current)
-                    if newer.with_user(None) == url.with_user(None):
-                        return newer
-        return url
+    def _successor(self, former: str) -> str | None:
+        """The setting that replaced this one, if only its password differs.
+
+        Another account at the same address has its own records, and would call this one's attempts void.
+        """
+        successors = self._wanted.get(former, set())
+        if former in self._current.values() or len(successors) != 1:
+            return None
+        (successor,) = successors
+        with suppress(InvalidInput):
+            old, new = (credentials.resolve(self._folder, one) for one in (former, successor))
+            if new.with_user(None) == old or new.with_password(None) == old.with_password(None):
+                return successor
+        return None

@@ -31,6 +31,8 @@ class Work(msgspec.Struct, frozen=True):
     machines: int
     named_actuators: dict[str, SettingName] = {}
     """By kind."""
+    time: float = 0.0
+    """The log's, at `index`."""
 
     @property
     def actuators(self) -> dict[SettingName, str]:

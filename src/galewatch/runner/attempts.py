@@ -2,6 +2,8 @@
 
 A command starts only after the sync of its attempt's first record, and only in the call that made that
 record. So it starts at most once, wherever the runner is killed. Nothing is started from a stored record.
+
+An aborted command has ended only once all of its processes have. Otherwise its undo could run beside them.
 """
 
 import asyncio
@@ -16,7 +18,8 @@ from typing import NamedTuple
 
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.runner.commands import Command, Request
-from galewatch.runner.process import Process, birth_of, end_group
+from galewatch.runner.process import Process, birth_of
+from galewatch.runner.sessions import KILL_AFTER_S, Sessions
 from galewatch.runner.store import Key, Record, Store
 
 log = logging.getLogger(__name__)
@@ -39,8 +42,9 @@ _REPEATED = Answer(HTTPStatus.ACCEPTED, "this attempt has been started before")
 
 @dataclass
 class _Run:
-    pid: int | None = None
+    process: Process | None = None
     is_aborted: bool = False
+    """An abort came before the command exited."""
     unwritten: Record | None = None
     """Its end, while the disk will not take that."""
 
@@ -52,8 +56,7 @@ class Attempts:
         self._runs: dict[Key, _Run] = {}
         self._admitting = 0
         self._tasks: set[asyncio.Task[None]] = set()
-        self._ending: set[int] = set()
-        """The process groups that have had their SIGTERM."""
+        self._sessions = Sessions()
         self._is_stopping = False
 
     async def execute(self, request: Request, body: bytes) -> Answer:
@@ -108,7 +111,7 @@ class Attempts:
             self._abort(key)  # It may have been admitted meanwhile.
         if record.state == "unknown" and record.pid and record.born and birth_of(record.pid) == record.born:
             if abort:
-                self._end_group(record.pid)
+                self._sessions.end(record.pid)
             return record._replace(note=f"{record.note}. It is still running, as process {record.pid}")
         return record
 
@@ -121,21 +124,16 @@ class Attempts:
                     await asyncio.sleep(0.05)
         for key in self._runs:
             self._abort(key)
-        while self._ending:
-            await asyncio.sleep(0.05)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._sessions.all_ended(), KILL_AFTER_S + 1)
         if self._tasks:  # A command that cannot be killed, or an end that cannot be written, is left unknown.
             await asyncio.wait(self._tasks, timeout=2 * WRITE_AGAIN_S)
 
     def _abort(self, key: Key) -> None:
-        if (run := self._runs.get(key)) and not run.is_aborted:
+        if (run := self._runs.get(key)) and not (run.process and run.process.has_exited):
             run.is_aborted = True
-            if run.pid:
-                self._end_group(run.pid)
-
-    def _end_group(self, leader: int) -> None:
-        if leader not in self._ending:
-            self._ending.add(leader)
-            self._in_background(end_group(leader)).add_done_callback(lambda _: self._ending.remove(leader))
+            if run.process:
+                self._sessions.end(run.process.pid)
 
     async def _run(self, key: Key, run: _Run, argv: list[str], body: bytes, started: asyncio.Event) -> None:
         try:
@@ -159,21 +157,20 @@ class Attempts:
         del self._runs[key]
 
     async def _watch(self, key: Key, run: _Run, process: Process) -> Record:
-        run.pid = process.pid
+        run.process = process
         if run.is_aborted:
-            self._end_group(run.pid)
+            self._sessions.end(process.pid)
         # With this, the next runner can abort a command that has outlived this one.
-        alive = Record("running", "", run.pid, birth_of(run.pid))
+        alive = Record("running", "", process.pid, birth_of(process.pid))
         with contextlib.suppress(Unavailable):
             await self._store.durably(partial(self._store.update, key, alive))
         status, output = await process.end()
-        run.pid = None
-        if status == 0:
+        await self._sessions.ended(process.pid)
+        if status == 0 and not run.is_aborted:  # Many scripts exit with 0 on SIGTERM, half way through.
             return Record("done", output)
-        how = f"exit status {status}" if status > 0 else f"signal {-status} ({signal.strsignal(-status)})"
+        how = f"exit status {status}" if status >= 0 else f"signal {-status} ({signal.strsignal(-status)})"
         return Record("failed", "aborted, " * run.is_aborted + how + (output and f": {output}"))
 
-    def _in_background(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    def _in_background(self, work: Coroutine[None, None, None]) -> None:
         self._tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(self._tasks.discard)
-        return task

@@ -61,16 +61,20 @@ class Command:
             value = fields.get(failing.label, "")
             raise InvalidInput(f"{request.kind} allows only {failing}, and this has {value[:100]!r}")
         return [
-            _argument(found[1], fields) if (found := _PLACEHOLDER.fullmatch(element)) else element
+            _argument(found[1], request) if (found := _PLACEHOLDER.fullmatch(element)) else element
             for element in self.argv
         ]
 
 
-def _argument(name: str, fields: dict[str, str]) -> str:
-    value = fields.get(name, "")
+def _argument(name: str, request: Request) -> str:
+    """Only a policy or a person gives a number. A label's value is text, even if it reads `-9`."""
+    value = request.fields().get(name, "")
+    is_number = name.startswith("params.") and not isinstance(
+        request.params.get(name.removeprefix("params.")), str
+    )
     if not value:
         raise InvalidInput(f"the command needs {name}, which is missing or empty")
-    if value.startswith("-"):
+    if value.startswith("-") and not is_number:
         raise InvalidInput(f"{name} begins with -, so the command could take it for an option")
     if "\0" in value or len(value.encode()) > ARGUMENT_BYTES_MAX:
         raise InvalidInput(f"{name} cannot be an argument: it has a NUL, or over {ARGUMENT_BYTES_MAX} bytes")

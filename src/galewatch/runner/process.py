@@ -1,11 +1,8 @@
-"""One command's process: starting it, keeping the end of its output, and ending its process group."""
+"""One command's process: starting it, and keeping the end of its output."""
 
 import asyncio
 import contextlib
-import os
-import signal
 import subprocess
-import time
 
 import psutil
 
@@ -15,7 +12,6 @@ OUTPUT_BYTES_KEPT = 400
 """With the words before it, this fits the 500 characters of a note that an executor logs."""
 LAST_OUTPUT_PATIENCE_S = 0.2
 """A daemon that the command has started may keep its output open for ever."""
-KILL_AFTER_S = 10.0
 
 
 class Process(asyncio.SubprocessProtocol):
@@ -43,6 +39,10 @@ class Process(asyncio.SubprocessProtocol):
     @property
     def pid(self) -> int:
         return self._transport.get_pid()
+
+    @property
+    def has_exited(self) -> bool:
+        return self._exited.is_set()
 
     async def end(self) -> tuple[int, str]:
         """Its status, which is negative for a signal, and the end of its output."""
@@ -75,14 +75,3 @@ def birth_of(pid: int) -> float | None:
         process = psutil.Process(pid)
         return None if process.status() == psutil.STATUS_ZOMBIE else process.create_time()
     return None
-
-
-async def end_group(leader: int) -> None:
-    """SIGTERM, and later SIGKILL, which also reaches children that have outlived the command."""
-    deadline = time.monotonic() + KILL_AFTER_S
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.killpg(leader, signal.SIGTERM)
-        while time.monotonic() < deadline:
-            await asyncio.sleep(0.1)
-            os.killpg(leader, 0)  # This raises once the group is empty, so its number's next owner is safe.
-        os.killpg(leader, signal.SIGKILL)

@@ -8,6 +8,7 @@ import os
 import resource
 import signal
 import ssl
+import time
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -16,6 +17,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from galewatch.actuators.webhook import EXPIRES_AFTER_S, EXPIRES_HEADER
 from galewatch.errors import InvalidInput, Unavailable
 from galewatch.runner.attempts import COMMANDS_MAX, Attempts
 from galewatch.runner.commands import Command, Name, Request, Whole, read_commands
@@ -124,14 +126,19 @@ class _Server:
             return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE, text=str(error))
 
     async def _execute(self, request: web.Request) -> web.Response:
-        body = await request.read()
+        body, expires = await request.read(), request.headers.get(EXPIRES_HEADER, "")
+        if expires.isdecimal():
+            sent_by = float(expires) + 1 - EXPIRES_AFTER_S  # The header is in whole seconds.
+            if time.time() - sent_by > self._store.age_s:
+                raise Unavailable("the call is older than the runner's record, so it may have run before")
         answer = await self._attempts.execute(msgspec.json.decode(body, type=Request), body)
         return web.Response(status=answer.status, text=answer.text)
 
     async def _settle(self, request: web.Request) -> web.Response:
         asked = msgspec.json.decode(await request.read(), type=_Question)
         record = await self._attempts.settle(Key(asked.id, asked.attempt), abort=asked.abort is not None)
-        return web.json_response({"state": record.state, "note": record.note})
+        age = {"remembers_s": self._store.age_s} if record.state == "void" else {}
+        return web.json_response({"state": record.state, "note": record.note} | age)
 
 
 def _password_in(request: web.Request) -> bytes:

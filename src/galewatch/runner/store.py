@@ -3,12 +3,15 @@
 The newest attempts are kept whole. An older one leaves only its mark in a Bloom filter of a fixed size, and
 counts as `unknown` from then on. A filter errs only towards "seen", so no attempt is ever taken for new or
 called void after it has been started.
+
+A folder may have replaced an earlier one, whose attempts it lacks. So it knows its own age.
 """
 
 import asyncio
 import hashlib
 import sqlite3
 import struct
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, TypeVar
@@ -30,6 +33,7 @@ CREATE TABLE IF NOT EXISTS attempts (
     note TEXT NOT NULL DEFAULT '', pid INTEGER, born REAL, UNIQUE (id, attempt));
 CREATE TABLE IF NOT EXISTS fences (target TEXT PRIMARY KEY, fence INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS forgotten (block INTEGER PRIMARY KEY, bits BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS beginning (time REAL NOT NULL);
 PRAGMA user_version = {FORMAT};
 """
 _INTERRUPTED = "the runner was killed before the command's end was on record"
@@ -84,8 +88,18 @@ class Store:
             db.execute(
                 "UPDATE attempts SET state = 'unknown', note = ? WHERE state = 'running'", [_INTERRUPTED]
             )
+            # A folder of 0.8.0 has no date, so it too counts from now.
+            query = "INSERT INTO beginning SELECT ? WHERE NOT EXISTS (SELECT * FROM beginning)"
+            db.execute(query, [time.time()])
+        (began,) = db.execute("SELECT time FROM beginning").fetchone()
+        self._began: float = time.monotonic() - max(0, time.time() - began)
         # The last runner may have died between a write and its sync, and this one answers from that write.
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+
+    @property
+    def age_s(self) -> float:
+        """It has every attempt that the runner was sent in this last span of time."""
+        return time.monotonic() - self._began
 
     async def close(self) -> None:
         if self._writer:

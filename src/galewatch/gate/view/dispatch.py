@@ -99,6 +99,7 @@ class Dispatcher:
             zones=sorted({w.machine.zone for w in workers.values() if w.groups and w.is_heard(view.clock)}),
             machines=len(view.roster.machines),
             named_actuators=dict(view.memory.controls.named_actuators),
+            time=view.clock.time,
         )
 
     def pages(self, wanted: PagesWanted) -> Pages:
