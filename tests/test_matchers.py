@@ -1,9 +1,12 @@
+import contextlib
+import random
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from galewatch.errors import InvalidInput
-from galewatch.matchers import Matcher, Matchers, canonical
+from galewatch.matchers import Matcher, Matchers, as_typed, canonical
 
 LABELS = {"role": "db", "name": "app-1.service", "say": "a=b, c", "k8s.io/zone": "Tromsø"}
 
@@ -13,6 +16,8 @@ LABELS = {"role": "db", "name": "app-1.service", "say": "a=b, c", "k8s.io/zone":
     [
         ("role=db", True),
         ("role=d", False),
+        ("role!='db'", False),
+        ("role=~`d.`", True),
         ("role!=db", False),
         (' role = "db" ', True),
         ('role=" db"', False),
@@ -62,7 +67,7 @@ def test_a_regex_that_would_backtrack_for_ever_ends():
     assert not Matchers(["a=~(x+x+)+y"]).match({"a": "x" * 10_000})
 
 
-@given(st.sampled_from(["=", "!=", "=~", "!~"]), st.text('ab "=~!\n', max_size=5))
+@given(st.sampled_from(["=", "!=", "=~", "!~"]), st.text("ab \"'`,=~!\n", max_size=5))
 def test_a_matcher_reads_back_as_itself(operator, value):
     again = Matcher(str(Matcher(f'a{operator}"{value}"')))
     assert (again.label, again.operator, again.value) == ("a", operator, value)
@@ -73,9 +78,41 @@ def test_a_matcher_reads_back_as_itself(operator, value):
 )
 def test_two_matchers_that_were_typed_as_one_are_refused(text):
     with pytest.raises(InvalidInput, match=r"select\[0\].*each matcher by itself"):
-        canonical([text], "select")
+        as_typed([text], "select")
 
 
-@pytest.mark.parametrize("text", ['a="b,c=d"', "a=b,c", "a=b=c", "a=~b{1,2}"])
+@pytest.mark.parametrize("text", ['a="b,c=d"', 'a="b,c"', "a=b=c", "a=~b{1,2}"])
 def test_a_value_may_have_commas_and_equals_signs(text):
-    assert canonical([text], "select") == (text,)
+    assert canonical(as_typed([text], "select")) == (text,)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_selector_means_what_was_typed_or_is_refused(seed):
+    dice = random.Random(seed)
+    fleet = [{"role": role, "rack": rack} for role in ("db", "web", "cache") for rack in ("r1", "r2")]
+    quotes = ["{}", "{}", '"{}"', "'{}'", "`{}`", "\u201c{}\u201d", '"{}', "{}'"]
+    accepted = 0
+    for _ in range(200):
+        meant = [
+            (label, dice.choice(["=", "!=", "=~", "!~"]), dice.sample(values, dice.choice([1, 1, 2])))
+            for label, values in dice.sample(
+                [("role", ["db", "web"]), ("rack", ["r1", "r2"])], dice.randint(1, 2)
+            )
+        ]
+        parts = [
+            dice.choice(["", " "]).join([label, operator, written])
+            for label, operator, values in meant
+            for lists in [["|"] if "~" in operator else [",", "|", ", "]]
+            for quote in ["{}" if values[1:] and "~" not in operator else dice.choice(quotes)]
+            for written in [quote.format(dice.choice(lists).join(values))]
+        ]
+        text = dice.choice([",", ", ", " ", ";", " and ", " && "]).join(parts) + dice.choice(["", "", ","])
+        with contextlib.suppress(InvalidInput):
+            matchers = as_typed([text], "select")
+            accepted += 1
+            for labels in fleet:
+                holds = all(
+                    (labels[label] in values) != ("!" in operator) for label, operator, values in meant
+                )
+                assert matchers.match(labels) == holds, text
+    assert accepted

@@ -13,9 +13,21 @@ import re2  # type: ignore[import-untyped]
 from galewatch.errors import InvalidInput
 
 _FORM = re.compile(r"""([^\s=!~"'{},<>]+)\s*(=~|!~|!=|=)\s*(.*)""", re.DOTALL)
-_NEXT = r"[,;&\s][A-Za-z_][\w./-]*\s*(?:=|!=|!~)"
-_ANOTHER, _ANOTHER_AFTER_QUOTE = re.compile(_NEXT), re.compile(rf'"[,;&]?{_NEXT}')
-"""The start of a second matcher, inside the value of the first."""
+_QUOTES = '"', "'", "`"
+_NEXT = r"[,;&\s][^\s=!~\"'{},<>()|\\]+\s*(?:=|!=|!~)"
+_TWO = "Give each matcher by itself"
+_DOUBTS_IF_QUOTED = {
+    re.compile(rf"(?s)^(?=.*[\"'`]).*{_NEXT}"): _TWO,
+    re.compile(r"\\[\\\"']"): "A backslash escapes nothing here, so write it once, or leave the quotes out",
+}
+_DOUBTS_IF_BARE = {
+    re.compile(_NEXT): _TWO,
+    re.compile(r"^[\"'`\u2018-\u201f]|[\"'`\u2018-\u201f,;]$"): "Check its quotes, and what follows them",
+}
+_DOUBTS_IF_BARE_TEXT = _DOUBTS_IF_BARE | {
+    re.compile(r"[,|*]|^[!~]|}$"): "For several values or a pattern, use =~ or !~, as in role=~db|web-.*"
+}
+"""What a person may have meant otherwise than it reads, each with the advice. The last is for no regex."""
 
 
 class Regex(Protocol):
@@ -44,19 +56,26 @@ class Matcher:
             raise InvalidInput(f"{text!r} has one = too many. A value that begins with = needs double quotes")
         self.label: str = label
         self.operator: str = operator
-        self._is_quoted = len(value) > 1 and value[0] == value[-1] == '"'
+        self._is_quoted = len(value) > 1 and value[0] == value[-1] in _QUOTES
         self.value: str = value[1:-1] if self._is_quoted else value
         self._regex = compile_regex(self.value) if "~" in operator else None
 
     @property
-    def looks_like_two(self) -> bool:
-        """As `role=db,rack=r1` and `role="db",rack="r1"` do."""
-        return bool((_ANOTHER_AFTER_QUOTE if self._is_quoted else _ANOTHER).search(self.value))
+    def doubt(self) -> str | None:
+        """Why it may not mean what was typed, as with `role=db,rack=r1` and `role!=db,web`."""
+        if advice := self._advice(self._is_quoted):
+            way_out = "" if self._is_quoted else ". If that is one value, put double quotes around it"
+            return f"{self.label} would have the value {self.value!r}. {advice}{way_out}"
+        return None
+
+    def _advice(self, is_quoted: bool) -> str | None:
+        doubts = _DOUBTS_IF_QUOTED if is_quoted else _DOUBTS_IF_BARE if self._regex else _DOUBTS_IF_BARE_TEXT
+        return next((advice for sign, advice in doubts.items() if sign.search(self.value)), None)
 
     def __str__(self) -> str:
         """It reads back as the same matcher, and is the same however that was spaced or quoted."""
-        is_plain = self.value == self.value.strip() and not self.value.startswith(('"', "=", "~"))
-        value = self.value if is_plain and not _ANOTHER.search(self.value) else f'"{self.value}"'
+        is_plain = self.value == self.value.strip() and not self.value.startswith(("=", "~"))
+        value = self.value if is_plain and not self._advice(is_quoted=False) else f'"{self.value}"'
         return self.label + self.operator + value
 
     def match(self, labels: Mapping[str, str]) -> bool:
@@ -85,19 +104,18 @@ class Matchers:
         return next((one for one in self.each if not one.match(labels)), None)
 
 
-def canonical(texts: Iterable[str], place: str) -> tuple[str, ...]:
-    """The same for the same matchers, however they were ordered, repeated, spaced or quoted.
+def as_typed(texts: Iterable[str], place: str) -> Matchers:
+    """For what a person has just written. Unlike what is stored already, it is refused if it is ambiguous."""
+    matchers = Matchers(texts, place)
+    for number, one in enumerate(matchers.each):
+        if doubt := one.doubt:
+            raise InvalidInput(f"{place}[{number}]: {doubt}")
+    return matchers
 
-    It is for what a person has just typed, and refuses two matchers that were run together.
-    """
-    each = Matchers(texts, place).each
-    for number, one in enumerate(each):
-        if one.looks_like_two:
-            raise InvalidInput(
-                f"{place}[{number}]: {one.label} would have the value {one.value!r}. Give each matcher by"
-                " itself or, if that is one value, put double quotes around it"
-            )
-    return tuple(sorted(set(map(str, each))))
+
+def canonical(matchers: Matchers) -> tuple[str, ...]:
+    """The same for the same matchers, however they were ordered, repeated, spaced or quoted."""
+    return tuple(sorted(set(map(str, matchers.each))))
 
 
 @lru_cache(4096)

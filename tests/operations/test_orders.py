@@ -92,7 +92,8 @@ def test_a_selector_holds_whatever_matches_until_it_expires(cluster):
     ],
 )
 def test_a_hold_that_matches_nothing_says_so(cluster, of, select, matches):
-    assert (f", but no {of} matches now" in ok(cluster, "hold", "--of", of, "--select", *select)) != matches
+    said = ok(cluster, "hold", "--of", of, "--select", *select)
+    assert (f", but no {of} matches now" in said, "It covers 1 now" in said) == (not matches, matches)
     assert "note" not in cluster.json("POST", "/v1/release", {"of": of, "select": select})
 
 

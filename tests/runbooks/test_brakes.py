@@ -51,15 +51,15 @@ def test_hosts_that_were_never_heard_or_have_fallen_silent_are_not_healthy():
         assert (site.acted(), blocked(site)) == ({}, {("h0", "storm")})
 
 
-def test_it_counts_and_binds_only_what_it_selects_now_and_no_person():
+def test_it_counts_only_what_it_selects_now_and_binds_every_target_but_no_person():
     site = Site(HOT + DRAINS + BRAKE.replace("min_healthy", "select: [role=db], min_healthy"))
     heat(site, 10, 50, 50, 50, 0, 0, 0)
-    assert (list(site.acted()), blocked(site)) == (["drain h2"], {("h0", "storm"), ("h1", "storm")})
+    assert (list(site.acted()), blocked(site)) == ([], {("h0", "storm"), ("h1", "storm"), ("h2", "storm")})
     site.order(records.Request("drain", "h1", site.position, key="1", author="ada"))
     for host in "h3", "h4":
         site.relabel(host, role="db")
     heat(site, 30, 50, 50, 50, 0, 0, 0)
-    assert list(site.acted()) == ["drain h2", "drain h1", "drain h0"]
+    assert list(site.acted()) == ["drain h1", "drain h0", "drain h2"]
 
 
 def test_it_is_checked_again_before_an_approved_action_starts():

@@ -70,6 +70,8 @@ def test_an_old_copy_of_the_folder_opens_nothing_afterwards_and_writes_never_sto
             shutil.copytree(cluster.folder, kept)
             await cluster.start_all()
             assert (await ask_as_a_peer(kept)).ready
+            async with Client(cluster.client) as client:
+                await client.call("POST", "/v1/tokens", {"name": "admin-20270109", "roles": ["operate"]})
 
             with rotating(cluster) as command:
                 said(command, "Step 1")
@@ -84,6 +86,8 @@ def test_an_old_copy_of_the_folder_opens_nothing_afterwards_and_writes_never_sto
                     await restart(cluster, *waves)
                 said(command, "Rotated")
                 assert command.wait() == 0
+            async with Client(cluster.client) as client:
+                assert "admin-20270109" in [one["name"] for one in await client.call("GET", "/v1/tokens")]
 
             # It may well get hold of the new authority's certificate, which is no secret.
             later = shutil.copytree(kept, tmp_path / "later")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import enum
+from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Any
@@ -19,7 +20,7 @@ from galewatch.cli.local import stop_locally
 from galewatch.cli.output import fate, held_subject, say, say_json, say_table
 from galewatch.client import Client
 from galewatch.errors import InvalidInput, Unavailable
-from galewatch.matchers import canonical
+from galewatch.matchers import Matchers, as_typed, canonical
 from galewatch.policy.parse import parse_accepted_policy
 from galewatch.policy.schema import Params
 from galewatch.times import clock
@@ -118,10 +119,11 @@ def hold(
     token: TokenOption = None,
 ) -> None:
     """Keep every action, or one kind, off a target, or off whatever matches a selector at each moment."""
-    order = _covered(target or [], rack or [], select or [], of) | {"kind": kind, "reason": reason}
+    order = _covered(target or [], rack or [], select or [], of, as_typed) | {"kind": kind, "reason": reason}
     held = ask(cluster, token, "POST", "/v1/hold", order | {"expires_s": expires})
     until = f" until {clock(held['expires'])}" if "expires" in held else ""
     note = f", but {held['note']}" if "note" in held else ""
+    note += f". It covers {held['covers']:,} now" if held.get("covers") else ""
     say(f"{_subject_is(held)} on hold", f" for {kind}" * bool(kind), until, note, ".")
 
 
@@ -136,7 +138,7 @@ def release(
     token: TokenOption = None,
 ) -> None:
     """Lift a hold, by its target or by the same matchers in any order. A veto is a hold on one kind."""
-    order = _covered(target or [], rack or [], select or [], of) | {"kind": kind, "reason": reason}
+    order = _covered(target or [], rack or [], select or [], of, Matchers) | {"kind": kind, "reason": reason}
     try:
         held = ask(cluster, token, "POST", "/v1/release", order)
     except InvalidInput as error:
@@ -145,7 +147,13 @@ def release(
     say(f"{_subject_is(held)} released", f" for {kind}" * bool(kind), others, ".")
 
 
-def _covered(words: list[str], racks: list[str], select: list[str], of: Of | None) -> dict[str, Any]:
+def _covered(
+    words: list[str],
+    racks: list[str],
+    select: list[str],
+    of: Of | None,
+    read: Callable[[list[str], str], Matchers],
+) -> dict[str, Any]:
     """In `--select a=b c=d`, the parser takes the second matcher for a target."""
     if select and all("=" in word or "!~" in word for word in words):
         words, select = [], select + words
@@ -155,7 +163,7 @@ def _covered(words: list[str], racks: list[str], select: list[str], of: Of | Non
         raise InvalidInput("--rack takes one rack. For several, use --select 'rack=~r1|r2'")
     if racks and of not in (None, "host"):
         raise InvalidInput(f"--rack is for hosts, and a {of} has no rack")
-    matchers = canonical([*select, *(f'rack="{rack}"' for rack in racks)], "--select")
+    matchers = canonical(read([*select, *(f'rack="{rack}"' for rack in racks)], "--select"))
     return {"target": words[0], "of": of} if words else {"select": list(matchers), "of": of}
 
 

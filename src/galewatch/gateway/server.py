@@ -43,6 +43,7 @@ from galewatch.gateway.http.garbage import Garbage
 from galewatch.gateway.http.http import BACKEND, INTAKE, as_json_errors, name_generation, with_current_tokens
 from galewatch.gateway.http.transfers import Room, Transfers
 from galewatch.gateway.intake.intake import Intake
+from galewatch.wire.http import RequestHandler
 from galewatch.wire.machine import ALIVE_EVERY_S
 
 ROUTES = [
@@ -95,12 +96,16 @@ async def serve(site: Site) -> None:
     if site.cluster.tls:
         tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(site.identity)
-    # The server's own decompression takes a body that was cut short for a whole one.
-    runner = web.AppRunner(
-        app, access_log=None, read_bufsize=connections.READ_AHEAD_BYTES, auto_decompress=False
-    )
-    await runner.setup()
+    await (runner := web.AppRunner(app)).setup()
     assert runner.server
+    http = functools.partial(
+        RequestHandler,
+        runner.server,
+        loop=asyncio.get_running_loop(),
+        access_log=None,
+        read_bufsize=connections.READ_AHEAD_BYTES,
+        auto_decompress=False,  # It takes a body that was cut short for a whole one.
+    )
     express = functools.partial(ExpressConnection, app, _express_routes(app))
     bounded = connections.Connections(connections.connections_allowed(), garbage.note, kind=express)
     meters, siblings = app[metrics.METERS], backend.siblings
@@ -118,7 +123,7 @@ async def serve(site: Site) -> None:
             tasks.create_task(backend.found())
             tasks.create_task(promql.Queries(backend, intake).run())
             tasks.create_task(machines.keep_roster(backend))
-        await bounded.listen(runner.server, site.machine.host, site.machine.port + Port.HTTP, tls)
+        await bounded.listen(http, site.machine.host, site.machine.port + Port.HTTP, tls)
 
 
 def _express_routes(app: web.Application) -> dict[str, Route]:

@@ -16,7 +16,7 @@ from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
 from galewatch.log.entries import Kind
-from galewatch.log.ledger.basis import Outdated
+from galewatch.log.ledger.basis import Outdated, OutdatedCopy
 from galewatch.wire.rpc import Link, NotSent, fail
 
 _SILENT_S = 0.2
@@ -50,6 +50,7 @@ class _Flight(msgspec.Struct, eq=False):
     timer: asyncio.TimerHandle | None = None
     """Until the next look for the leader's silence, or the next decision whether to give up."""
     is_given_up: bool = False
+    may_be_stored: bool = False
 
 
 class _GivenUp(Exception):
@@ -164,6 +165,7 @@ class Router:
     async def _attempt(self, flight: _Flight, route: _Route) -> api.FromLeader | str:
         """Returns the reply, or why to try again."""
         request, flight.route = flight.request, route
+        follows_copy, flight.may_be_stored = flight.may_be_stored, True
         may_be_bulky = isinstance(request, api.Write) and request.kind != Kind.STOP
         link = self.link(route.through, "writes" if may_be_bulky else "questions")
         try:
@@ -187,7 +189,7 @@ class Router:
         if reply.declined is None:
             return reply
         if reply.declined.outdated:
-            raise Outdated(reply.declined.reason)
+            raise (OutdatedCopy if follows_copy else Outdated)(reply.declined.reason)
         if reply.declined.overloaded:
             raise Unavailable(reply.declined.reason)
         return reply.declined.reason

@@ -11,7 +11,7 @@ from ruamel.yaml import YAML
 from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
-from galewatch.matchers import Matcher, compile_regex
+from galewatch.matchers import Matchers, as_typed, compile_regex
 from galewatch.policy.items import sources_of, with_split_patterns
 from galewatch.policy.schema import (
     COUNT_MAX,
@@ -26,6 +26,7 @@ from galewatch.policy.schema import (
     Rule,
     Signal,
     Window,
+    inexact,
 )
 from galewatch.policy.verbs import verb_problem
 from galewatch.policy.windows import with_zone_data, zone_names
@@ -70,11 +71,32 @@ def parse_policy(text: bytes) -> Policy:
 
 
 def check_new_names(policy: Policy, in_force: Policy | None) -> None:
-    """A name that the cluster has already may stay. Events that are not from Prometheus can have any."""
+    """Refuses what may not mean what its writer thinks, though an earlier release may have accepted it.
+
+    A name that the cluster has already may stay. Events that are not from Prometheus can have any.
+    """
     known = {name for _, name, _ in _unreadable_names(in_force)} if in_force else set()
     for place, name, cause in _unreadable_names(policy):
         if name not in known:
             raise InvalidInput(f"policy: {place}: {cause}")
+    for place, texts in _matcher_lists(policy):
+        as_typed(texts, f"policy: {place}")
+    for kind, action in policy.actions.items():
+        for name, param in action.params.items():
+            if cause := inexact(param.value):
+                raise InvalidInput(f"policy: actions.{kind}.params.{name}: {cause}")
+
+
+def _matcher_lists(policy: Policy) -> Iterator[tuple[str, tuple[str, ...]]]:
+    """Each with its place."""
+    yield from ((f"signals.{name}.where", one.where) for name, one in policy.signals.items())
+    for name, condition in policy.conditions.items():
+        for number, override in enumerate(condition.overrides):
+            yield f"conditions.{name}.overrides[{number}].select", override.select
+    yield from ((f"actions.{name}.select", one.select) for name, one in policy.actions.items())
+    for name, rule in policy.rules.items():
+        if isinstance(rule, Brake | Window):
+            yield f"rules.{name}.select", rule.select
 
 
 def parse_accepted_policy(text: bytes) -> Policy:
@@ -103,6 +125,8 @@ def parse_accepted_policy(text: bytes) -> Policy:
     policy = _convert(document, Policy, "policy")
     assert isinstance(policy, Policy)
     _fill_in_unions(policy.conditions)
+    for place, texts in _matcher_lists(policy):
+        Matchers(texts, f"policy: {place}")
     for place, cause in _problems(policy):
         raise InvalidInput(f"policy: {place}: {cause}")
     return with_zone_data(with_split_patterns(policy))
@@ -187,7 +211,6 @@ def _unreadable_names(policy: Policy) -> Iterator[tuple[str, str, str]]:
 
 
 def _signal_problems(policy: Policy, signal: Signal) -> Problems:
-    yield from _matcher_problems("where", signal.where)
     sources = [field for field in ("rate_s", "pattern", "query") if getattr(signal, field) is not None]
     if len(sources) > 1:
         yield sources[1], f"it cannot go with {sources[0]}: give only one of rate_s, pattern and query"
@@ -266,21 +289,12 @@ def _condition_problems(policy: Policy, condition: Condition) -> Problems:
     yield from _threshold_problems(policy, usual)
     for number, (override, other) in enumerate(zip(condition.overrides, others, strict=True)):
         place = f"overrides[{number}]"
-        yield from _matcher_problems(f"{place}.select", override.select)
         if override.fires is None and override.clears is None:
             yield place, "give fires, clears or both"
         for at, earlier in enumerate(condition.overrides[:number]):
             if set(earlier.select) == set(override.select):
                 yield f"{place}.select", f"overrides[{at}] selects the same subjects, and comes first"
         yield from ((f"{place}.{field}", cause) for field, cause in _threshold_problems(policy, other))
-
-
-def _matcher_problems(place: str, texts: Iterable[str]) -> Problems:
-    for number, text in enumerate(texts):
-        try:
-            Matcher(text)
-        except InvalidInput as error:
-            yield f"{place}[{number}]", str(error)
 
 
 def _threshold_problems(policy: Policy, condition: Condition) -> Problems:
@@ -328,7 +342,6 @@ def _action_problems(policy: Policy, name: str, action: Action, has_deploys: boo
             yield place, "failing_before_deploy is only for an action that reverts a deploy"
         elif caution.failing_before_deploy not in [premise.condition for premise in action.when]:
             yield place, f"{caution.failing_before_deploy!r} is not one of this action's conditions"
-    yield from _matcher_problems("select", action.select)
     yield from _item_problems(policy, action)
     yield from _ladder_problems(policy, name, action)
     if action.verb and (problem := verb_problem(name, action)):
@@ -413,7 +426,6 @@ def _window_problems(rule: Window) -> Problems:
     for place, clock in ("from", rule.opens), ("to", rule.closes):
         if not re.fullmatch("([01]?[0-9]|2[0-3]):[0-5][0-9]", clock) and (place, clock) != ("to", "24:00"):
             yield place, f"{clock!r} is not a time of day, such as 23:00"
-    yield from _matcher_problems("select", rule.select)
 
 
 def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[str]:
@@ -427,10 +439,8 @@ def _silence_problems(policy: Policy, kind: str, premise: Premise) -> Iterator[s
 
 
 def _rule_problems(policy: Policy, rule: Rule) -> Problems:
-    if isinstance(rule, Brake):
-        yield from _matcher_problems("select", rule.select)
-        if rule.condition not in policy.conditions:
-            yield "condition", f"{rule.condition!r} is not declared under conditions"
+    if isinstance(rule, Brake) and rule.condition not in policy.conditions:
+        yield "condition", f"{rule.condition!r} is not declared under conditions"
     if isinstance(rule, Window):
         yield from _window_problems(rule)
     if not isinstance(rule, Budget | Keep):

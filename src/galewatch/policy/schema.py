@@ -37,6 +37,12 @@ Kinds = Annotated[tuple[str, ...], Meta(min_length=1, max_length=COUNT_MAX)]
 Day = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 
 
+def inexact(param: str | float | None) -> str:
+    """Why a parameter may not be the number that was written, if so. Numbers are kept as doubles."""
+    is_too_long = isinstance(param, float) and abs(param) >= 2**53
+    return "a number this long would lose digits, so declare the parameter as text, in quotes" * is_too_long
+
+
 @cache
 def share_of(share: float, count: int) -> int:
     """The share as it was written, rounded down: 0.15 of 20 is 3, though the doubles' product may be less."""

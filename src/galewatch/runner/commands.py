@@ -10,7 +10,7 @@ from msgspec import Meta
 from ruamel.yaml.error import YAMLError
 
 from galewatch.errors import InvalidInput
-from galewatch.matchers import Matchers
+from galewatch.matchers import Matchers, as_typed
 from galewatch.policy.parse import load_yaml
 
 ARGUMENT_BYTES_MAX = 100_000
@@ -115,7 +115,7 @@ def _command(part: object, place: str) -> Command:
     for number, element in enumerate(entry.argv):
         if cause := _fault_in(element, is_program=number == 0):
             raise InvalidInput(f"{place}.argv[{number}]: {cause}")
-    allow = Matchers(entry.allow, f"{place}.allow")
+    allow = as_typed(entry.allow, f"{place}.allow")
     for number, matcher in enumerate(allow.each):
         if not _FIELD.fullmatch(matcher.label):
             raise InvalidInput(f"{place}.allow[{number}]: a request has no {matcher.label}. Name {_FIELDS}")

@@ -10,6 +10,7 @@ import signal
 import ssl
 import time
 from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from galewatch.errors import InvalidInput, Unavailable
 from galewatch.runner.attempts import COMMANDS_MAX, Attempts
 from galewatch.runner.commands import Command, Name, Request, Whole, read_commands
 from galewatch.runner.store import Key, Store
+from galewatch.wire.http import RequestHandler
 
 log = logging.getLogger(__name__)
 
@@ -91,15 +93,18 @@ class _Server:
         app = web.Application(middlewares=[self._guard])
         app.add_routes([web.post("/execute", self._execute), web.post("/settle", self._settle)])
         # A handler must outlive its caller, or an attempt could be synced and never started.
-        http = web.AppRunner(app, access_log=None, handler_cancellation=False, shutdown_timeout=1)
+        http = web.AppRunner(app, handler_cancellation=False, shutdown_timeout=1)
         await http.setup()
         if self._tls:
             self._tls.sni_callback = lambda connection, *_: setattr(connection, "context", self._tls)
-        await web.TCPSite(http, host, port, ssl_context=self._tls, backlog=2 * COMMANDS_MAX).start()
+        assert http.server
+        handler = partial(RequestHandler, http.server, loop=loop, access_log=None)
+        listener = await loop.create_server(handler, host, port, ssl=self._tls, backlog=2 * COMMANDS_MAX)
         log.info("listening on %s port %d, for %s", host, port, ", ".join(self._attempts.commands))
         await stopping.wait()
         log.info("stopping")
         await self._attempts.stop()
+        listener.close()
         await http.cleanup()
         await self._store.close()
 

@@ -11,7 +11,7 @@ from galewatch.actuators import credentials
 from galewatch.actuators.api import Credentials
 from galewatch.actuators.urls import parse_http_url
 from galewatch.errors import InvalidInput
-from galewatch.matchers import Matchers
+from galewatch.matchers import as_typed, compiled
 
 RECEIVERS_MAX = 64
 
@@ -25,17 +25,12 @@ class Receiver(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     """Only as a person gives it. It is never logged."""
 
     def matches(self, labels: dict[str, str]) -> bool:
-        return _matchers(self.where).match(labels)
+        return compiled(self.where).match(labels)
 
     @property
     def keeps_incidents(self) -> bool:
         """It keeps a page open until it is told otherwise, so a resolve is owed to it as the page was."""
         return self.type == "pagerduty"
-
-
-@lru_cache(4 * RECEIVERS_MAX)
-def _matchers(where: tuple[str, ...]) -> Matchers:
-    return Matchers(where, "the receiver's where")
 
 
 @lru_cache(4 * RECEIVERS_MAX)
@@ -60,7 +55,7 @@ def _decode(text: str) -> Receiver:
 def check(text: str, file: str) -> tuple[str, Credentials | None]:
     """The text to log and, if it has secrets, what to keep in the file of that name."""
     given = _decode(text)
-    _matchers(given.where)
+    as_typed(given.where, "the receiver's where")
     if given.gets == "notices" and given.type not in ("slack", "webhook"):
         raise InvalidInput(f"a receiver of type {given.type} gets only pages: notices need slack or webhook")
     url, taken = credentials.split(given.url, "receiver", file)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import re
 import secrets
 from pathlib import Path
 from typing import get_args
@@ -24,8 +23,8 @@ from galewatch.log.ledger.tokens import FIRST_TOKEN
 POLL_S = 0.5
 ANSWER_S = 3.0
 
-_IN_A_FOLDER = re.compile(rf"{FIRST_TOKEN}(-[0-9a-f]{{8}})?")
-"""The names of the tokens that `init` and this command put in `client.json`."""
+_REPLACES = "a rotation put it in client.json, in place of "
+"""With a token's name, this is the new token's reason. So the log says which tokens a folder has held."""
 _STEPS = {
     1: "trust a new authority beside the old. Give every client the new client.json and ca.pem.",
     2: "show certificates from the new authority. Clients without the new ca.pem will fail.",
@@ -46,7 +45,12 @@ async def _rotate(folder: Path, token: str | None) -> None:
     if not rotation.step:
         async with connect(folder, token) as client:
             await _check_machines(client, folder)
-            order = {"name": f"{FIRST_TOKEN}-{secrets.token_hex(4)}", "roles": get_args(Role)}
+            reason = _REPLACES + await _name_of_token(folder)
+            order = {
+                "name": f"{FIRST_TOKEN}-{secrets.token_hex(4)}",
+                "roles": get_args(Role),
+                "reason": reason,
+            }
             made = await client.call("POST", "/v1/tokens", order)
         write_cluster(folder, load_cluster(folder), made["token"])
         rotation.advance()
@@ -63,6 +67,14 @@ async def _rotate(folder: Path, token: str | None) -> None:
                 await _revoke_old_tokens(client)
         rotation.advance()
     typer.echo("Rotated. Give clients the final ca.pem, and look for strangers in `galewatch token list`.")
+
+
+async def _name_of_token(folder: Path) -> str:
+    """Of the one in `client.json`. One that has expired or been revoked opens nothing anyway."""
+    async with connect(folder, None) as client:
+        with contextlib.suppress(InvalidInput):
+            return str((await client.call("GET", "/v1/credentials"))["token"])
+    return FIRST_TOKEN
 
 
 async def _listed(client: Client) -> list[Machine]:
@@ -105,7 +117,9 @@ async def _await_restarts(client: Client, folder: Path, machines: list[Machine])
 
 async def _revoke_old_tokens(client: Client) -> None:
     ours = (await client.call("GET", "/v1/credentials"))["token"]
-    for name in [token["name"] for token in await client.call("GET", "/v1/tokens")]:
-        if name != ours and _IN_A_FOLDER.fullmatch(name):
+    reasons = {token["name"]: token.get("reason", "") for token in await client.call("GET", "/v1/tokens")}
+    replaced = {new: why.removeprefix(_REPLACES) for new, why in reasons.items() if why.startswith(_REPLACES)}
+    for name in reasons:
+        if name != ours and name in {FIRST_TOKEN, *replaced, *replaced.values()}:
             await client.call("POST", "/v1/tokens/revoke", {"name": name, "reason": "rotated"})
             typer.echo(f"Revoked the token {name}.")

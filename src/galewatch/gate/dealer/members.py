@@ -11,12 +11,12 @@ from galewatch.policy.topology import Topology
 TRIED_AT_ONCE = 1000
 
 
-def matches_in_steps(topology: Topology, selector: Selector) -> Iterator[bool]:
-    """For a few targets at a time: whether the selector matches any. The inventory may change in between."""
+def matches_in_steps(topology: Topology, selector: Selector) -> Iterator[int]:
+    """For a few targets at a time: how many the selector matches. The inventory may change in between."""
     of, matchers = selector.of, compiled(selector.select)
     names = list(topology.targets[of])
     for first in range(0, len(names), TRIED_AT_ONCE):
-        yield any(matchers.match(topology.labels_of(of, one)) for one in names[first : first + TRIED_AT_ONCE])
+        yield sum(matchers.match(topology.labels_of(of, one)) for one in names[first : first + TRIED_AT_ONCE])
 
 
 def racks(topology: Topology) -> list[str]:

@@ -38,10 +38,17 @@ from galewatch.gateway.api.orders import (
 from galewatch.gateway.api.scan import entry_at
 from galewatch.gateway.backend import settings
 from galewatch.gateway.backend.backend import Backend
-from galewatch.gateway.http.http import BACKEND, authorize, head_of, json_response, read_json
+from galewatch.gateway.http.http import (
+    BACKEND,
+    authorize,
+    head_of,
+    json_response,
+    read_json,
+    while_authorized,
+)
 from galewatch.log.entries import Kind
 from galewatch.log.ledger.orders import content_hash
-from galewatch.matchers import canonical
+from galewatch.matchers import Matchers, as_typed, canonical
 from galewatch.policy.inventory import Id
 from galewatch.policy.schema import Target
 from galewatch.wire.fanout import Fanout
@@ -139,6 +146,7 @@ class Token(msgspec.Struct, omit_defaults=True):
     """A Unix time."""
     token: str | None = None
     """Shown once, when it is made. The log holds only its SHA-256."""
+    reason: str = ""
 
 
 class KindMode(msgspec.Struct, omit_defaults=True):
@@ -223,7 +231,8 @@ async def post_stop(request: web.Request) -> web.Response:
     given = await _read(request, SwitchOrder, SwitchOrder())
     order = records.Stop(True, **_signed(request, given))
     await check_sender_waits(request)
-    await request.app[BACKEND].log.append(Kind.STOP, records.pack_record(order), resend=True)
+    log, packed = request.app[BACKEND].log, records.pack_record(order)
+    await while_authorized(request, lambda basis: log.append(Kind.STOP, packed, resend=True, basis=basis))
     report(order)
     return json_response({"stopped": True})
 
@@ -242,36 +251,35 @@ async def post_hold(request: web.Request) -> web.Response:
     given = await _read(request, HoldOrder if held else ReleaseOrder)
     if (given.target is None) == (given.select is None):
         raise InvalidInput("give either `target` or `select`")
+    read = as_typed if held else Matchers  # An earlier release may have taken an ambiguous selector.
     order = records.Hold(
         given.of or (await _likely_type(given.target, request.app[BACKEND]) if given.target else "host"),
         given.target or "",
         held,
         given.kind,
         is_guess=not (given.of or given.select),
-        select=canonical(given.select, "select") if given.select else None,
+        select=canonical(read(given.select, "select")) if given.select else None,
         expires_s=given.expires_s if isinstance(given, HoldOrder) else None,
         **_signed(request, given) | ({} if held else _seen(request, given)),
     )
     answer = await obey(request, order)
     shown = {"of": answer.of or order.of, "target": given.target, "held": held}
-    if_any = {
-        "select": order.select,
-        "expires": answer.expires,
-        "note": await _caution(order, request.app[BACKEND]),
-    }
-    return json_response(shown | {name: value for name, value in if_any.items() if value})
+    if_any = {"select": order.select, "expires": answer.expires}
+    reach = await _reach_of(order, request.app[BACKEND])
+    return json_response(shown | {name: value for name, value in if_any.items() if value} | reach)
 
 
-async def _caution(order: records.Hold, backend: Backend) -> str:
+async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
     """Targets may be held before they arrive, but a selector that matches nothing is more often misspelt."""
     if not (order.held and order.select):
-        return ""
+        return {}
     try:
         async with asyncio.timeout(MATCHING_PATIENCE_S):
             selector = Selector(await backend.head_index(), order.of, order.select)
-            return "" if await backend.gates.ask_any(MATCHES_ANY, selector) else f"no {order.of} matches now"
+            count = await backend.gates.ask_any(MATCHES_ANY, selector)
     except (Unavailable, TimeoutError):  # The hold is in force, so its answer must not be an error.
-        return f"no gate said in time whether any {order.of} matches"
+        return {"note": f"no gate said in time whether any {order.of} matches"}
+    return {"covers": count} if count else {"covers": 0, "note": f"no {order.of} matches now"}
 
 
 async def _likely_type(target: str, backend: Backend) -> Target:
@@ -398,7 +406,10 @@ def _derived(request: web.Request, *parts: str) -> bytes:
 async def get_tokens(request: web.Request) -> web.Response:
     authorize(request, "operate")
     return json_response(
-        [Token(t.name, t.roles, t.author, t.expires) for t in request.app[BACKEND].tokens.listed()]
+        [
+            Token(t.name, t.roles, t.author, t.expires, reason=t.reason)
+            for t in request.app[BACKEND].tokens.listed()
+        ]
     )
 
 
@@ -406,7 +417,7 @@ async def _obey_in_log(request: web.Request, order: records.Grant | records.Revo
     """The log's ledger answers these, and no gate."""
     backend = request.app[BACKEND]
     await check_sender_waits(request)
-    await backend.gates.append(order)
+    await while_authorized(request, lambda basis: backend.gates.append(order, basis=basis))
     await backend.tokens.reach(await backend.log.barrier())
     if refusal := backend.tokens.table.receipts.get(content_hash(order)):
         raise InvalidInput(refusal)

@@ -27,7 +27,7 @@ from galewatch.gateway.http.http import (
     query_number,
     read_json,
 )
-from galewatch.policy.schema import Params
+from galewatch.policy.schema import Params, inexact
 from galewatch.times import duration_s, unix_time
 
 DECISIONS_LIMIT_MAX = 100_000
@@ -172,6 +172,8 @@ class OwnAction(msgspec.Struct, forbid_unknown_fields=True):
         for name, value in self.params.items():
             if max(len(name), len(str(value))) > TEXT_MAX:
                 raise ValueError(f"a parameter's name and value may each have {TEXT_MAX} characters at most")
+            if cause := inexact(value):
+                raise ValueError(f"params.{name}: {cause}")
 
 
 @routes.post("/v1/actions")

@@ -20,7 +20,7 @@ from galewatch.client.client import GENERATION_HEADER
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import records
 from galewatch.gate.state.memory import Answer
-from galewatch.gateway.http.http import BACKEND, MESSAGE_CHARACTERS_MAX, head_of
+from galewatch.gateway.http.http import BACKEND, MESSAGE_CHARACTERS_MAX, head_of, while_authorized
 from galewatch.log.ledger.basis import Basis
 
 log = logging.getLogger(__name__)
@@ -30,7 +30,6 @@ KEY_MAX = 200
 UNREPORTED = "digest", "patch", "policy", "policy_text"
 HANG_UP_S = 0.005
 """A hang-up that came with a request is read in a later turn of the event loop. This lets that turn pass."""
-_ANY_TOKENS = 2**63 - 1
 
 
 def key_of(request: web.Request, given: str = "") -> str:
@@ -54,9 +53,9 @@ async def obey(
         if error := _from_another_history(request, order):
             return await refuse(request, order, error)
         # A new generation may still begin before the record is appended.
-        basis = basis or Basis(head_of(request).latest.generation, _ANY_TOKENS)
+        basis = basis or Basis(head_of(request).latest.generation, 0)
     await check_sender_waits(request)
-    answer = await request.app[BACKEND].order(order, resend=True, patience_s=patience_s, basis=basis)
+    answer = await _log(request, order, patience_s, basis)
     report(order)
     return answer
 
@@ -64,7 +63,19 @@ async def obey(
 async def refuse(request: web.Request, order: records.GateOrder, error: InvalidInput) -> Answer:
     """Raises the error, as every later copy will. If a copy came before, it gives that one's answer
     instead."""
-    return await request.app[BACKEND].order(refused(order, error), resend=True)
+    return await _log(request, refused(order, error))
+
+
+async def _log(
+    request: web.Request, record: records.Record, patience_s: float = 2, basis: Basis | None = None
+) -> Answer:
+    """`basis` is what the record rests on, apart from its token."""
+
+    def append(tokens: Basis) -> Awaitable[Answer]:
+        both = msgspec.structs.replace(basis or tokens, tokens_index=tokens.tokens_index)
+        return request.app[BACKEND].order(record, resend=True, patience_s=patience_s, basis=both)
+
+    return await while_authorized(request, append)
 
 
 def refused(order: records.GateOrder, error: InvalidInput) -> records.Refused:
@@ -97,7 +108,7 @@ async def carry_out_once(
         done = msgspec.structs.replace(intent, outcome=await carry_out(intent.key))
     except InvalidInput as error:
         return (await refuse(request, intent, error)).message
-    return (await request.app[BACKEND].order(done, resend=True)).message
+    return (await _log(request, done)).message
 
 
 def _only_restrains(order: records.GateOrder) -> bool:

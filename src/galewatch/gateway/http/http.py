@@ -19,6 +19,7 @@ from galewatch.gateway.backend.backend import Backend
 from galewatch.gateway.http.bodies import read_body as read_body
 from galewatch.gateway.intake.intake import Intake
 from galewatch.log.entries import Head
+from galewatch.log.ledger.basis import Basis, Outdated, OutdatedCopy
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -42,6 +43,7 @@ _NEED_ONLY_THE_LOG = frozenset(
 )
 _HEAD = web.RequestKey[Head | str]("head")
 _DIGEST = web.RequestKey("digest", str)
+_ROLE = web.RequestKey[Role]("role")
 
 log = logging.getLogger(__name__)
 
@@ -107,7 +109,25 @@ def authorize(request: web.Request, role: Role) -> str:
     if request.path not in _NEED_ONLY_THE_LOG:
         request.app[BACKEND].check_configured()
         request.app[BACKEND].check_listed()
+    request[_ROLE] = role
     return grant.name
+
+
+async def while_authorized(request: web.Request, append: Callable[[Basis], Awaitable[T]]) -> T:
+    """Has the leader take a request's write only if its token is still good, however long its body took.
+
+    `append` must give the log the basis, and be safe to repeat. The request has passed `authorize`.
+    """
+    backend = request.app[BACKEND]
+    while True:
+        authorize(request, request[_ROLE])
+        try:
+            return await append(basis := backend.tokens.basis)
+        except Outdated as error:
+            await backend.tokens.reach(await backend.log.barrier())
+            is_revoked = not backend.tokens.find(request[_DIGEST])
+            if backend.tokens.basis == basis or (is_revoked and isinstance(error, OutdatedCopy)):
+                raise  # In the second case, a 401 would wrongly say that nothing was done.
 
 
 async def authorize_for_now(request: web.Request, role: Role) -> str:

@@ -21,6 +21,6 @@ def matches(matchers: Iterable[str], labels: Mapping[str, str]) -> bool:
 
 @cache
 def _parts(matcher: str) -> tuple[str, str, str]:
-    if not (found := re.fullmatch(r'(.+?)(=~|!~|!=|=)("?)(.*)\3', matcher, re.DOTALL)):
+    if not (found := re.fullmatch(r"""(.+?)(=~|!~|!=|=)(["'`]?)(.*)\3""", matcher, re.DOTALL)):
         raise InvalidInput(f"{matcher!r} is no matcher")
     return found[1], found[2], found[4]

@@ -25,6 +25,10 @@ class Outdated(Unavailable):
     """The leader declined a write for its basis. Catch up, and make it anew."""
 
 
+class OutdatedCopy(Outdated):
+    """The same for a write that was sent again. An earlier copy may have been appended."""
+
+
 class Basis(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     tokens_index: int

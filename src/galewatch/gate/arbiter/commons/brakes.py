@@ -1,4 +1,7 @@
-"""`brake` rules, which hold the agent back while too much of the fleet looks unwell. The shards count."""
+"""`brake` rules, which hold the agent back while too much of the fleet looks unwell. The shards count.
+
+A brake's `select` chooses the subjects that it counts. It blocks its kinds on every target.
+"""
 
 import math
 from collections.abc import Mapping
@@ -10,7 +13,6 @@ from galewatch.gate.arbiter.commons.asks import Block
 from galewatch.gate.arbiter.commons.queues import Queues
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.state.clock import Clock
-from galewatch.matchers import compiled
 from galewatch.policy.schema import Brake
 from galewatch.policy.world import Need
 
@@ -26,7 +28,7 @@ class Braking(msgspec.Struct, frozen=True, array_like=True):
 
 class Brakes:
     def __init__(self, outline: Outline, clock: Clock, queues: Queues, states: dict[str, Braking]) -> None:
-        self._outline, self._clock, self._queues, self._states = outline, clock, queues, states
+        self._clock, self._queues, self._states = clock, queues, states
         self._rules = {name: rule for name, rule in outline.rules.items() if isinstance(rule, Brake)}
         self._shares = {name: Fraction(str(rule.min_healthy)) for name, rule in self._rules.items()}
         for name in states.keys() - self._rules.keys():
@@ -44,19 +46,16 @@ class Brakes:
 
     def check(self, need: Need) -> Block | None:
         """For an action of the agent's. A brake that blocks one then stays on for a while."""
-        outline = self._outline
         for name, rule in self._rules.items():
             state = self._states.get(name) or Braking()
             if need.kind not in rule.actions or (state.enough_since < math.inf and not state.has_blocked):
                 continue
-            labels = outline.fleet.labels_of(outline.policy.actions[need.kind].target, need.target)
-            if compiled(rule.select).match(labels):
-                self._states[name] = msgspec.structs.replace(state, has_blocked=True)
-                reason = (
-                    f"{rule.condition} is clear on {state.healthy} of {state.total}, and must have been on"
-                    f" {rule.min_healthy * 100:g}% for {rule.lifts_after_s:g} s"
-                )
-                return Block(name, reason, _queue_of(name), math.inf, f"{name} {need.kind}", 0)
+            self._states[name] = msgspec.structs.replace(state, has_blocked=True)
+            reason = (
+                f"{rule.condition} is clear on {state.healthy} of {state.total}, and must have been on"
+                f" {rule.min_healthy * 100:g}% for {rule.lifts_after_s:g} s"
+            )
+            return Block(name, reason, _queue_of(name), math.inf, f"{name} {need.kind}", 0)
         return None
 
 

@@ -84,10 +84,9 @@ class Brakes:
         if (gauge := self.gauges.get(name)) and gauge.is_low:
             gauge.holds_until = time + gauge.rule.lifts_after_s
 
-    def conflicts(self, kind: str, subject: Subject, position: int, time: float) -> Iterator[Conflict]:
+    def conflicts(self, kind: str, _: Subject, position: int, time: float) -> Iterator[Conflict]:
         for name, gauge in self.gauges.items():
             is_sure = gauge.is_low or time < gauge.holds_until
-            is_bound = covers(gauge.rule, kind) and self._evidence.epoch.selects(gauge.rule.select, subject)
-            if is_bound and (is_sure or gauge.may_be_low or position < gauge.may_hold_to):
+            if covers(gauge.rule, kind) and (is_sure or gauge.may_be_low or position < gauge.may_hold_to):
                 why = f"at most {gauge.totals[1]} of {gauge.totals[0]} are healthy, or too few were lately"
                 yield Conflict(name, gauge.rule, why, is_sure)
