@@ -25,7 +25,7 @@ from galewatch.policy.caps import implied_caps
 from galewatch.policy.difference import Change, inventory_changes, policy_changes
 from galewatch.policy.inventory import parse_inventory
 from galewatch.policy.json_schema import json_schema
-from galewatch.policy.parse import check_new_names, default_policy_text, parse_accepted_policy, parse_policy
+from galewatch.policy.parse import check_as_written, default_policy_text, parse_accepted_policy, parse_policy
 from galewatch.policy.schema import Policy
 from galewatch.policy.world import World
 
@@ -119,7 +119,7 @@ def test_policy(
         async with connect(cluster, token) as client:
             window = await last_seconds(client, last)
             world = await read_world(client)
-            check_new_names(candidate, world.policy)
+            check_as_written(candidate, world.policy)
             trial = Trial(world, candidate, window)
             task = progress.add_task("Replaying", total=window.last - window.first + 1)
             async for entry in read_entries(client, window):
@@ -131,7 +131,7 @@ def test_policy(
     async def from_prometheus(base: URL) -> Findings:
         async with connect(cluster, token) as client:
             world = await read_world(client)
-        check_new_names(candidate, world.policy)
+        check_as_written(candidate, world.policy)
         task, now = progress.add_task("Replaying", total=last), round(time.time(), 3)
         return await backtest(
             base,
@@ -221,7 +221,7 @@ def _world_and_generation(cluster: Path, token: str | None) -> tuple[World, int 
 
 
 def _edits(world: World, new: Policy) -> list[Change]:
-    check_new_names(new, world.policy)
+    check_as_written(new, world.policy)
     return policy_changes(world.policy, new)
 
 

@@ -24,7 +24,7 @@ from galewatch.gate.dealer.members import matches_in_steps, members, racks
 from galewatch.gate.dealer.names import RecentNames
 from galewatch.gate.retractions import series_about
 from galewatch.gate.shard.shard import Shard
-from galewatch.gate.view.listings import LIST, MATCHES_ANY, RACKS, Listing, Row, Selector, Wanted
+from galewatch.gate.view.listings import COUNT_MATCHES, LIST, RACKS, Listing, Row, Selector, Wanted
 from galewatch.policy.partitions import partition_of
 from galewatch.policy.topology import TARGETS
 from galewatch.wire.methods import Method
@@ -80,7 +80,7 @@ class DealersDesk:
             LIVE_SERIES: self._live_series,
             LIST: self._members,
             RACKS: self._racks,
-            MATCHES_ANY: self._matches_any,
+            COUNT_MATCHES: self._count_matches,
             OPENING: self._opening,
             EVIDENCE: self._evidence,
             PIECE: self._parcels.piece,
@@ -120,13 +120,13 @@ class DealersDesk:
     async def _racks(self, _: None) -> list[str]:
         return racks(self._dealer.world.topology)
 
-    async def _matches_any(self, selector: Selector) -> bool:
+    async def _count_matches(self, selector: Selector) -> int:
         """It lets the fold go on between its steps, since trying a large fleet takes up to a second."""
-        for has_matched in matches_in_steps(self._dealer.world.topology, selector):
-            if has_matched:
-                return True
+        total = 0
+        for count in matches_in_steps(self._dealer.world.topology, selector):
+            total += count
             await asyncio.sleep(0)
-        return False
+        return total
 
     async def _opening(self, first: api.Update) -> api.Parcel:
         return self._parcel(opening.start(opening.world_pieces(self._dealer.world), first))

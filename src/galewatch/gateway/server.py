@@ -102,7 +102,7 @@ async def serve(site: Site) -> None:
         RequestHandler,
         runner.server,
         loop=asyncio.get_running_loop(),
-        access_log=None,
+        access_log=None,  # type: ignore[arg-type]
         read_bufsize=connections.READ_AHEAD_BYTES,
         auto_decompress=False,  # It takes a body that was cut short for a whole one.
     )

@@ -66,11 +66,11 @@ def load_yaml(text: bytes, *, as_text: bool = False) -> object:
 def parse_policy(text: bytes) -> Policy:
     """For a policy that is not an edit of a cluster's."""
     policy = parse_accepted_policy(text)
-    check_new_names(policy, None)
+    check_as_written(policy, None)
     return policy
 
 
-def check_new_names(policy: Policy, in_force: Policy | None) -> None:
+def check_as_written(policy: Policy, in_force: Policy | None) -> None:
     """Refuses what may not mean what its writer thinks, though an earlier release may have accepted it.
 
     A name that the cluster has already may stay. Events that are not from Prometheus can have any.
@@ -100,7 +100,7 @@ def _matcher_lists(policy: Policy) -> Iterator[tuple[str, tuple[str, ...]]]:
 
 
 def parse_accepted_policy(text: bytes) -> Policy:
-    """For one that a cluster already has, or for an edit of it, whose caller then calls `check_new_names`."""
+    """For one that a cluster has, or for an edit of it, whose caller then calls `check_as_written`."""
     if len(text) > POLICY_BYTES_MAX:
         raise InvalidInput(f"policy: larger than the limit of {POLICY_BYTES_MAX} bytes")
     try:

@@ -98,7 +98,7 @@ class _Server:
         if self._tls:
             self._tls.sni_callback = lambda connection, *_: setattr(connection, "context", self._tls)
         assert http.server
-        handler = partial(RequestHandler, http.server, loop=loop, access_log=None)
+        handler = partial(RequestHandler, http.server, loop=loop, access_log=None)  # type: ignore[arg-type]
         listener = await loop.create_server(handler, host, port, ssl=self._tls, backlog=2 * COMMANDS_MAX)
         log.info("listening on %s port %d, for %s", host, port, ", ".join(self._attempts.commands))
         await stopping.wait()

@@ -266,9 +266,9 @@ class Queries:
     async def _racks(self, _: None) -> list[str]:
         return await self._desk.ask(listings.RACKS, None)
 
-    async def _matches_any(self, selector: listings.Selector) -> bool:
+    async def _count_matches(self, selector: listings.Selector) -> int:
         await self._reach(selector.index)
-        return await self._desk.ask(listings.MATCHES_ANY, selector)
+        return await self._desk.ask(listings.COUNT_MATCHES, selector)
 
     async def _world(self, index: int) -> msgspec.Raw:
         await self._reach(index)
@@ -305,7 +305,7 @@ HELD: _Table = {
     listings.LIST: Queries._list,
     listings.PAGE: Queries._page,
     listings.RACKS: Queries._racks,
-    listings.MATCHES_ANY: Queries._matches_any,
+    listings.COUNT_MATCHES: Queries._count_matches,
     api.RETRACTIONS: Queries._retractions,
 }
 """Each answers from the gate's present state, and `Queries.answer` holds that back until it is confirmed."""

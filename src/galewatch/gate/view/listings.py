@@ -46,7 +46,7 @@ class Selector(msgspec.Struct, frozen=True):
     select: tuple[str, ...]
 
 
-MATCHES_ANY: Method[Selector, int] = Method("count_matches", Selector, int)
+COUNT_MATCHES: Method[Selector, int] = Method("count_matches", Selector, int)
 LIST: Method[Wanted, Listing] = Method("list", Wanted, Listing)
 PAGE: Method[tuple[int, str], Page | None] = Method("page", tuple[int, str], Page | None)
 """Takes an index of the log, and a key."""

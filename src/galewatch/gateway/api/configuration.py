@@ -53,7 +53,7 @@ from galewatch.policy.inventory import (
     INVENTORY_BYTES_MAX,
     parse_patch,
 )
-from galewatch.policy.parse import POLICY_BYTES_MAX, check_new_names
+from galewatch.policy.parse import POLICY_BYTES_MAX, check_as_written
 from galewatch.wire.rpc import Link
 
 WORLD = "application/vnd.galewatch.world.v1"
@@ -121,7 +121,7 @@ async def _replace_policy(request: web.Request, text: bytes, author: str, replac
         return await _leave_as_it_is(request, backend.configure(replaces, author), key, settings.version)
     assert configure.policy
     try:
-        check_new_names(configure.policy, settings.policy)
+        check_as_written(configure.policy, settings.policy)
         check_kinds(settings.controls.setting, configure.policy)
         await fleet_jobs.run(fleet_jobs.try_edit, await _packed_world(backend), configure)
     except InvalidInput as error:

@@ -24,7 +24,7 @@ from galewatch.cluster.config import ZONES, Machine, Port, token_digest
 from galewatch.errors import NOT_FOUND, InvalidInput, Refusal, Unavailable
 from galewatch.gate import api, records
 from galewatch.gate.state.controls import Controls
-from galewatch.gate.view.listings import MATCHES_ANY, Selector
+from galewatch.gate.view.listings import COUNT_MATCHES, Selector
 from galewatch.gateway.api.decisions import read_action
 from galewatch.gateway.api.orders import (
     KEY_MAX,
@@ -276,7 +276,7 @@ async def _reach_of(order: records.Hold, backend: Backend) -> dict[str, object]:
     try:
         async with asyncio.timeout(MATCHING_PATIENCE_S):
             selector = Selector(await backend.head_index(), order.of, order.select)
-            count = await backend.gates.ask_any(MATCHES_ANY, selector)
+            count = await backend.gates.ask_any(COUNT_MATCHES, selector)
     except (Unavailable, TimeoutError):  # The hold is in force, so its answer must not be an error.
         return {"note": f"no gate said in time whether any {order.of} matches"}
     return {"covers": count} if count else {"covers": 0, "note": f"no {order.of} matches now"}

@@ -174,6 +174,7 @@ async def _take(
     del body
     if intake.pace.gateways > 1:
         backend.siblings.ups.hear(_ups_in(collected), backend.site.number)
+    authorize_sender(request)  # Again, by the copy of the tokens that the batch's basis speaks of.
     await store(backend, intake, sender, collected)
     return collected
 
