@@ -4,7 +4,6 @@ import pytest
 
 from galewatch.errors import Unavailable
 from galewatch.log.archive import object_store
-from galewatch.log.archive.archive import Archive
 from tests.log.archive.test_archive_moves import play  # noqa: F401
 
 
@@ -30,21 +29,30 @@ def test_no_archive_is_begun_under_a_mount_point_until_it_is_mounted(tmp_path, m
     assert create(place)
 
 
-def test_segments_leave_for_the_roots_disk_only_once_their_own_fills(play, caplog, monkeypatch):  # noqa: F811
-    rounds, device = [], Archive.device
-    monkeypatch.setattr(Archive, "device", lambda archive: rounds.append(archive) or device(archive))
-
+def test_nothing_is_left_to_the_roots_disk_however_full_the_datas_is_until_a_person_says_so(play):  # noqa: F811
     async def script(scene):
         scene.start_archivers(root_device=scene.folder.stat().st_dev)
         scene.set("never-mounted")
         earlier = scene.markers()
+        await scene.until(lambda: scene.archives.created)
+        for disk in scene.stage.disks.values():
+            disk.capacity //= 100
         for _ in range(200):
             scene.stage.write()
-        await scene.until(lambda: len(rounds) >= 60 or scene.markers() != earlier)
-        assert scene.markers() == earlier and "is on the root file system" in caplog.text
-        for disk in scene.stage.disks.values():
-            disk.capacity //= 5
+        duties = [one._moving for one in scene.archivers.values()]
+        duties.append(scene.archivers[scene.stage.leader]._gathering)
+
+        def all_refuse():
+            return all("is on the root file system" in duty.failure for duty in duties)
+
+        await scene.until(lambda: all_refuse() or scene.markers() != earlier or scene.archives.gathered)
+        assert scene.markers() == earlier and not scene.archives.gathered
+        assert [f"touch {scene.folder}/never-mounted/test/on-root" in one for one in scene.troubles] == [
+            True
+        ] * 3
+        (scene.folder / "never-mounted/test/on-root").touch()
         await scene.fill(1)
+        await scene.until(lambda: scene.archives.gathered and not scene.troubles)
         assert scene.markers() > earlier
 
     play(script)

@@ -5,6 +5,7 @@ Invariants:
   own disk, or a mount point without its mount, never passes for an archive.
 - A member removes its copy of something only after it has itself read the very same bytes back.
 - What an earlier archive holds stays readable, and is copied to the present one.
+- A note of a deletion proves no segment absent: a backup may have brought it back. Only a look does.
 
 Everything here blocks, for a limited time, so callers run it in threads. Every failure is `Unavailable`.
 """
@@ -135,10 +136,8 @@ class Archive:
             self.keep(by_content.object_name, data)
 
     def delete(self, marker: Segment) -> None:
-        """From each archive that the cluster still relies on, so not one that a move has finished with."""
-        archives, plain = self.archives, marker._replace(digest="")
-        former = [] if archives.gathered else [one for one in self._former if one not in archives.drained]
-        for store in [*([self._current()] if archives.created else []), *map(self._store, former)]:
+        plain = marker._replace(digest="")
+        for store in self._relied_on:
             # A move may have stored it under its plain name too, but so may another copy of the cluster.
             if (
                 marker.digest
@@ -150,8 +149,24 @@ class Archive:
 
     def announce_deletion(self, generation: int, index: int) -> None:
         """A backup's markers outlive their segments. This tells whoever restores it that none was lost."""
-        if self.archives.created and _deleted_from(self._current(), generation) < index:
-            self._current().put(_deletion(generation), b"%d" % index)
+        for store in self._relied_on:
+            _note_deletion(store, generation, index)
+
+    def copy_deletion_notes(self, generations: Sequence[int]) -> None:
+        for generation in generations:
+            _note_deletion(self._current(), generation, self.deleted_by([generation]))
+
+    def was_deleted(self, marker: Segment, generations: Sequence[int], members: Sequence[str]) -> bool:
+        """Whether one of them has noted its deletion, and every archive in use now says that it lacks it."""
+        if not marker.archived or self.deleted_by(generations) < marker.last_index:
+            return False
+        if any(store.size(marker.object_name) is not None for store in self._relied_on):
+            return False
+        # Refused keys look like a missing object, so each must also show an object that it has.
+        known = *map(_sign, members), *map(_deletion, generations)
+        if not all(any(map(store.size, known)) for store in self._relied_on):
+            raise Unavailable(f"an archive that may hold {marker.object_name} is empty, or may not be read")
+        return True
 
     def deleted_by(self, generations: Sequence[int]) -> int:
         """The index up to which any of them is known to have deleted segments."""
@@ -172,6 +187,13 @@ class Archive:
     @property
     def _former(self) -> list[str]:
         return [address for address in self.archives.former if address != self.archives.current]
+
+    @property
+    def _relied_on(self) -> list[ObjectStore]:
+        """The present archive, and the former ones that no move has finished with."""
+        archives = self.archives
+        former = [] if archives.gathered else [one for one in self._former if one not in archives.drained]
+        return [*([self._current()] if archives.created else []), *map(self._store, former)]
 
     @property
     def _addresses(self) -> list[str | None]:
@@ -244,6 +266,11 @@ def _deletion(generation: int) -> str:
 def _deleted_from(store: ObjectStore, generation: int) -> int:
     note = _whole(store, _deletion(generation))
     return int(note) if note and note.isdigit() else 0
+
+
+def _note_deletion(store: ObjectStore, generation: int, index: int) -> None:
+    if index and _deleted_from(store, generation) < index:
+        store.put(_deletion(generation), b"%d" % index)
 
 
 def _sighting(generation: int, number: int) -> str:

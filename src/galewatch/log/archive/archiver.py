@@ -3,9 +3,10 @@
 Invariants:
 - `created` is logged only once a majority of the members has been seen to share the archive.
 - `gathered` is logged only once every segment that was sealed before the change of archive has been read back
-  from the new one. A marker for a later segment can only point to the new one.
+  from the new one, and is still there. A marker for a later segment can only point to the new one. The only
+  exceptions are segments that have expired, and those that an earlier generation deleted and no archive has.
 - A segment stays on this disk while a gate may need it to start, unless the disk is short of room.
-- While this disk has plenty of room, no segment leaves it for what may be a mount point without its mount.
+- No segment leaves this disk for what may be a mount point without its mount, however full the disk is.
 - An expired segment's marker goes only after its archived copy, so a deletion is finished after any crash.
 - What an earlier generation archived is never deleted: this cluster may be a copy of one that still needs it.
 """
@@ -42,8 +43,8 @@ T = TypeVar("T")
 _LOOK_S = 0.1
 _ROUNDS_PER_CHECK = 30
 """With nothing to move, a round only looks for one object, and the full check is this many rounds apart."""
-_PLENTY_OF_ROOM = 1 / 4
-"""The share of the data's disk that must be free for it to keep segments back from the root's file system."""
+MEANT_FOR_ROOT = "on-root"
+"""A person puts a file of this name into an archive that is meant to be on the root's file system."""
 
 
 class _Duty:
@@ -95,7 +96,7 @@ class Archiver:
 
         `root_device` is the number of the root's file system, unless the data folder is on that one too.
         """
-        self._root_device, self._has_kept_back = root_device, False
+        self._root_device = root_device
         self._site = site
         self._first = _founding_address(site)
         self._member = member
@@ -145,6 +146,14 @@ class Archiver:
         """The earlier generations that had this segment too, and so may have deleted it from the archive."""
         is_inherited = sealed.last_index < self._member.store.ledger.retention.own_from
         return self._member.members.forebears if is_inherited else []
+
+    def was_deleted(self, archive: Archive, held: Segment) -> bool:
+        """Whether an earlier generation has deleted it for good. It blocks."""
+        return archive.was_deleted(held, self.forebears_with(held), self._voters)
+
+    @property
+    def _voters(self) -> list[str]:
+        return [voter.name for voter in self._member.members.voters]
 
     async def sighting(self) -> Sighting | None:
         """The archive's, if it can be read now."""
@@ -216,28 +225,32 @@ class Archiver:
             self._record(ArchiveChange("created", archives.current, archives.position))
 
     async def _check(self, archive: Archive) -> None:
-        await self._moving.call(archive.check, [voter.name for voter in self._member.members.voters])
+        await self._moving.call(archive.check, self._voters)
         self._checked_at = self._loop.time()
 
     async def _move_segments(self, archive: Archive) -> None:
         shelf, duty = self._member.store.shelf, self._moving
         old = self._old_segments()
-        if old and await self._keeps_back_from(archive):
-            old = []
         is_due = self._loop.time() - self._checked_at >= _ROUNDS_PER_CHECK * self._settings.archive_retry_s
         if old or duty.failure or is_due:
             await self._check(archive)
+        if old:
+            await self._refuse_bare_mount_point(duty, archive)
+        deleted = await self._maybe_deleted(duty, archive)
         for local in old:
             if archive is not self.archive:
                 return
             try:
-                shelf.add(await duty.call(archive.take, self._disk, local))
+                marker = await duty.call(archive.take, self._disk, local)
             except Malformed as error:
                 self._member.found_damage(local, str(error))
-            else:
-                await duty.call(self._remove, local)
+                continue
+            may_have_moved = archive is not self.archive or not self._member.ready
+            if may_have_moved and ranges.contains(deleted, local.first_index):
+                continue  # The move may have looked for it before it arrived.
+            shelf.add(marker)
+            await duty.call(self._remove, local)
         # An archive that was emptied or swapped would otherwise be found out only by the next reader.
-        deleted = await self._deleted(duty, archive)
         expected = ranges.difference(shelf.archived, deleted)
         oldest = shelf.holding(expected[0][0]) if expected and archive.archives.gathered else None
         if oldest is None:
@@ -248,8 +261,11 @@ class Archiver:
             if oldest.last_index > deleted_index:
                 await duty.call(archive.gather, self._disk, oldest)
 
-    async def _deleted(self, duty: _Duty, archive: Archive) -> Ranges:
-        """The entries that have expired, here or in a generation that went on after our backup was taken."""
+    async def _maybe_deleted(self, duty: _Duty, archive: Archive) -> Ranges:
+        """The entries that have expired, here or in a generation that went on after our backup was taken.
+
+        The backup may hold some of the latter, and then they are kept like any others.
+        """
         store = self._member.store
         forebears = self.forebears_with(store.shelf.segments[0]) if store.shelf.segments else []
         by_forebears = await duty.call(archive.deleted_by, forebears) if forebears else 0
@@ -283,23 +299,20 @@ class Archiver:
         with contextlib.suppress(FileNotFoundError):  # It has just expired.
             self._disk.remove(held.name)
 
-    async def _keeps_back_from(self, archive: Archive) -> bool:
+    async def _refuse_bare_mount_point(self, duty: _Duty, archive: Archive) -> None:
         """Members on one host cannot tell a bare mount point from a folder that is meant as the archive.
 
         It then lies on the root's file system, which a container or a reinstall throws away while the data's
         volume lives on. An archive on the data's own file system lasts as long as the data.
         """
-        if self._root_device is None or await self._moving.call(archive.device) != self._root_device:
-            return False
-        free_bytes, total_bytes = await self._moving.call(self._disk.room)
-        if not self._has_kept_back:
-            self._has_kept_back = True
-            logger.warning(
-                "the archive %s is on the root file system: is it mounted? "
-                "Segments stay on the data's disk while over a quarter of that is free",
-                archive.archives.current,
+        if self._root_device is None or await duty.call(archive.device) != self._root_device:
+            return
+        if not await duty.call(archive.holds, MEANT_FOR_ROOT):
+            folder = f"{archive.archives.current}/{self._site.cluster.id}"
+            raise Unavailable(
+                f"{folder} is on the root file system and the data is not, so segments stay with the data. "
+                f"Is it mounted? If the root will last, and is meant, run `touch {folder}/{MEANT_FOR_ROOT}`"
             )
-        return free_bytes > total_bytes * _PLENTY_OF_ROOM
 
     def _old_segments(self) -> list[Segment]:
         store = self._member.store
@@ -317,14 +330,15 @@ class Archiver:
         archives, member, store = archive.archives, self._member, self._member.store
         if archives.gathered or not archives.created or not member.leads:
             return
-        deleted = await self._deleted(self._gathering, archive)
-        if archive is not self.archive:
-            return
         if self._ungathered is None:
             self._ungathered = ranges.span(1, store.sealed_index)
-        known = ranges.union(ranges.span(1, store.ledger.archives.gathered_index), member.census.lost)
-        left = self._ungathered = ranges.difference(self._ungathered, ranges.union(known, deleted))
-        await self._gathering.call(archive.check, [voter.name for voter in member.members.voters])
+        passed = ranges.span(1, max(store.ledger.archives.gathered_index, store.expired.index))
+        left = self._ungathered = ranges.difference(
+            self._ungathered, ranges.union(passed, member.census.lost)
+        )
+        await self._gathering.call(archive.check, self._voters)
+        await self._refuse_bare_mount_point(self._gathering, archive)
+        await self._gathering.call(archive.copy_deletion_notes, member.members.forebears)
         failures, told_at = [], self._loop.time()
         for index in [
             one.first_index for one in store.shelf.segments if ranges.contains(left, one.first_index)
@@ -343,15 +357,30 @@ class Archiver:
                 self._record(ArchiveChange("created", archives.current, archives.position, left[0][0] - 1))
         if failures:
             raise Unavailable(f"{len(failures)} segments cannot be copied to it. The first: {failures[0]}")
-        if not left:
+        if not left and await self._is_all_in(archive):
             self._record(ArchiveChange("gathered", archives.current, archives.position))
+
+    async def _is_all_in(self, archive: Archive) -> bool:
+        """Looks for every kept segment, and copies any that is missing.
+
+        The logged progress is no proof. It may be days old, or have come with a backup.
+        """
+        store = self._member.store
+        for held in list(store.shelf.segments):
+            is_there = held.archived and await self._gathering.call(archive.holds, held.object_name)
+            is_settled = is_there or await self._gather_segment(archive, held.first_index)
+            if archive is not self.archive or not (is_settled or held.last_index <= store.expired.index):
+                return False
+        return self._member.census.whole
 
     async def _gather_segment(self, archive: Archive, index: int) -> Ranges:
         """Returns its entries, or none if this member's copy has just gone. A peer then supplies another."""
-        if held := self._member.store.shelf.holding(index):
+        store = self._member.store
+        if index > store.expired.index and (held := store.shelf.holding(index)):
             self._gathering_index = index
             try:
-                await self._gathering.call(archive.gather, self._disk, held)
+                if not await self._gathering.call(self.was_deleted, archive, held):
+                    await self._gathering.call(archive.gather, self._disk, held)
             except Malformed as error:
                 self._member.found_damage(held, str(error))
             else:

@@ -87,6 +87,10 @@ class Census:
         return [one.sender for one in self._fresh() if ranges.contains(one.on_disk, index)]
 
     @property
+    def on_peers_disks(self) -> Ranges:
+        return ranges.union(*(one.on_disk for one in self._fresh()))
+
+    @property
     def in_touch(self) -> list[str]:
         return [one.sender for one in self._fresh()]
 

@@ -5,16 +5,18 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import TypeVar
 
 from galewatch.errors import Expired, Malformed, Unavailable
-from galewatch.log import segment
+from galewatch.log import ranges, segment
 from galewatch.log.archive.archive import Archive
 from galewatch.log.archive.archiver import Archiver
-from galewatch.log.entries import Entry
+from galewatch.log.entries import Entry, Horizon
 from galewatch.log.raft.member import Member
 from galewatch.log.segment import Segment, Span
 from galewatch.log.storage.disk import Disk
 
+T = TypeVar("T")
 AskPeer = Callable[[str, Span], Awaitable[list[Entry] | None]]
 
 _READERS = 4
@@ -31,7 +33,7 @@ class _Readers:
         self._threads = ThreadPoolExecutor(_READERS, "read")
         self._room = asyncio.Semaphore(_READS_WAITING_MAX)
 
-    async def run(self, read: "partial[list[Entry]]") -> list[Entry]:
+    async def run(self, read: Callable[[], T]) -> T:
         if self._room.locked():
             raise Unavailable("overloaded: too many reads of old entries are waiting")
         async with self._room:
@@ -46,6 +48,35 @@ class History:
         self._ask_peer = ask_peer
         self._local_readers = _Readers()
         self._archive_readers = _Readers()
+        self._deleted = Horizon()
+        """How far earlier generations have deleted what this one has markers for. Its times are the next
+        entry's."""
+        self._looked_at: tuple[Archive, ranges.Ranges] | None = None
+
+    @property
+    def horizon(self) -> Horizon:
+        """Everything after it is kept."""
+        return max(self._member.store.expired, self._deleted)
+
+    async def look_for_deletions(self, entry_at: Callable[[int], Awaitable[Entry]]) -> None:
+        """The cluster that a backup was taken of went on deleting. Only the archive knows how far."""
+        member, archive, run = self._member, self._archiver.archive, self._archive_readers.run
+        segments = member.store.shelf.segments
+        if not segments or not (forebears := self._archiver.forebears_with(segments[0])):
+            return
+        # In an outage no note can be read, which brings nothing back.
+        noted = max(await run(partial(archive.deleted_by, forebears)), self._deleted.index)
+        suspects = ranges.intersection(member.store.shelf.archived, ranges.span(1, noted))
+        suspects = ranges.difference(suspects, member.census.on_peers_disks)
+        if (looking_at := (archive, suspects)) == self._looked_at:
+            return
+        markers = [one for one in member.store.shelf.segments if ranges.contains(suspects, one.last_index)]
+        if last := await run(partial(self._newest_deleted, archive, markers)):
+            after = await entry_at(last.last_index + 1)
+            self._deleted = Horizon(last.last_index, last.last_position, after.time, after.steady)
+        else:
+            self._deleted = Horizon()
+        self._looked_at = looking_at
 
     async def read(self, sealed: Segment, span: Span, own_disk_only: bool) -> list[Entry]:
         name = self._member.state.name
@@ -61,19 +92,26 @@ class History:
             with contextlib.suppress(Unavailable):
                 if entries := await self._ask_peer(peer, span):
                     return entries
-        archive, forebears = self._archiver.archive, self._archiver.forebears_with(sealed)
-        return await self._archive_readers.run(partial(_read_archived, archive, sealed, span, forebears))
+        read = partial(self._read_archived, self._archiver.archive, sealed, span)
+        try:
+            return await self._archive_readers.run(read)
+        except Expired:
+            if sealed.last_index > self._deleted.index:
+                self._looked_at = None  # A deletion is noted before it is made.
+            raise
 
     def _read_local(self, sealed: Segment, span: Span) -> list[Entry]:
         return segment.read(partial(self._disk.read, sealed.name), self._disk.size(sealed.name), span)
 
+    def _read_archived(self, archive: Archive, marker: Segment, span: Span) -> list[Entry]:
+        try:
+            return archive.read(marker, span)
+        except Unavailable:
+            if self._archiver.was_deleted(archive, marker):
+                raise Expired(
+                    "that part of the log was deleted under an earlier generation's retention_s"
+                ) from None
+            raise
 
-def _read_archived(archive: Archive, marker: Segment, span: Span, forebears: list[int]) -> list[Entry]:
-    try:
-        return archive.read(marker, span)
-    except Unavailable:
-        if marker.last_index <= archive.deleted_by(forebears):
-            raise Expired(
-                "that part of the log was deleted under an earlier generation's retention_s"
-            ) from None
-        raise
+    def _newest_deleted(self, archive: Archive, held: list[Segment]) -> Segment | None:
+        return next((one for one in reversed(held) if self._archiver.was_deleted(archive, one)), None)

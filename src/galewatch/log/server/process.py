@@ -143,6 +143,7 @@ class _Process:
                 self._introduce(),
                 self._narrate(),
                 self._keep_expiring(),
+                self._keep_looking_for_deletions(),
                 self._archiver.run(),
                 self._archiver.keep_looking_out(),
                 self._start_check.run(),
@@ -272,6 +273,12 @@ class _Process:
             await asyncio.sleep(_EXPIRY_S)
             if due := await expiry.due():
                 self._write(next(self._numbers), api.Write(Kind.MARK, msgspec.msgpack.encode(due), []))
+
+    async def _keep_looking_for_deletions(self) -> NoReturn:
+        while True:
+            with contextlib.suppress(Unavailable):
+                await self._history.look_for_deletions(self._entry_at)
+            await asyncio.sleep(self._settings.archive_retry_s)
 
     async def _entry_at(self, index: int) -> Entry:
         if not (entries := await self._on_read(api.Read(Span(index, None, 1), 0))):
@@ -441,7 +448,9 @@ class _Process:
     def _on_status(self, _: None) -> LogStatus:
         status, archiver = self._member.status(), self._archiver
         troubles = status.troubles + archiver.troubles()
-        return msgspec.structs.replace(status, troubles=troubles, archives=archiver.archive.archives)
+        return msgspec.structs.replace(
+            status, troubles=troubles, archives=archiver.archive.archives, expired=self._history.horizon
+        )
 
     async def _on_fewest_copies(self, _: None) -> int:
         """A peer that does not answer now holds no copy that anybody should count on."""
