@@ -95,9 +95,8 @@ def check_series_numbers(cluster, told):
 
     head = cluster.status()["head"]
     assert (send("a")[0], send("c")[0]) == (409, 200)
-    assert [one["event"]["host"] for one in cluster.lines(f"/v1/log?from={head + 1}") if "event" in one] == [
-        "c0"
-    ]
+    events = [one["event"] for one in cluster.lines(f"/v1/log?from={head + 1}") if "event" in one]
+    assert [one["host"] for one in events if one["signal"] != "celsius"] == ["c0"]  # That one is a query's.
 
 
 def check_that_it_goes_on(cluster, told, target):

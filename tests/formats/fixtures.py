@@ -15,6 +15,7 @@ from yarl import URL
 from galewatch.cluster.config import load_cluster
 from galewatch.cluster.folder import write_cluster
 from tests.cluster import Cluster
+from tests.formats.freeze_0_8_0 import answer_query
 from tests.programs import eventually
 
 
@@ -50,7 +51,10 @@ def target_port(folder):
 
 @contextmanager
 def later_target(told, port=0):
-    """The same target, later. It has drained h70, never saw h80's call, and still cannot say about h60."""
+    """The same target, later. It has drained h70, never saw h80's call, and still cannot say about h60.
+
+    As 0.8.0's Prometheus, it says that the host `hot` is hot.
+    """
     earlier = {call["id"]: call["target"] for call in told["executed"]}
 
     class Handler(BaseHTTPRequestHandler):
@@ -65,11 +69,15 @@ def later_target(told, port=0):
             self.end_headers()
             self.wfile.write(answer)
 
+        def do_GET(self):
+            answer_query(self, server.hot)
+
         def log_message(self, *_):
             pass
 
     with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
         server.url, server.calls = f"http://127.0.0.1:{server.server_port}", []
+        server.hot = "h85"
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
             yield server

@@ -36,6 +36,7 @@ from galewatch.log.archiver import Archiver
 Archiver._kept = property(lambda _: 1, lambda *_: None)
 """
 """Instead of four to eight, which would make the fixture that much larger. It changes no format."""
+PREAMBLES = {"archive": KEEP_ONE_SEGMENT}
 
 
 class Target(BaseHTTPRequestHandler):
@@ -43,11 +44,14 @@ class Target(BaseHTTPRequestHandler):
 
     executed: ClassVar = []
 
+    def never_answers(self, call):
+        return call["target"] in ("h70", "h80", "s75")
+
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.path == "/execute":
             self.executed.append(body)
-            if body["target"] in ("h70", "h80", "s75"):
+            if self.never_answers(body):
                 return time.sleep(600)
             status = 500 if body["target"] == "h60" else 200
         else:
@@ -76,9 +80,10 @@ def digest(entries):
 
 
 def whole_log(cluster, head):
-    entries = []
-    while len(entries) < head:
-        entries += cluster.lines(f"/v1/log?from={len(entries) + 1}&limit={min(head - len(entries), 50_000)}")
+    """All that has not expired."""
+    entries = cluster.lines("/v1/log?limit=1")
+    while (last := entries[-1]["position"]) < head:
+        entries += cluster.lines(f"/v1/log?from={last + 1}&limit={min(head - last, 50_000)}")
     return entries
 
 
@@ -292,13 +297,14 @@ FIRST_PORT = 2100
 """Each fixture has a hundred, and the last is its target's. At others, a cluster takes itself for a copy."""
 
 
-def freeze(ending, scratch, out, port, story):
+def freeze(ending, scratch, out, port, story, handler, preamble):
+    """Each process of the release runs `preamble` first."""
     told = {}
-    target = ThreadingHTTPServer(("127.0.0.1", port + 99), Target)
+    target = ThreadingHTTPServer(("127.0.0.1", port + 99), handler)
     threading.Thread(target=target.serve_forever, daemon=True).start()
     os.chdir(scratch)
-    (scratch / "sitecustomize.py").write_text(KEEP_ONE_SEGMENT)
-    os.environ["PYTHONPATH"] = str(scratch) if ending.__name__ == "archive" else ""
+    (scratch / "sitecustomize.py").write_text(preamble)
+    os.environ["PYTHONPATH"] = str(scratch)
     nodes = [word for n in range(5) for word in ("--node", f"n{n + 1}=127.0.0.1:{port + 20 * n}")]
     options = {"inventory": small_inventory(HOSTS), "actuator": f"http://127.0.0.1:{port + 99}"}
     with running_cluster(scratch, extra=nodes, **options) as cluster:
@@ -317,11 +323,12 @@ def without_reserve(member):
     return None if member.name.endswith("/reserve") else member
 
 
-def main(fixtures, first_port, story):
+def main(fixtures, first_port, story, handler=Target, preambles=PREAMBLES):
     ending = {one.__name__: one for one in fixtures}[sys.argv[1]]
     port = first_port + 100 * fixtures.index(ending)
+    preamble = preambles.get(ending.__name__, "")
     with tempfile.TemporaryDirectory() as folder:
-        freeze(ending, Path(folder), Path(sys.argv[2]).resolve(), port, story)
+        freeze(ending, Path(folder), Path(sys.argv[2]).resolve(), port, story, handler, preamble)
 
 
 if __name__ == "__main__":

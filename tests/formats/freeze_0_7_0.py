@@ -42,11 +42,11 @@ def backup(cluster, told):
     return "backup"
 
 
-def workers(cluster, told):
+def workers(cluster, told, host="127.0.0.1", offset=100):
     """Killed in mid-action. Two machines were added to zone 0, and reason in place of its member."""
     for number, name in enumerate(WORKERS):
-        port = load_cluster(cluster.folder).machines[0].port + 100 + 20 * number
-        succeeds("machine", "add", f"{name}=127.0.0.1:{port}", "--zone", 0, "-c", cluster.folder)
+        port = load_cluster(cluster.folder).machines[0].port + offset + 20 * number
+        succeeds("machine", "add", f"{name}={host}:{port}", "--zone", 0, "-c", cluster.folder)
         cluster.start(name)
 
     def voting():
