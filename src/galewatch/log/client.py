@@ -174,11 +174,11 @@ class LogClient:
         """
         await self._router.call(api.BeginGeneration(ended, cause, above), True, _now() + api.PATIENCE_S)
 
-    async def hand_over(self) -> None:
-        """If this machine's member leads, it gives that up."""
-        machine = self._site.machine
-        if machine.holds_log and not await self._ask(machine.name, api.HAND_OVER, api.PATIENCE_S):
-            raise Unavailable(f"no other member is able to take over from {machine.name}")
+    async def hand_over(self, member: str | None = None) -> None:
+        """If that member leads, it gives that up. The default is this machine's, if it has one."""
+        name = member or (self._site.machine.holds_log and self._site.machine.name)
+        if name and not await self._ask(name, api.HAND_OVER, api.PATIENCE_S):
+            raise Unavailable(f"no other member is able to take over from {name}")
 
     async def connect(self) -> bool:
         """Opens every connection that an append could need, and says whether all members answered."""

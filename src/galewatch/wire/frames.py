@@ -9,17 +9,25 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from galewatch.cluster.config import Machine
+from galewatch.cluster.config import Machine, Port
 from galewatch.errors import InvalidInput, Malformed
 
 T = TypeVar("T")
 
 VERSION = 6
+LOG_VERSION = 5
+"""What the log's processes speak, and the supervisors that vouch for their callers. The log knows none of the
+gate's rules, so members of two releases keep one log, and one majority, in the middle of an upgrade.
+Raising this splits the cluster in two until the upgrade is over: see `journal/two-releases-one-log.md`."""
 FRAME_BYTES_MAX = 256 << 20
 GREETING_BYTES_MAX = 1024
 """The limit until the greeting has been accepted, so that a stranger cannot make us buffer anything."""
 _LENGTH = struct.Struct(">I")
 _LENGTH_BYTES = _LENGTH.size
+
+
+def version_at(port: Port) -> int:
+    return LOG_VERSION if port in (Port.LOG, Port.SUPERVISOR) else VERSION
 
 
 class Hello(msgspec.Struct, array_like=True, tag=0):

@@ -195,7 +195,7 @@ class Link:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 connection = await self._connect()
             who = cluster.generation, site.machine, site.instance
-            connection.send(Hello(frames.VERSION, cluster.id, cluster.secret, *who))
+            connection.send(Hello(frames.version_at(self._port), cluster.id, cluster.secret, *who))
             async with asyncio.timeout(_GREETING_TIMEOUT_S):
                 welcome = await connection.greeting
             if welcome is None:

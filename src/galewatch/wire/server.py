@@ -62,7 +62,7 @@ class Server:
     async def serve(self, port: Port) -> NoReturn:
         machine = self.site.machine
         listener = await asyncio.get_running_loop().create_server(
-            lambda: _Accepted(self),
+            lambda: _Accepted(self, port),
             machine.host,
             machine.port + port,
             ssl=tls.accepting(self.site),
@@ -70,7 +70,7 @@ class Server:
         )
         nearby = None
         try:
-            nearby = await local.listen(self.site, port, lambda: _Accepted(self))
+            nearby = await local.listen(self.site, port, lambda: _Accepted(self, port))
             raise await self.failures.get()
         finally:
             listener.close()
@@ -84,9 +84,10 @@ class Server:
 
 
 class _Accepted(Connection):
-    def __init__(self, server: Server) -> None:
+    def __init__(self, server: Server, port: Port) -> None:
         super().__init__()
         self._server = server
+        self._version = frames.version_at(port)
         self._greeted = False
         self._beats = 0
         self._in_flight = 0
@@ -122,8 +123,8 @@ class _Accepted(Connection):
 
     def _greet(self, hello: Hello) -> None:
         site, generation, caller = self._server.site, self._server.generation, hello.machine
-        if hello.version != frames.VERSION:
-            self._refuse(Welcome(f"it speaks wire version {frames.VERSION}, not {hello.version}"))
+        if hello.version != self._version:
+            self._refuse(Welcome(f"it speaks wire version {self._version}, not {hello.version}"))
         elif hello.cluster != site.cluster.id or not hmac.compare_digest(
             hello.secret.encode(), site.cluster.secret.encode()
         ):

@@ -79,6 +79,7 @@ def test_an_election_does_not_end_a_members_conversion(member):
     hand_over, waiting = member.hand_over, {name: Waiting(name, 0, RULES) for name in ("n1", "n2", "n3")}
     fenced = Attested(confirmed=9, waiting=waiting)
     hand_over._log, hand_over._keep_converting = mock.AsyncMock(), mock.AsyncMock()
+    hand_over._half_upgraded = mock.AsyncMock()
     hand_over._log.attested.side_effect = looks = [Unavailable("no leader"), fenced, Attested(confirmed=10)]
     asyncio.run(hand_over.take_part(fenced))
     assert (hand_over._log.attested.call_count, hand_over._keep_converting.call_count) == (len(looks), 1)

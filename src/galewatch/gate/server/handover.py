@@ -12,18 +12,20 @@ statements, so step 4 leaves it no majority before they take effect. No earlier 
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Callable
 
 from galewatch.capture import whole
-from galewatch.cluster.config import Site
+from galewatch.cluster.config import Port, Site
 from galewatch.errors import Malformed, Unavailable
-from galewatch.gate import records
+from galewatch.gate import api, records
 from galewatch.gate.gate import Gate
 from galewatch.gate.history import cadence, snapshot
 from galewatch.gate.history.files import Files
 from galewatch.gate.history.repair import Repair
 from galewatch.gate.history.rows import History
 from galewatch.gate.server.follower import attest
+from galewatch.gate.server.half_upgraded import HalfUpgraded
 from galewatch.gate.upgrade.from_0_5 import convert as released
 from galewatch.gate.upgrade.from_0_5.memory import carry_tokens
 from galewatch.gate.upgrade.from_0_5.recall import recall
@@ -36,6 +38,7 @@ from galewatch.log import passes
 from galewatch.log.client import LogClient
 from galewatch.log.entries import Entry
 from galewatch.log.ledger.attestations import RULES_OF_0_5_0, VOTES_TO_SEAL, Attested, Seal, Waiting
+from galewatch.wire.fanout import Fanout
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +58,7 @@ class HandOver:
         self._own: Seal | None = None
         self._loaded: Seal | None = None
         self._unloadable: set[Seal] = set()
+        self._half_upgraded = HalfUpgraded(self._name, client, self._upgraded)
 
     async def is_due(self, attested: Attested) -> bool:
         if attested.confirmed:
@@ -80,10 +84,15 @@ class HandOver:
                 if attested.waiting.get(self._name) != ours:
                     with contextlib.suppress(Unavailable):
                         await attest(self._log, ours)
+                await self._half_upgraded.look(attested, time.monotonic())
                 attested = await self._next_look()
         finally:
             if converting:
                 converting.cancel()
+
+    async def _upgraded(self) -> list[str]:
+        with contextlib.closing(Fanout(self._site, Port.GATE)) as gates:
+            return list(await gates.ask(await self._log.members(), api.STANCE, None))
 
     async def _next_look(self) -> Attested:
         """It waits out an election, which would otherwise cost every member its conversion."""
