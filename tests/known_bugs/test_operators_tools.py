@@ -1,0 +1,99 @@
+"""Recoveries, retractions, and the upgrade from 0.8.0."""
+
+import re
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from galewatch.actuators.base import Standing
+from galewatch.gate import records
+from galewatch.matchers import canonical
+from galewatch.recovery.remains import Remains
+from tests.actuators.kubernetes.scene import allow, deploy, execute, reply
+from tests.actuators.kubernetes.test_verbs import verb
+from tests.cluster import running_cluster
+from tests.gate.rig import Rig
+from tests.kubernetes import control_plane
+from tests.operations.stage import faulty, ok
+from tests.programs import eventually
+
+ROOT = Path(__file__).parents[2]
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
+
+
+@known("2220: the members found an empty log, and then discard the recovered one")
+def test_2220_members_that_started_without_the_recovered_log_take_it_later(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        names, folder = list(cluster.running), cluster.folder
+
+        def kill_all():
+            for name in names:
+                cluster.kill(name)
+
+        def run_briefly():
+            for name in names:
+                cluster.start(name)
+            with suppress(AssertionError):  # With no log, they may rightly wait.
+                eventually(lambda: all(cluster.status(name)["head"] for name in names), "a log", 20)
+            kill_all()
+
+        kill_all()
+        ok(None, "recover", folder, "--data", folder / "data/n1", "--yes")
+        shutil.rmtree(folder / "data")
+        (folder / "recovered").rename(tmp_path / "late")
+        run_briefly()
+        (tmp_path / "late").rename(folder / "recovered")
+        run_briefly()
+        members = Remains.read(folder / "data/n1").latest().members
+        assert members and members.generation
+
+
+@known("2221: nothing tends a scale, so the agent sends its undo again")
+def test_2221_a_scale_whose_undo_the_log_has_lost_counts_as_undone(tmp_path):
+    with control_plane(tmp_path) as plane:
+        plane.kubectl("create", "namespace", "shop")
+        deploy(plane, "shop", "v1", replicas=4)
+        execute(plane, scale := verb("scale", "shop", by=3, max=20))
+        execute(plane, verb("scale", "shop", by=-3, max=20))
+        in_backup = Standing(scale.id, scale.kind, scale.target, verb="scale")
+        assert scale.id in reply(plane, "tend", [in_backup], allow)
+
+
+@known("2222: the search skips kinds that today's policy lacks")
+def test_2222_a_retraction_lists_a_decision_of_a_renamed_kind(tmp_path):
+    with running_cluster(tmp_path) as cluster:
+        first = cluster.send(faulty("h1"))["first"]
+        cluster.ended(cluster.decided("drain_host", "h1"))
+        policy = cluster.json("GET", "/v1/policy")
+        renamed = re.sub(r"\bdrain_host\b", "evacuate", policy["text"])
+        cluster.json("PUT", f"/v1/policy?replaces={policy['version']}", renamed.encode())
+        told = cluster.json("POST", "/v1/retractions", {"signal": "hw_errors", "host": "h1", "first": first})
+        assert "drain_host" in [one["kind"] for one in told["decisions"]] or not told["complete"]
+
+
+@known("2223: the fold has changed, and its version has not")
+def test_2223_the_rules_of_0_8_0_give_a_page_the_digest_that_they_did():
+    rig = Rig()
+    rig.record(records.Warn("unmatched hw_errors", "why"))
+    assert records.RULES > 8 or rig.gate.digest == "629436f3ca038af3"
+
+
+@known("2224: the selector's canonical form has changed")
+def test_2224_a_hold_that_0_8_0_took_can_be_released():
+    rig = Rig()
+    rig.record(records.Hold("host", "", True, select=("tags=a,b=c",), author="ann"))  # As 0.8.0 logs it.
+    typed = canonical(['tags="a,b=c"'], "select")
+    answer = rig.record(records.Hold("host", "", False, select=typed, prefix=rig.head, author="ann"))
+    assert answer.error is None, answer.message
+
+
+@known("2225: the manual sends the whole log through a volume of 1 GiB")
+def test_2225_the_charts_recovery_has_room_for_the_log():
+    goes_by_witness = "on its witness volume" in (ROOT / "docs/deploy.md").read_text()
+    is_small = '$own.storage "1Gi"' in (ROOT / "deploy/chart/templates/machines.yaml").read_text()
+    assert not (goes_by_witness and is_small)
