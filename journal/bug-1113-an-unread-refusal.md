@@ -9,4 +9,4 @@ An earlier attempt's 409 is read, but a void attempt gets 409 in any case. So no
 
 **Fix.** None. `/settle` would have to say why an attempt failed, which changes what every target must answer.
 
-**Test.** `tests/known_bugs/test_unread_refusal.py` runs that seed, and is expected to fail. The hunt for the storm's planted bug does not count it, and must still find a seed that fails only with the bug.
+**Test.** `tests/known_bugs/test_unread_refusal.py` gives a gate those records, and is expected to fail. The seed shows it only with [the tuning that was left out](tuning-left-out.md).

@@ -210,3 +210,17 @@ def test_with_tls_a_copy_on_another_host_is_refused_though_nobody_lists_its_name
             await ping(real, server)
 
     asyncio.run(run())
+
+
+def test_a_link_is_kept_only_with_the_name_that_it_dialled(sites):
+    server = sites[0]
+
+    async def run():
+        async with serving(server):
+            with contextlib.closing(
+                Link(server, msgspec.structs.replace(server.machine, name="n9"), Port.SUPERVISOR)
+            ) as link:
+                await link.call(PING, None, PATIENCE_S)
+
+    with pytest.raises(Unavailable, match="n1 answers at its address"):
+        asyncio.run(run())

@@ -4,6 +4,9 @@ While the leader keeps answering, this costs nothing. Once it has been silent fo
 asked over and over whom it hears, so a new leader is found within one round of asking, even if the old one is
 frozen and its connections stay open. A leader that is merely slow is slow for every process at once, and
 their questions would make it slower still. So they ask late and seldom while it shows signs of life.
+
+A replaced member's address may come to hold a copy of the cluster, as in a drill, which has every key. So a
+machine is believed only while most of those that may yet answer count it as a member.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from galewatch.cluster import roster
 from galewatch.cluster.config import Port, Site
 from galewatch.errors import Unavailable
 from galewatch.log import api
@@ -61,9 +65,10 @@ class Router:
     def __init__(self, site: Site) -> None:
         self.machines = {machine.name: machine for machine in site.cluster.log_machines}
         """Every machine that has been known to hold the log."""
-        self.former: set[str] = set()
-        """Those of them that have been replaced, going by the members that hear a leader."""
         self._site = site
+        self._retired = self._retired_in_roster()
+        self.former = set(self._retired)
+        """Those of them that have been replaced, going by the members that last heard a leader."""
         self._links: dict[tuple[str, str], Link] = {}
         self._route: _Route | None = None
         self._flights: dict[_Flight, None] = {}
@@ -80,6 +85,23 @@ class Router:
             self._links[name, lane] = Link(self._site, self.machines[name], Port.LOG)
         return self._links[name, lane]
 
+    def _retired_in_roster(self) -> set[str]:
+        listed = roster.read(self._site)
+        return {one.name for one in listed.retired} - {one.name for one in listed.machines}
+
+    def _believed(self) -> dict[str, api.View]:
+        """A member that has lost its disk lists nobody, and so objects to nobody."""
+        lists = {name: {one.name for one in view.members.machines} for name, view in self._views.items()}
+        unheard = len(self.machines.keys() - self._views.keys() - self._unreachable)
+
+        def is_member(name: str) -> bool:
+            # Machines that this one has seen retired cannot vouch for one another.
+            voters = lists.keys() - self._retired if name in self._retired else lists.keys()
+            against = sum(bool(lists[voter]) and name not in lists[voter] for voter in voters)
+            return len(voters) - against > against + unheard
+
+        return {name: view for name, view in self._views.items() if is_member(name)}
+
     def _learn(self, view: api.View) -> None:
         for machine in (api.address(self._site, machine) for machine in view.members.machines):
             if self.machines.setdefault(machine.name, machine) != machine and view.leader:
@@ -87,8 +109,6 @@ class Router:
                 self.machines[machine.name] = machine
                 for key in [key for key in self._links if key[0] == machine.name]:
                     self._links.pop(key).close()
-        current = {m.name for one in self._views.values() if one.leader for m in one.members.machines}
-        self.former = self.machines.keys() - current if current else set()
 
     def close(self) -> None:
         for asker in self._askers.values():
@@ -214,6 +234,7 @@ class Router:
         self._asked_at = asyncio.get_running_loop().time()
         if all(asker.done() for asker in self._askers.values()):
             self._views.clear()
+            self._retired = self._retired_in_roster()
         for name in self.machines:
             if name not in self._askers or self._askers[name].done():
                 self._askers[name] = asyncio.create_task(self._keep_asking(name))
@@ -228,8 +249,7 @@ class Router:
             else:
                 self._views[name] = view
                 self._unreachable.discard(name)
-                self._learn(view)
-            self._choose()
+            self._choose(self._believed())
             for _ in range(_CALM_GAPS):
                 await asyncio.sleep(_ASK_GAP_S)
                 if not self._is_in_doubt():
@@ -238,15 +258,19 @@ class Router:
                     break
             self.ask_everyone()
 
-    def _choose(self) -> None:
+    def _choose(self, views: dict[str, api.View]) -> None:
+        for view in views.values():
+            self._learn(view)
         old = self._route
-        claims = [_Route(view.term, view.leader, name) for name, view in self._views.items() if view.leader]
+        claims = [_Route(view.term, view.leader, name) for name, view in views.items() if view.leader]
         if not claims:
             return
+        current = {one.name for view in views.values() if view.leader for one in view.members.machines}
+        self.former = self.machines.keys() - current
         route = max(claims, key=lambda claim: (claim.term, claim == old, claim.through))
         if route.leader in self.machines and route.leader not in self._unreachable:
             route = route._replace(through=route.leader)
-        if route == old or (old is not None and route.term < old.term):
+        if route == old or (old is not None and route.term < old.term and old.through not in self.former):
             return
         self._route = route
         # After a shorter way to the same leader is found, what is on its way will still arrive.
