@@ -202,9 +202,10 @@ class Link:
                 return "it closed the connection"
             self.welcome = welcome
             if welcome.refusal is None:
+                if welcome.name != self.machine.name:
+                    return f"{welcome.name} answers at its address"
                 self._connection = connection
-                if welcome.name == self.machine.name:
-                    instances.confirm(welcome.name, welcome.instance, connection)
+                instances.confirm(welcome.name, welcome.instance, connection)
                 for topic, message in self._held:
                     connection.send(Notice(topic, message))
             elif welcome.twin:
