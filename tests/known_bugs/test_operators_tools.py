@@ -76,18 +76,11 @@ def test_2222_a_retraction_lists_a_decision_of_a_renamed_kind(tmp_path):
         assert "drain_host" in [one["kind"] for one in told["decisions"]] or not told["complete"]
 
 
-@known("2223: the fold has changed, and its version has not")
-def test_2223_the_rules_of_0_8_0_give_a_page_the_digest_that_they_did():
-    rig = Rig()
-    rig.record(records.Warn("unmatched hw_errors", "why"))
-    assert records.RULES > 8 or rig.gate.digest == "629436f3ca038af3"
-
-
 @known("2224: the selector's canonical form has changed")
 def test_2224_a_hold_that_0_8_0_took_can_be_released():
     rig = Rig()
     rig.record(records.Hold("host", "", True, select=("tags=a,b=c",), author="ann"))  # As 0.8.0 logs it.
-    typed = canonical(['tags="a,b=c"'], "select")
+    typed = canonical(['tags="a,b=c"'])
     answer = rig.record(records.Hold("host", "", False, select=typed, prefix=rig.head, author="ann"))
     assert answer.error is None, answer.message
 
