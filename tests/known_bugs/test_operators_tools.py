@@ -9,7 +9,7 @@ import pytest
 
 from galewatch.actuators.base import Standing
 from galewatch.gate import records
-from galewatch.matchers import canonical
+from galewatch.matchers import Matchers, canonical
 from galewatch.recovery.remains import Remains
 from tests.actuators.kubernetes.scene import allow, deploy, execute, reply
 from tests.actuators.kubernetes.test_verbs import verb
@@ -80,7 +80,7 @@ def test_2222_a_retraction_lists_a_decision_of_a_renamed_kind(tmp_path):
 def test_2224_a_hold_that_0_8_0_took_can_be_released():
     rig = Rig()
     rig.record(records.Hold("host", "", True, select=("tags=a,b=c",), author="ann"))  # As 0.8.0 logs it.
-    typed = canonical(['tags="a,b=c"'])
+    typed = canonical(Matchers(['tags="a,b=c"'], "select"))
     answer = rig.record(records.Hold("host", "", False, select=typed, prefix=rig.head, author="ann"))
     assert answer.error is None, answer.message
 
