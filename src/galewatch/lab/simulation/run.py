@@ -14,6 +14,7 @@ from galewatch.lab.simulation.branches import counting_branches
 from galewatch.lab.simulation.changes import Changes
 from galewatch.lab.simulation.disasters import Disasters
 from galewatch.lab.simulation.disk_drills import fill_all, wipe_each_in_turn
+from galewatch.lab.simulation.episodes import run_episodes
 from galewatch.lab.simulation.holds import run_with_holds
 from galewatch.lab.simulation.log_stage import LogStage
 from galewatch.lab.simulation.nemesis import RECOVERY_S, Nemesis
@@ -43,6 +44,7 @@ class Scope(enum.StrEnum):
     RUNBOOKS = "runbooks"
     ROUGH_RUNBOOKS = "rough-runbooks"
     HOLDS = "holds"
+    EPISODES = "episodes"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -57,7 +59,14 @@ class Outcome(msgspec.Struct, frozen=True):
 
 def simulate(scope: Scope, seed: int, trace: Callable[[str], None] | None = None) -> Outcome:
     timeline, failure = Timeline(f"{scope} {seed}", trace), None
-    if scope in (Scope.RESTORES, Scope.SIGNALS, Scope.RUNBOOKS, Scope.ROUGH_RUNBOOKS, Scope.HOLDS):
+    if scope in (
+        Scope.RESTORES,
+        Scope.SIGNALS,
+        Scope.RUNBOOKS,
+        Scope.ROUGH_RUNBOOKS,
+        Scope.HOLDS,
+        Scope.EPISODES,
+    ):
         return _restore(timeline, seed, scope)
     with contextlib.ExitStack() as stack:
         gc.disable()  # When a collection comes depends on earlier runs, and finalizers would notice.
@@ -95,6 +104,8 @@ def _restore(timeline: Timeline, seed: int, scope: Scope) -> Outcome:
     try:
         if scope is Scope.RUNBOOKS:
             entries = run_a_runbook(timeline)
+        elif scope is Scope.EPISODES:
+            entries = run_episodes(timeline)
         elif scope is Scope.HOLDS:
             entries = run_with_holds(timeline)
         elif scope is Scope.ROUGH_RUNBOOKS:
