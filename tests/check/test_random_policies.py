@@ -71,7 +71,7 @@ def test_seeds_on_which_a_deploy_once_ended_a_veto(seed, option):
 @pytest.mark.parametrize(
     ("option", "rule", "check"),
     [
-        ("rivals", "gate.arbiter.rules.Rules._other_cause", "OTHER_CAUSE"),
+        ("rivals", "gate.arbiter.effects.Effects.other_cause", "OTHER_CAUSE"),
         ("rivals", "gate.arbiter.vetoes.Vetoes.restore", "ADMISSIBLE"),
         ("bare", "gate.state.controls.Controls._restraint", "HELD"),
         ("blinks", "evidence.statements.Statements._keep_for_return", "LOOK_ALIKE"),

@@ -3,6 +3,10 @@
 import pytest
 
 from galewatch.gate import records
+from galewatch.gate.upgrade import steps
+from galewatch.lab.simulation.run import Scope, simulate
+from tests.gate.rig import WORKERS
+from tests.gate.upgrade.test_labels_after_an_upgrade import reopened
 from tests.runbooks.test_ladders import REBOOT, RESTART
 from tests.runbooks.test_outcomes import FAULTY, WHEN, go_on, no_better, rig_with
 
@@ -12,8 +16,8 @@ UNDRAIN = f"undrain: {{{WELL}, undoes: drain}}"
 
 def ladder(*kinds):
     afters = ["null", *kinds]
-    steps = [f"{kind}: {{{WHEN}, settles_s: 2, after: {afters[at]}}}" for at, kind in enumerate(kinds)]
-    return steps + [UNDRAIN] * ("drain" in kinds)
+    lines = [f"{kind}: {{{WHEN}, settles_s: 2, after: {afters[at]}}}" for at, kind in enumerate(kinds)]
+    return lines + [UNDRAIN] * ("drain" in kinds)
 
 
 def edit(rig, *kinds):
@@ -178,3 +182,26 @@ def test_a_step_pages_if_a_person_has_the_next_in_force_already():
     rig.request("drain", "h1")
     rig.finish()
     assert (climb(rig), no_better(rig)) == (["drain", "kick"], ["no better kick"])
+
+
+@pytest.mark.parametrize(("result", "taken"), [("done", ["kick", "reboot"]), ("refused", ["kick"])])
+def test_an_episode_of_0_8_0_goes_on_or_halts_by_todays_rules(monkeypatch, result, taken):
+    def as_0_8_0_stored_it(state):
+        for trial in state["arbiter"]["targets"]["host:h1"]["trials"]:
+            del trial[9:]
+        steps.drop_working_state(state)
+
+    rig = rig_with(*ladder("kick", "reboot"))
+    rig.result(running(rig, "kick"), result)
+    monkeypatch.setattr(steps, "upgrade", as_0_8_0_stored_it)
+    reopened(rig)
+    for name in WORKERS:
+        rig.record(records.Join(name, "s"))
+    assert (climb(rig), no_better(rig)) == (taken, [f"no better {taken[-1]}"])
+
+
+@pytest.mark.parametrize("seed", [0])
+def test_ladders_and_drains_keep_their_rules_under_random_edits_and_orders(seed):
+    outcome = simulate(Scope.EPISODES, seed)
+    assert outcome.failure is None
+    assert outcome.marks["checked whether a step was repeated"]
