@@ -37,7 +37,7 @@ _CHANCES = {
     ("h1", True): (0.01, 0.06),
     ("h1", False): (0.04, 0.06),
 }
-"""That a unit, or another series, turns bad in a second, and that it recovers. h0 stays sick, and h1 flaps."""
+"""That a unit, or another series, turns bad in a second, and that it recovers. h0 stays sick; h1 flaps."""
 
 
 class _Remedy(NamedTuple):
