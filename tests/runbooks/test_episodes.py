@@ -177,6 +177,14 @@ def test_a_last_step_pages_though_it_has_an_undo():
     assert (climb(rig), no_better(rig)) == (["kick", "drain"], ["no better drain"])
 
 
+def test_a_first_step_pages_if_its_symptom_returns_before_it_has_been_undone():
+    rig = rig_with(*ladder("drain", "reboot"))
+    climb(rig, 1)
+    rig.heal("h1")
+    rig.wait(0)
+    assert (climb(rig), no_better(rig)) == (["drain"], ["no better drain"])
+
+
 def test_a_step_pages_if_a_person_has_the_next_in_force_already():
     rig = rig_with(*ladder("kick", "drain"))
     rig.request("drain", "h1")

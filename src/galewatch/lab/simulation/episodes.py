@@ -171,7 +171,7 @@ class _Life(Recorded):
 
     def _began(self, act: Act, remedy: _Remedy) -> None:
         if act.by != AGENT:
-            if act.kind != remedy.kind and self._standing.pop(remedy, None):
+            if act.kind != remedy.kind and self._standing.pop(remedy, None) is not None:
                 self._marks["a person undid a step"] += 1
         elif act.kind != remedy.kind:
             others = (

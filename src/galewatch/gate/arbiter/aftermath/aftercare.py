@@ -81,7 +81,7 @@ class Aftercare:
         return causes, wake_at
 
     def _has_a_trial(self, state: TargetState, kind: str, item: Item, force: Force | None) -> bool:
-        """Whether its trial pages for it. A kind that an edit has made a step may have none left."""
+        """Whether its trial pages for it. A step may be in force with no episode."""
         if any(one.step and (one.kind, one.item) == (kind, item) for one in state.trials):
             return True
         is_judged = kind in self._outline.closely_judged and kind not in self._outline.steps
@@ -117,7 +117,7 @@ class Aftercare:
         found = {
             name: (force.first_finished or force.finished, NEVER)
             for name, force in in_force.items()
-            if not (force.shadow or force.half_done or force.kind(name) in self._outline.undos)
+            if not (force.shadow or force.half_done) and self._should_cure(force.kind(name), force)
         }
         if not (rollbacks := tuple([one for one, pretended in state.rollbacks if not pretended])):
             return found
@@ -137,6 +137,10 @@ class Aftercare:
                     # A notice of the restored version resets the errors, and so may hide them a while.
                     found.setdefault(kind, (rollback.time, rollback.time + WATCHED_S))
         return found
+
+    def _should_cure(self, kind: str, force: Force) -> bool:
+        """A kind with an undo need only contain its symptom, unless the agent took it as a step."""
+        return kind not in self._outline.undos or (kind in self._outline.steps and force.by == AGENT)
 
     def _unknowns(self, target: str, in_force: dict[str, Force]) -> tuple[list[Cause], float]:
         """Pages for the agent's actions whose target's state is unknown, and when the next one is due."""
