@@ -9,8 +9,10 @@ wrong, from a day behind to 40 days ahead.
 | 0.8.0 | 400 | 34 | 10,464 | 25,877 | 4,356 | 0.9 s |
 | `e05e7b54`, with an archive and a reasoner p99 of 8 s | 200 | 14 | 6,152 | 14,275 | 2,259 | 2.1 s |
 
-Nothing acknowledged was lost, no action ran twice, and no read was stale. Both records show bug 1160. In the second, 25 actions were dated under a second before their true end,
-while two members were down and a third's clock was slow. The guarantees allow that lag. The new bugs came from separate scenes, aimed by reading the code.
+Nothing acknowledged was lost, no action ran twice, and no read was stale. Both records show bug 1160. In the second, the checker also objected to the state of 25 actions (C4, K3, S6).
+The four that it printed were `done` and dated 0.3 s before their true end, while two members were down and a third's clock was slow. The guarantees allow that lag.
+That record was not saved, so the other 21 were not examined, and those three promises are kept only by the first.
+The new bugs came from separate scenes, aimed by reading the code.
 
 ## The promises
 
