@@ -3,6 +3,7 @@
 # Only in part: Galewatch sets no weights, promotes nothing, and does not discover Rollout objects. The canary must
 # have two pods or more, and under half of all. A lone one that fails only pages.
 # Needs: Istio's metrics, by query, and Kubernetes as the inventory's source and as the actuator.
+# A range of `[1m]` has no value unless they are scraped at least every 30 s.
 format: 1
 signals:
   deploy: {of: service, role: deploy}

@@ -2,6 +2,7 @@
 # Source: Argo Rollouts' success-rate analysis (argoproj/argo-rollouts). That measures the whole service every
 # five minutes. This measures each pod every minute, so that the old version's errors are not held against the new.
 # Needs: Istio's metrics, by query, and Kubernetes as the inventory's source and as the actuator.
+# A range of `[1m]` has no value unless they are scraped at least every 30 s.
 format: 1
 signals:
   deploy: {of: service, role: deploy}

@@ -3,7 +3,9 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
+from galewatch.evidence.deploys import stays, unlisted
 from galewatch.evidence.event import Event
 from galewatch.ingest.directory import Directory
 from galewatch.ingest.queries import decode_answer
@@ -92,3 +94,22 @@ def test_that_a_query_is_failing_outlives_a_restart():
     gateway.take(decode_answer("raid", [], gateway.reader, START, "no answer"))
     gateway.restart()
     assert gateway.states()["bad"] == "unknown"
+
+
+@pytest.mark.parametrize("has_left", [True, False])
+def test_one_scrape_is_one_sample_also_of_an_instance_that_has_left_or_is_not_listed_yet(has_left):
+    """A rate's value drifts from one answer to the next, as its range moves on."""
+    gateway = Gateway(ROLLBACKS)
+    seen, samples = gateway.seen, [(4, gateway.time, 9.0 + n, 100 + n) for n in range(4)]
+    table = seen.tables.by_condition["failing"]
+    if has_left:
+        stay = replace(seen.deploys.pasts.of_instances([0])[0], rows={"failing": b""})
+        for one in samples:
+            stay = stays.with_late_sample(stay, (stay.series["failing"], *one), seen)
+        traces = stays.opened(stay, seen).traces
+    else:
+        packed = b"".join(unlisted._SAMPLE.pack(*one) for one in samples)
+        new = unlisted.Newcomer(("errors", "cart", "cart-0"), "h0", gateway.time, packed)
+        seen.histories.unlisted._add(new.partition, new)
+        traces = seen.histories.unlisted.traces(new.name, 0, {"failing": table}, gateway.time, is_query=True)
+    assert [stretch.count for trace in traces["failing"] for stretch in trace.stretches] == [1]

@@ -70,12 +70,6 @@ def result_of(body: bytes, result_type: str, decoder: "msgspec.json.Decoder[list
     raise InvalidInput(cause)
 
 
-def _provenance_of(measured: Sequence[Measurement]) -> Integers:
-    """Each one's span and a millisecond, in the bits that say of other samples how often they are scraped."""
-    one_ms, spans_s = provenance.SCRAPE & -provenance.SCRAPE, np.array([one.span_s for one in measured])
-    return np.array(np.fmin((np.rint(1000 * spans_s) + 1) * one_ms, provenance.SCRAPE), np.int64)
-
-
 def decode_answer(
     signal: str, measured: Sequence[Measurement], reader: SeriesReader, asked_at: float, failure: str = ""
 ) -> Collected:
@@ -89,7 +83,7 @@ def decode_answer(
     times = np.array([*(one.ts for one in measured), asked_at], np.float64)
     keys = np.array([hash((QUERIES, signal, *one.labels.items())) for one in measured], np.int64)
     series, traits = reader.look_up(keys, times[:-1], values[:-1], read)
-    traits["kinship"] |= _provenance_of(measured)
+    traits["kinship"] |= provenance.of_spans(np.array([one.span_s for one in measured]))
     outcome = f"The query failed: {failure}" if failure else f"The answer has {len(measured):,} series"
     series.append(collector.read(signal, {}, Origin.PLAIN, outcome, signals=[signal]))
     traits = np.concatenate([traits, traits_of(series[-1:])])

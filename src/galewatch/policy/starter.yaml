@@ -46,7 +46,7 @@ actions:
     params: {mount: {label: mountpoint}}
     actuator: scripts
     stays_in_service: true
-    settles_s: 180
+    settles_s: 120
   restart_time_service:
     target: host
     when: [{condition: clock_skewed, is: firing}]
@@ -59,7 +59,7 @@ actions:
     params: {unit: {label: name}}
     actuator: scripts
     stays_in_service: true
-    settles_s: 240
+    settles_s: 120
   restart_kubelet:
     target: host
     when: [{condition: node_down, is: firing}]

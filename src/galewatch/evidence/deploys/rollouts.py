@@ -249,9 +249,10 @@ class Rollouts:
             symptoms.setdefault(signal, {})[name] = table
         found: dict[int, dict[str, list[Trace]]] = {}
         for signal, tables in symptoms.items():
+            is_query = bool(self._world.policy.signals[signal].query)
             for slot in move.joined:
                 whose = signal, move.service, self._world.catalog.instance_ids[slot]
-                if its := unlisted.traces(whose, slot, tables, self._time):
+                if its := unlisted.traces(whose, slot, tables, self._time, is_query):
                     found.setdefault(slot, {}).update(its)
         return found
 

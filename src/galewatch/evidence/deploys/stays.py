@@ -81,12 +81,15 @@ def opened(stay: Stay, seen: Readings) -> Stay:
     """One that has left, unpacked and with its late samples in its traces."""
     if not (stay := stay.unpacked()).late:
         return stay
-    rows, traces = dict(stay.rows), dict(stay.traces)
+    rows, traces, policy = dict(stay.rows), dict(stay.traces), seen.world.policy
     for name in rows:
         table = seen.tables.by_condition[name]
-        for series, *sample in _LATE.iter_unpack(stay.late):
-            if series == stay.series[name]:
-                filed = table.with_late_sample(rows[name], *sample)
+        is_query = policy.signals[policy.conditions[name].signal].query
+        heard = {trace.variant: trace.heard for trace in traces.get(name, ())}
+        for series, variant, ts, value, position in _LATE.iter_unpack(stay.late):
+            is_same_scrape = is_query and ts <= heard.get(variant, -math.inf)
+            if series == stay.series[name] and not is_same_scrape:
+                filed, heard[variant] = table.with_late_sample(rows[name], variant, ts, value, position), ts
                 rows[name] = filed if len(filed) <= VARIANTS_MAX * table.row_type.itemsize else rows[name]
         if rows[name] is not stay.rows[name]:
             traces[name] = traces_in(table, rows[name])

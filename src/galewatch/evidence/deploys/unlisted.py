@@ -58,10 +58,12 @@ class Newcomer(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """The `ts` of the sample that came first."""
         return float(_SAMPLE.unpack_from(self.samples)[1])
 
-    def traces(self, table: Table, choice: int) -> list[Trace]:
+    def traces(self, table: Table, choice: int, is_query: bool) -> list[Trace]:
         """A sample that has been retracted still shows that its instance ran."""
         rows, heard = defaultdict[int, bytes](bytes), defaultdict[int, float](lambda: -math.inf)
         for variant, ts, value, position in _SAMPLE.iter_unpack(self.samples):
+            if is_query and ts <= heard[variant]:  # Another answer from the same scrape.
+                continue
             if variant in rows or len(rows) < VARIANTS_MAX:
                 rows[variant] = table.with_late_sample(rows[variant], variant, ts, value, position, choice)
                 heard[variant] = max(ts, heard[variant])
@@ -189,7 +191,7 @@ class Unlisted:
         return found if found and found.time + KEPT_S >= time else None
 
     def traces(
-        self, name: Name, slot: int, tables: Mapping[str, Table], time: float
+        self, name: Name, slot: int, tables: Mapping[str, Table], time: float, is_query: bool = False
     ) -> dict[str, list[Trace]]:
         """By condition, of an instance that is now listed. Its samples are given up."""
         one = self._take(partition := partition_of("service", name[1]), name, time)
@@ -200,7 +202,8 @@ class Unlisted:
         is_readable = not gaps and not any(table.rule.window_s for table in tables.values())
         if one and is_readable and self._rations.take(partition, "reading", cost, time) == cost:
             return {
-                condition: one.traces(table, table.choice_at(slot)) for condition, table in tables.items()
+                condition: one.traces(table, table.choice_at(slot), is_query)
+                for condition, table in tables.items()
             }
         lost: list[Newcomer | Gap] = [one, *gaps] if one else [*gaps]
         if not lost:

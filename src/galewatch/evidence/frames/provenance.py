@@ -2,7 +2,8 @@
 
 `native/fold.c` reads these:
 
-    bits 16-39  how often Prometheus scrapes its job, in milliseconds, or 0. For a pattern: see `of_text`
+    bits 16-39  how often Prometheus scrapes its job, in milliseconds, or 0. For a pattern: see `of_text`.
+                For a query: see `of_spans`
     bit 61      `METERED`
     bit 62      `LABELLED`
 
@@ -79,6 +80,12 @@ def otlp_of(provenance: int, labels: dict[str, str]) -> tuple[tuple[str, ...], b
         provenance >> _SCOPE_SHIFT & _SCOPE_MAX,
     )
     return tuple(labels)[len(labels) - count :], scope_hash.to_bytes(2) if scope_hash else b""
+
+
+def of_spans(spans_s: Floats) -> Integers:
+    """For the elements of a query's answer: how much older the oldest scrape behind each is than its newest.
+    A millisecond is added, since the fold knows such a row by these bits."""
+    return np.array(np.fmin(np.rint(1000 * spans_s) + 1, _SCRAPE_MS_MAX), np.int64) << _SCRAPE_SHIFT
 
 
 def of_text(text: str, labels: Mapping[str, str] | None, is_match: bool) -> int:
