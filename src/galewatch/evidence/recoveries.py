@@ -9,6 +9,7 @@ import math
 from collections.abc import Iterable, Iterator
 from functools import reduce
 
+from galewatch.evidence import symptom
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.deploys.traces import Trace, traces_at
 from galewatch.evidence.premises import Premises
@@ -20,7 +21,7 @@ Span = tuple[float, float]
 
 
 def has_recovered_since(found: Premises, since: float, retractions: Iterable[Retraction]) -> bool:
-    """Whether some premise was false on all its series at once, each by a whole run from `since` on.
+    """Whether a premise of the symptom was false on all its series at once, each by a run from `since` on.
 
     A trace still holds retracted samples, so only those after a series' last retraction count.
     """
@@ -28,7 +29,7 @@ def has_recovered_since(found: Premises, since: float, retractions: Iterable[Ret
     for retraction in retractions:
         for series in found.seen.own_series(retraction.series):
             retracted_to[series] = max(retracted_to.get(series, -math.inf), retraction.last_time)
-    return any(_was_false(census, found, since, retracted_to) for census in found.censuses)
+    return any(_was_false(census, found, since, retracted_to) for census in symptom.censuses(found))
 
 
 def _was_false(census: Census, found: Premises, since: float, retracted_to: dict[int, float]) -> bool:

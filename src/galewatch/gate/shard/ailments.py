@@ -7,6 +7,7 @@ and then, at every need whose symptom fires.
 import math
 from collections.abc import Container
 
+from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
@@ -23,7 +24,7 @@ SERIES_EXAMINED_MAX = 32
 def shown(found: Premises, has_gone: bool) -> State:
     """The state of the symptom, on instances of all versions."""
     state = FIRING
-    for census in _symptom(found):
+    for census in symptom.censuses(found):
         too_few = share_of(census.premise.on_more_than, census.total)
         if census.agreeing + census.unknown <= too_few:
             # A series starts clear, which shows no recovery. A rollback's deploy does end its symptom.
@@ -49,7 +50,7 @@ def next_look(found: Premises, fired_at: float, ailed_ts: float) -> float:
 def ailed_ts(found: Premises) -> float:
     """Of the newest sample that does not meet `clears`, among the series that have fired longest."""
     tables, newest = found.seen.tables, -math.inf
-    for census in _symptom(found):
+    for census in symptom.censuses(found):
         if census.premise.state != "firing":
             return found.time
         members = tables.of_members(census.premise.condition)
@@ -65,14 +66,6 @@ def ailed_ts(found: Premises) -> float:
         for series in {one.series for one in firing if one.since <= cut}:
             newest = max(newest, *(_ailed_ts(table, tables.slots.item(series), own) for table in members))
     return newest
-
-
-def _symptom(found: Premises) -> list[Census]:
-    """Its `firing` premises. A kind that has none is meant to end all of them."""
-    censuses = found.censuses
-    if len(censuses) == 1:
-        return censuses
-    return [census for census in censuses if census.premise.state == "firing"] or censuses
 
 
 def _ailed_ts(table: Table, slot: int, variants: Container[tuple[int, int]] | None) -> float:

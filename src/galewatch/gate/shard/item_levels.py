@@ -9,6 +9,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
+from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
 from galewatch.evidence.conditions.labels import RECOVERED_MAX
 from galewatch.evidence.conditions.silence import LONG_AGO
@@ -65,7 +66,7 @@ def item_levels(
             continue
         level = QUIET if not whole.action.undoes and items.is_well(item) else _level(items.of(item))
         was_away = was.is_blind or was.left_at < NEVER
-        if was_away and level is QUIET and not items.of(item).has_gone(LONG_AGO):
+        if was_away and level is QUIET and not symptom.has_gone(items.of(item), LONG_AGO):
             level = _UNPROVEN
         if item == OTHERS:
             level = replace(
@@ -105,7 +106,7 @@ def _successors(items: Items, item: Item, recalled: Recalled) -> tuple[Successor
 
 def _level(found: Premises) -> Level:
     symptoms = found.symptoms()
-    has_gone = symptoms is None and found.has_gone() and not found.is_unobserved()
+    has_gone = symptoms is None and symptom.has_gone(found) and not symptom.is_unobserved(found)
     shows = CLEAR if found.action.undoes else ailments.shown(found, has_gone)
     fired = [one.fired_ts for its in found.censuses[0].instances.values() for one in its]
     return Level(

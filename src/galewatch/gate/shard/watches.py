@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import State
 from galewatch.evidence.conditions.silence import LONG_AGO
 from galewatch.evidence.deploys import newcomers, redeploys, scrapes
@@ -35,16 +36,17 @@ def is_recovery(found: Premises, since: float | None = None) -> bool:
     """A target with no instances shows no symptom, and no health either. Nor does a deploy's reset."""
     if _is_plainly_present(found):
         return False
-    conditions = found.seen.world.policy.conditions
-    may_be_reset = any(conditions[premise.condition].reset_by_deploy for premise in found.action.when)
+    policy = found.seen.world.policy
+    premises = symptom.premises_of(found.action, policy)
+    may_be_reset = any(policy.conditions[premise.condition].reset_by_deploy for premise in premises)
     if since is None and may_be_reset and not found.notices:  # A deploy does end a rollback's episode.
         since = LONG_AGO  # Any whole run will do, since a reset leaves none.
-    has_gone = found.has_recovered() if since is None else found.has_gone(since)
-    return has_gone and all(census.total for census in found.censuses)
+    has_gone = symptom.has_recovered(found) if since is None else symptom.has_gone(found, since)
+    return has_gone and all(census.total for census in symptom.censuses(found))
 
 
 def _is_plainly_present(found: Premises) -> bool:
-    """Whether each premise has a series that bears it out, or is unknown, with all its pods taken together.
+    """Whether each premise of the symptom has a series that, as a whole, bears it out or is unknown.
 
     That takes no census. A narrow target's is made anew for each event, and may be of thousands of pods.
     """
@@ -59,16 +61,16 @@ def _is_plainly_present(found: Premises) -> bool:
             seen.reading(series, premise.condition).state in (premise.state, State.UNKNOWN)
             for series in world.series_about(world.policy.conditions[premise.condition].signal, of, target)
         )
-        for premise in found.action.when
+        for premise in symptom.premises_of(found.action, world.policy)
     )
 
 
 def lacks_a_run(need: Need, seen: Observations, since: float) -> bool:
-    """Whether each premise has an instance with no whole run from then on, so that `is_recovery` cannot be
-    true. It asks only one series of each."""
+    """Whether each premise of the symptom has an instance with no whole run from then on, so that
+    `is_recovery` cannot be true. It asks only one series of each."""
     policy = seen.world.policy
     action = policy.actions[need.kind]
-    for premise in action.when:
+    for premise in symptom.premises_of(action, policy):
         series = seen.world.series_about(
             policy.conditions[premise.condition].signal, action.target, need.target
         )
@@ -150,8 +152,8 @@ class Watch(msgspec.Struct, omit_defaults=True, gc=False):
         symptoms = item_levels.earliest(items) if items else found.symptoms()
         may_be_old = symptoms is not None and newcomers.may_be_of_older_version(found, symptoms)
         symptoms = None if may_be_old else symptoms
-        seems_gone = symptoms is None and found.has_gone()
-        has_gone = seems_gone and (self.told.has_gone or not found.is_unobserved())
+        seems_gone = symptoms is None and symptom.has_gone(found)
+        has_gone = seems_gone and (self.told.has_gone or not symptom.is_unobserved(found))
         if not seems_gone:
             self.absent_since = NEVER
         elif self.absent_since < NEVER:

@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from galewatch.evidence import symptom
 from galewatch.evidence.observations import Observations
 from galewatch.evidence.premises import Premises, Standing
 from galewatch.policy.world import Need
@@ -27,7 +28,7 @@ class Outcomes:
             need = self._awaited.popleft()[1]
             if seen.world.knows(need) and not seen.world.policy.actions[need.kind].undoes:
                 helped = self._helped.setdefault(need.kind, deque(maxlen=REMEMBERED_MAX))
-                helped.append(Premises(need, seen, seen.time).has_gone())
+                helped.append(symptom.has_gone(Premises(need, seen, seen.time)))
 
     def beliefs(self, need: Need, standing: Standing, time: float) -> list[Belief]:
         lines = [

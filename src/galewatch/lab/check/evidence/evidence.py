@@ -487,7 +487,7 @@ class Evidence:
         ]
 
     def is_gone(self, kind: Kind, subject: Subject, surely: bool) -> bool:
-        """Whether some premise is false on all of its series. One that is merely unknown is not."""
+        """Whether a premise that is no guard is false on all of its series. An unknown one is not."""
         return any(True for _ in self._false_on_all(kind, subject, surely))
 
     def has_recovered(self, kind: Kind, subject: Subject) -> bool:
@@ -497,8 +497,20 @@ class Evidence:
             for folds in self._false_on_all(kind, subject, surely=True)
         )
 
+    def without_guards(self, kind: Kind) -> list[Premise]:
+        """The premises that call for it. What calls for an undo is the end of its action's symptom."""
+        if not kind.undoes:
+            return kind.symptom
+        policy = self.epoch.policy
+        fired = policy.actions[kind.undoes].symptom
+        if named := [own for own in kind.when if any(own.condition == each.condition for each in fired)]:
+            return named
+        signals = [condition.signal for condition in policy.conditions_of(*fired)]
+        alike = [own for own in kind.when if any(its.signal in signals for its in policy.conditions_of(own))]
+        return alike or kind.when
+
     def _false_on_all(self, kind: Kind, subject: Subject, surely: bool) -> Iterator[list[Fold]]:
-        for premise in kind.when:
+        for premise in self.without_guards(kind):
             opposite = State.CLEAR if premise.state == "firing" else State.FIRING
             folds = self._folds(kind, premise.condition, subject)
             if all(_is(fold, opposite, surely) for fold in folds):
@@ -507,7 +519,7 @@ class Evidence:
     def is_observed(self, kind: Kind, subject: Subject, position: int) -> bool:
         """Whether each premise has a series that is not new. Without one, no symptom can be seen to go."""
         if isinstance(kind, Narrowed):
-            each = (self._folds(kind, premise.condition, subject) for premise in kind.when)
+            each = (self._folds(kind, premise.condition, subject) for premise in self.without_guards(kind))
             return all(any(fold.has_run_since(0, surely=False) for fold in folds) for folds in each)
         policy = self.epoch.policy
         return all(
@@ -520,7 +532,7 @@ class Evidence:
                     strict=True,
                 )
             )
-            for premise in kind.when
+            for premise in self.without_guards(kind)
         )
 
     def _was_always_heard(self, number: int, position: int) -> bool:
