@@ -9,7 +9,6 @@ from collections.abc import Container
 
 from galewatch.evidence import symptom
 from galewatch.evidence.conditions.conditions import CLEAR, FIRING, UNKNOWN, State
-from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
 from galewatch.native.layouts import DEPTH, FIRES
 from galewatch.native.table import Table
