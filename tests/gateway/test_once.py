@@ -128,7 +128,7 @@ def test_the_gate_decides_what_the_target_of_a_hold_is(rig):
     assert guess("s1").of == "service"
     rig.patch(remove={"services": ["s1"]})
     assert guess("s1", held=False).of == "service"
-    assert [hold.target for hold in rig.gate.memory.controls.holds.values()] == ["t1"]
+    assert [hold.target for hold in rig.gate.memory.controls.all_holds] == ["t1"]
 
 
 def test_old_patches_receipts_are_dropped_many_at_once(monkeypatch):

@@ -34,6 +34,18 @@ def rig_with(rule):
     return rig
 
 
+def test_a_closing_window_cancels_an_action_that_awaits_approval_and_the_next_offers_it_again():
+    rig = rig_with("{type: window, actions: [reboot], forbids: true, from: 01:48, to: 01:50, zone: UTC}")
+    rig.record(records.SetMode("reboot", "approve", 100))
+    assert rig.vote("reboot", "h1") == ["act"]
+    rig.wait(81)
+    assert rig.last_act().state == "cancelled"
+    rig.wait(60)
+    assert not rig.pages
+    rig.wait(60)
+    assert rig.vote("reboot", "h1")[-1] == "act"
+
+
 def open_spans(rule, day, days=2):
     """In UTC. It looks only when the rule says that it may have changed, as the arbiter does."""
     time = datetime.fromisoformat(day).replace(tzinfo=UTC).timestamp()

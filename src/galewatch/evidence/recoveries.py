@@ -40,7 +40,13 @@ def _was_false(census: Census, found: Premises, since: float, retracted_to: dict
         for series, name in [one for one in members if not math.isnan(seen.newest(one[0]))] or members:
             table, slot = tables.by_condition[name], tables.slots.item(series)
             retracted = retracted_to.get(series, -math.inf)
-            if not (own := traces_at(table, [slot])[0]):
+            own = [
+                trace
+                for trace in traces_at(table, [slot])[0]
+                if found.variants is None
+                or (trace.variant, trace.pod) in found.variants[census.premise.condition]
+            ]
+            if not own:
                 return False
             rule, start = table.rule_at(slot), max(since, math.nextafter(retracted, math.inf))
             run = (

@@ -177,7 +177,7 @@ class Undermined(Cue, frozen=True):
     """Which of these vetoes were ended by a recovery that is now retracted?"""
 
     retraction: Retraction
-    ended: dict[Need, EndedVeto]
+    ended: dict[Need, tuple[EndedVeto, ...]]
     retractions: list[Retraction]
 
 
@@ -192,7 +192,7 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
     """A shard's answer."""
 
     has_salvaged: bool = False
-    undermined: list[Need] = []
+    undermined: list[tuple[Need, EndedVeto]] = []
     recovered: list[Need] = []
     still_ailing: list[Need] = []
     surveys: list[FleetView] = []
@@ -201,7 +201,7 @@ class Findings(msgspec.Struct, frozen=True, omit_defaults=True):
         """The result does not show how the needs were shared out."""
         return Findings(
             self.has_salvaged or other.has_salvaged,
-            sorted(self.undermined + other.undermined),
+            sorted(self.undermined + other.undermined, key=lambda pair: pair[0]),
             sorted(self.recovered + other.recovered),
             sorted(self.still_ailing + other.still_ailing),
             self.surveys + other.surveys,
@@ -471,7 +471,7 @@ class Ruling(msgspec.Struct, omit_defaults=True):
     """The needs whose levels the shards must tell again."""
     awaited: dict[Need, float] = {}
     """The vetoes that a healthy run ends, and from when it counts."""
-    ended: dict[Need, EndedVeto] = {}
+    ended: dict[Need, tuple[EndedVeto, ...]] = {}
     retractions: list[Retraction] = []
     vetoed: dict[Need, float | None] = {}
     """While halted: every need under a veto, and from when a healthy run ends that, if one does."""

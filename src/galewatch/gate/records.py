@@ -22,6 +22,7 @@ from galewatch.log.ledger.tokens import Grant as Grant
 from galewatch.log.ledger.tokens import Revoke as Revoke
 from galewatch.log.ledger.tokens import Role as Role
 from galewatch.policy.inventory import Inventory, Patch
+from galewatch.policy.items import WHOLE, Item, item_of
 from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
 from galewatch.policy.world import Need, target_key
 
@@ -304,9 +305,22 @@ class Hold(Switch, frozen=True):
     expires_s: float | None = None
     expires: float | None = None
     """The log time at which it is released. The gate fills it in."""
+    labels: dict[str, str] | None = None
+    """Of the one item that a veto covers, if its kind has items."""
+    placed_by: str | None = None
+    """For a release: whose holds and vetoes it lifts."""
+
+    @property
+    def is_veto(self) -> bool:
+        return self.until != "release"
+
+    @property
+    def item(self) -> Item:
+        return item_of(self.labels) if self.labels else WHOLE
 
     @property
     def name(self) -> str:
+        """All holds and vetoes on the same targets and kinds share it."""
         if self.select:
             return repr((self.kind, self.of, self.select))
         return hold_name(self.of, self.target, self.kind)

@@ -23,7 +23,7 @@ def add(rig, *names, hosts=("h1", "h2", "h3")):
 
 
 def held(rig):
-    return {hold.target for hold in rig.gate.memory.controls.holds.values()}
+    return {hold.target for hold in rig.gate.memory.controls.all_holds}
 
 
 def holding(source=PROMETHEUS, kind=None):

@@ -235,10 +235,10 @@ def test_no_further_notice_of_a_deploy_lifts_its_veto(is_redeploy):
     for age_s in web.time - deployed + 2, *[0] * 30:
         web.deploy("v2", age_s=age_s)
         web.wait(0.1)
-        assert web.gate.memory.controls.hold_on("service", "web", ROLLBACK.kind)
+        assert web.gate.memory.controls.placed_on("service", "web", ROLLBACK.kind)
     web.deploy("v3")
     web.wait(0.1)
-    assert not web.gate.memory.controls.hold_on("service", "web", ROLLBACK.kind)
+    assert not web.gate.memory.controls.placed_on("service", "web", ROLLBACK.kind)
 
 
 # An inventory that lags

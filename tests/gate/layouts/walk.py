@@ -423,7 +423,7 @@ class WideWalk(Walk):
         ]
         about += [
             (pick(list(BAD)), {one.veto.of: one.veto.target})
-            for one in rig.gate.memory.controls.ended_vetoes.values()
+            for one, *_ in rig.gate.memory.controls.ended_vetoes.values()
         ] * 8
         rig.record(
             records.Retract(

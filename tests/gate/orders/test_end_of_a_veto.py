@@ -117,7 +117,7 @@ def test_it_is_forgotten_a_month_after_its_host_left(rig):
     rig.wait(29 * 86_400)
     assert is_vetoed(rig)
     rig.wait(2 * 86_400)
-    assert not (is_vetoed(rig) or rig.gate.memory.controls.vetoed_at)
+    assert not is_vetoed(rig)
 
 
 def leave_unapproved(rig):
@@ -146,7 +146,6 @@ def test_an_upgrade_does_not_take_a_host_that_has_yet_to_report_for_healthy(rig)
     cancel_drain(rig, "spare")
     rig.patch(remove={"hosts": ["spare"]})
     rig.patch(hosts=[SPARE])
-    rig.gate.memory.controls.vetoed_at.clear()
     rig.gate = without_levels(rig.gate)
     rig.gate.take_over()
     assert is_vetoed(rig)
@@ -213,7 +212,7 @@ def test_it_stands_again_when_its_recovery_is_retracted_until_a_true_one(
         assert not is_vetoed(rig)
         rig.gate = Gate(rig.gate.checkpoint())
     rig.record(false)
-    assert [hold.author for hold in rig.gate.memory.controls.holds.values()] == ["ann"]
+    assert [hold.author for hold in rig.gate.memory.controls.all_holds] == ["ann"]
     readings(rig, 50, 3)
     assert rig.vote("drain_host", "h5")[-1] == "operator"
     readings(rig, 0, 3)

@@ -10,7 +10,7 @@ from galewatch.gate.arbiter import holds
 from galewatch.gate.arbiter.outline import Fleet
 from galewatch.gate.gate import Gate
 from galewatch.gate.records import Hold, NewGeneration, Stop
-from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.controls import Controls, Placed
 from galewatch.gate.state.coverage import Coverage
 from galewatch.gate.view.prospects import explain
 from galewatch.gateway.api.why_target import as_decided
@@ -225,7 +225,8 @@ def test_a_hold_over_the_whole_fleet_looks_at_no_healthy_host():
 
 
 def place(controls, coverage, select, held=True):
-    controls.hold(order := Hold("host", "", held, select=select), 1)
+    order = Hold("host", "", held, select=select)
+    controls.place(Placed(order, 1, 0)) if held else controls.release(order, 1)
     coverage.follow(order)
 
 

@@ -89,9 +89,7 @@ def test_a_veto_ends_at_a_whole_recovery_and_no_sooner(seed):
 
 
 def vetoes(rig):
-    return [
-        (hold.kind, hold.target, hold.author, hold.until) for hold in rig.gate.memory.controls.holds.values()
-    ]
+    return [(hold.kind, hold.target, hold.author, hold.until) for hold in rig.gate.memory.controls.all_holds]
 
 
 def test_a_veto_is_listed_and_released_as_a_hold(rig):

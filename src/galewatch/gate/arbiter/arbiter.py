@@ -310,8 +310,6 @@ class Arbiter:
         targets, time = self.targets, self._clock.time
         states, wake_at = targets.states, NEVER
         causes: list[Cause] = []
-        if has_changed and states.get(key, UNTOUCHED).vetoed:
-            self.vetoes.review(key)
         if act := (state := states.get(key, UNTOUCHED)).unfinished:
             causes, wake_at = self._lifecycle.review(act)
             state = states[key]

@@ -49,9 +49,9 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
                 f"the {of} {target} still has the symptom that it had {kind} for, and no other name would"
                 f" know that. Let the symptom go first, or drop {kind} in one edit and add kinds in the next"
             )
-    for hold in (one for one in controls.holds.values() if one.kind in dropped):
-        whole = controls.holds.get(replace(hold, kind=None).name)
-        if not whole or (whole.expires or math.inf) < (hold.expires or math.inf):
+    for hold in (one for one in controls.all_holds if one.kind in dropped):
+        wholes = controls.holds.get(replace(hold, kind=None).name, ())
+        if all((one.hold.expires or math.inf) < (hold.expires or math.inf) for one in wholes):
             what = hold.subject if hold.select else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
             yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
@@ -133,8 +133,9 @@ def follow_policy(
             trials=_without(state.trials, dropped),
         )
     place_steps(new, states)
-    for hold in [hold for hold in controls.holds.values() if hold.kind in dropped]:
-        controls.hold(replace(hold, held=False, prefix=None), position)
+    for name, placed in list(controls.holds.items()):
+        if placed[0].hold.kind in dropped:
+            controls.lift(name, placed, position)
     for kind in sorted(dropped):
         controls.modes.pop(kind, None)
     for kind in sorted(added):

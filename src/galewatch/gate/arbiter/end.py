@@ -88,9 +88,9 @@ class ArbiterEnd:
         if wanted.ended:
             ended, actions = self.memory.controls.ended_vetoes.values(), self.arbiter.outline.policy.actions
             ruling.ended = {
-                Need(kind, one.veto.target): one
-                for one in ended
-                if (kind := one.veto.kind or "") in actions and actions[kind].target == one.veto.of
+                Need(kind, its[0].veto.target): its
+                for its in ended
+                if (kind := its[0].veto.kind or "") in actions and actions[kind].target == its[0].veto.of
             }
 
     def tell(self, cue: ArbiterCue) -> None:
@@ -308,7 +308,7 @@ class ArbiterEnd:
     def _put_vetoes_right(self, findings: Findings) -> None:
         """A person is told of a symptom with no recovery, since its veto may be for an earlier fault."""
         vetoes = self.arbiter.vetoes
-        for ended in filter(None, map(vetoes.ended, findings.undermined)):
+        for _, ended in findings.undermined:
             vetoes.restore(ended)
         for need in findings.recovered:
             vetoes.end_by_recovery(need)

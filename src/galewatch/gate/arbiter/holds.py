@@ -17,7 +17,7 @@ from galewatch.gate.arbiter.targets import Targets
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.records import Hold
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.controls import Controls, Placed
 from galewatch.gate.state.coverage import Coverage, Labels
 from galewatch.gate.state.memory import Answer
 from galewatch.policy.items import HOST
@@ -43,22 +43,33 @@ class Holds:
             order = replace(order, of=self._type_of(order.target), is_guess=False)
         if order.held:
             self._check(order)
-        elif order.name not in self._controls.holds:
-            what = order.subject if order.select else f"{order.of} {order.target!r}"
-            raise InvalidInput(f"there is no hold on {f'{order.kind} for ' if order.kind else ''}{what}")
+        elif not self._controls.released_by(order):
+            raise InvalidInput(self._why_none_is_lifted(order))
         self._controls.check_prefix(order, self._clock)
         if order.expires_s:
             order = replace(order, expires=self._clock.time + order.expires_s)
-        self.put(order, self._clock.position)
+        if order.held:
+            self.place(Placed(order, self._clock.position, self._clock.time))
+        else:
+            self._controls.release(order, self._clock.position)
+            self.coverage.follow(order)
         self._stir([order])
         return Answer(of=order.of, expires=order.expires)
 
-    def put(self, order: Hold, position: int) -> None:
-        self._controls.hold(order, position)
-        self.coverage.follow(order)
+    def _why_none_is_lifted(self, order: Hold) -> str:
+        what = order.subject if order.select else f"{order.of} {order.target!r}"
+        cause = f"there is no hold on {f'{order.kind} for ' if order.kind else ''}{what}"
+        if others := sorted({one.hold.author for one in self._controls.holds.get(order.name, ())}):
+            whose = f"by {order.placed_by or order.author}, only by {', '.join(others)}"
+            return f"{cause} {whose}. To lift another's, name them with --placed-by (`placed_by`)"
+        return cause
+
+    def place(self, placed: Placed) -> None:
+        self._controls.place(placed)
+        self.coverage.follow(order := placed.hold)
         if order.expires:
             heapq.heappush(self._expiries, (order.expires, order.name))
-            if len(self._expiries) > 2 * len(self._controls.holds):
+            if len(self._expiries) > 2 * max(len(self._controls.holds), self._listed):
                 self._list_expiries()
 
     def expire(self) -> bool:
@@ -66,13 +77,10 @@ class Holds:
         controls, ended = self._controls, []
         while self._expiries and self._expiries[0][0] <= self._clock.time:
             expires, name = heapq.heappop(self._expiries)
-            hold = controls.under_vetoes.get(name) or controls.holds.get(name)
-            if hold and hold.expires == expires:
-                ended.append(hold)
-                if name in controls.under_vetoes:
-                    controls.leave_only_veto(name)
-                else:
-                    self.put(replace(hold, held=False, expires=None), self._clock.position)
+            if due := [one for one in controls.holds.get(name, ()) if one.hold.expires == expires]:
+                controls.lift(name, due, self._clock.position)
+                self.coverage.follow(due[0].hold)
+                ended.append(due[0].hold)
         if ended:
             self._stir(ended)
         return bool(ended)
@@ -85,6 +93,7 @@ class Holds:
     def _list_expiries(self) -> None:
         """A heap. The entry of a hold that is released or replaced stays in it, and is ignored."""
         self._expiries = sorted((one.expires, one.name) for one in self._controls.all_holds if one.expires)
+        self._listed = len(self._expiries)
 
     def _labels_of(self, of: Target, target: str) -> Labels | None:
         return self._outline.fleet.labels_of(of, target) if target in self._outline.targets[of] else None
@@ -121,7 +130,7 @@ class Holds:
 
     def _stir_matching(self, holds: Iterable[Hold]) -> None:
         whole = [replace(one, kind=None, held=True) for one in holds]
-        these = Coverage(Controls(holds={one.name: one for one in whole}), self._labels_of)
+        these = Coverage(Controls(holds={one.name: (Placed(one, 0, 0),) for one in whole}), self._labels_of)
         sorts = {kind: of for of in {one.of for one in whole} for kind in self._outline.kinds_on[of]}
         busy = {(sorts[kind], target) for kind, target in self._cases.by_need if kind in sorts}
         busy.update((act.of, act.target) for act in self._targets.live.values() if act.kind in sorts)

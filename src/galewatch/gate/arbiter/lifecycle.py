@@ -28,10 +28,11 @@ from galewatch.gate.arbiter.paging.notices import Notices
 from galewatch.gate.arbiter.plans import Plans
 from galewatch.gate.arbiter.rules import Rules
 from galewatch.gate.arbiter.targets import REFUSED, Force, Past, Targets, Trial, Undone, step_after
-from galewatch.gate.arbiter.vetoes import UNAPPROVED, Vetoes
+from galewatch.gate.arbiter.vetoes import Vetoes
 from galewatch.gate.decisions import Ordered
 from galewatch.gate.records import Claim, Learnt, Result, Reverted
 from galewatch.gate.state.actions import ATTEMPTS_MAX, Act, State
+from galewatch.gate.state.controls import UNAPPROVED
 from galewatch.gate.state.memory import Memory
 from galewatch.gate.state.pages import Cause, Pages
 from galewatch.gate.state.sequence import DecisionSequence
@@ -232,6 +233,8 @@ class Lifecycle:
             is_checked = act.by == AGENT and act.position == self._clock.position
             if not is_checked and (reason := self._why_not(act)):
                 self.end(act, "cancelled", "none", reason)
+            elif act.by == AGENT and (block := self._rules.closed_window(act.need)):
+                self.end(act, "cancelled", "none", block.reason)
             elif act.approve_by is not None and time > act.approve_by:
                 self.decline(act, AGENT, UNAPPROVED)
             elif act.approve_by is None and time >= act.waiting_since + max(timeout_s, 2 * UNCLAIMED_PAGE_S):
@@ -249,9 +252,10 @@ class Lifecycle:
         if left is None:
             return [], NEVER
         causes, wake_at = self._outlook(left)
-        can_expire = left.state == "pending" and left.by == AGENT and left.reverts is not None
-        if can_expire and (planned := self._plan(left)):
-            wake_at = min(wake_at, planned.expires)
+        if left.state == "pending" and left.by == AGENT:
+            wake_at = min(wake_at, self._rules.windows_change_at(left.kind))
+            if left.reverts is not None and (planned := self._plan(left)):
+                wake_at = min(wake_at, planned.expires)
         return causes, wake_at
 
     def _outlook(self, act: Act) -> tuple[list[Cause], float]:

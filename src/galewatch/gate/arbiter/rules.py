@@ -13,10 +13,9 @@ from galewatch.gate.arbiter.commons.commons import Commons
 from galewatch.gate.arbiter.effects import Effects
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.targets import Past, Targets
-from galewatch.gate.arbiter.vetoes import is_unapproved
 from galewatch.gate.state.actions import Act
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.gate.state.coverage import Coverage
 from galewatch.matchers import compiled
 from galewatch.policy import windows
@@ -63,7 +62,7 @@ class Rules:
         if block := self.objection(need, by_person, item):
             return block
         # A closed window goes first, since it pages nobody.
-        if self._windows and not by_person and (block := self._closed_window(need)):
+        if self._windows and not by_person and (block := self.closed_window(need)):
             return block
         state, is_shadow = self._targets[self._outline.key_of(need)], self._targets.is_shadow(need, item)
         if act := state.unfinished:
@@ -87,7 +86,7 @@ class Rules:
         """An edit may have brought a rule since the commit. A person may have overridden the hold-down."""
         need, by_person = act.need, act.by != AGENT
         if not by_person and (
-            block := self._closed_window(need) or self._for_the_agent(need, act.item, False)
+            block := self.closed_window(need) or self._for_the_agent(need, act.item, False)
         ):
             return block
         if earlier := self._targets[act.key].past[:-1]:
@@ -96,7 +95,12 @@ class Rules:
                 return block
         return self._commons.ask(Ask(need, by_person=by_person))
 
-    def _closed_window(self, need: Need) -> Block | None:
+    def windows_change_at(self, kind: str) -> float:
+        time = self._clock.time
+        left_s = (windows.unchanged_for_s(rule, time) for _, rule in self._windows if kind in rule.actions)
+        return time + min(left_s, default=math.inf)
+
+    def closed_window(self, need: Need) -> Block | None:
         time = self._clock.time
         for name, rule in self._windows:
             if need.kind in rule.actions and not windows.allows(rule, time):
@@ -144,10 +148,7 @@ class Rules:
     def _hold(self, need: Need, of: Target, by_person: bool, item: Item) -> Block | None:
         if hold := self._coverage.hold_on_item(of, need.target, item):
             return Block("hold", f"{hold.author} put a hold on {hold.subject}")
-        if not by_person and (hold := self._coverage.hold_on(of, need.target, need.kind)):
-            vetoed = self._targets[self._outline.key_of(need)].vetoed_items(need.kind)
-            if vetoed and item not in vetoed and hold.until != "release":
-                return None
+        if not by_person and (hold := self._coverage.hold_on(of, need.target, need.kind, item)):
             reason = f"{need.kind} is held back on {hold.subject} by {hold.author}: {hold.reason}"
             if is_unapproved(hold):  # Nobody has decided to leave the target alone.
                 return Block("operator", reason, page_key=f"unapproved {need.kind}", page_after_s=0)

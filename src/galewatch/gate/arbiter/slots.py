@@ -145,6 +145,7 @@ class Slots:
                 more, wake_at = self._unremedied.review(need, case, is_paged=bool(causes))
             else:
                 more, wake_at = self._turns.unnamed(need, case.level, self._clock.time)
+                more += self._turns.passed_over(need, case.level)
             causes += more
             if wake_at < case.wake_at:
                 case = replace(case, wake_at=soonest(self._clock.time, wake_at))
@@ -254,10 +255,7 @@ class Slots:
         since = min(earlier.since, time) if block.page_key else NEVER
         page_at, causes = since + block.page_after_s, []
         if time >= page_at:
-            summary = f"{need.kind} of {need.target} is blocked: {block.reason}"
-            details = {"rule": block.rule, "target": need.target}
-            cause = Cause(block.page_key, summary, details, block.is_fleet_wide, not block.is_fleet_wide)
-            page_at, causes = NEVER, [cause]
+            page_at, causes = NEVER, [block.page(need)]
         blocked = Blocked(
             block.rule,
             block.queue,

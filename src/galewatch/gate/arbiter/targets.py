@@ -207,8 +207,6 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Oldest first."""
     turns: dict[str, Item] = {}
     """By kind. See `turns.py`."""
-    vetoed: tuple[tuple[str, Item], ...] = ()
-    """Kinds and items. A veto of a kind that is here holds back only those items."""
 
     def forces(self) -> list[tuple[str, Force]]:
         """Each after its kind."""
@@ -219,9 +217,6 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return kind in in_force or (
             bool(in_force) and any(kind + one.item in in_force for one in in_force.values())
         )
-
-    def vetoed_items(self, kind: str) -> list[Item]:
-        return [item for its, item in self.vetoed if its == kind]
 
     def halted(self, kind: str, item: Item, why: str) -> "TargetState":
         """Nothing more follows that step in its episode, whether it has ended or is under way."""
@@ -250,15 +245,7 @@ class TargetState(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_blank(self) -> bool:
         has_actions = self.unfinished or self.past or self.in_force or self.rollbacks or self.trials
-        return not (
-            has_actions
-            or self.departures
-            or self.spent
-            or self.excuse
-            or self.undone
-            or self.turns
-            or self.vetoed
-        )
+        return not (has_actions or self.departures or self.spent or self.excuse or self.undone or self.turns)
 
     def settled(self, position: int, is_shadow: bool) -> "TargetState":
         """Earlier reasoning about it is void, but a shadow voids only that of shadows."""
@@ -489,7 +476,6 @@ class Targets(Standings):
             has_left=bool(act),
             departures=tuple(departures.values()),
             spent=spent,
-            vetoed=state.vetoed,
         )
         self.put(key, left)
 

@@ -51,10 +51,25 @@ class Turns:
         served = planned.dated_from if planned.dated_from > level.of(item).failing_since else -math.inf
         return (
             self._rules.holds_back_s(need, planned.params, item),
+            self._is_left_alone(need, item),
             awaits_samples,
             served,
             max(symptoms.since),
         )
+
+    def _is_left_alone(self, need: Need, item: Item) -> bool:
+        """By a person's wish, of which nobody needs to be told."""
+        block = self._rules.objection(need, False, item)
+        return block is not None and not block.page_key
+
+    def passed_over(self, need: Need, level: Level) -> list[Cause]:
+        """The pages for items that only a person can let through, whichever item has the turn."""
+        return [
+            block.page(need)
+            for item in level.named
+            if (block := self._rules.objection(need, False, item)) and block.page_key
+            if not level.look_alike and self._rank(need, item, level)
+        ]
 
     def unnamed(self, need: Need, level: Level, time: float) -> tuple[list[Cause], float]:
         """The page for a symptom that no action can name, and when to look again."""

@@ -4,18 +4,15 @@ Such a *veto* is an ordinary hold on one kind and target, which can also end by 
 next deploy, and any other when samples from after the veto show that its symptom has gone. No edit ends a
 person's veto, but it is forgotten once its target has been away for a month.
 
-A veto of a kind that has items covers only those that the target lists as `vetoed`, each until it recovers.
+If its kind has items, a veto covers one, until that one recovers.
 
 Invariant: a veto stays ended only while the log shows the recovery that ended it. So an ended one is
 remembered, and stands again if those samples are retracted.
 """
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
 from galewatch.evidence.deploys.releases import current_release
-from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases
 from galewatch.gate.arbiter.holds import Holds
 from galewatch.gate.arbiter.outline import Outline
@@ -24,22 +21,17 @@ from galewatch.gate.levels import AWAY_S_MAX, Level
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.records import Hold, hold_name
 from galewatch.gate.state.clock import Clock
-from galewatch.gate.state.controls import Controls, EndedVeto
+from galewatch.gate.state.controls import Controls, EndedVeto, Placed, is_repeat, is_unapproved
 from galewatch.gate.state.memory import remember
 from galewatch.policy.items import (
     WHOLE,
     Item,
+    labels_in,
+    overlap,
 )
-from galewatch.policy.schema import Target
-from galewatch.policy.world import Need, split_key, target_key
+from galewatch.policy.world import Need, target_key
 
-UNAPPROVED = "nobody approved it in time"
 ENDED_MAX = 4096
-
-
-def is_unapproved(hold: Hold) -> bool:
-    """Whether an approval that expired left it, and so nobody's wish."""
-    return (hold.author, hold.reason) == (AGENT, UNAPPROVED)
 
 
 class Vetoes:
@@ -53,158 +45,141 @@ class Vetoes:
     def cast(self, need: Need, by: str, reason: str, deploy: int | None = None, item: Item = WHOLE) -> None:
         if not self._outline.knows(need):
             return
-        has_gone, hold = self._cases[need].level.of(item).has_gone, self._controls.holds.get(self._name(need))
-        is_held = hold is not None and not hold.expires  # The veto must outlast a hold that expires.
-        if item and not has_gone and (self._items(need) or not is_held):
-            self._cover(need, {*self._items(need), item})
-        if is_held:
-            return
-        of = self._outline.policy.actions[need.kind].target
-        veto = Hold(of, need.target, True, need.kind, "recovery", author=by, reason=reason)
-        if deploy is None and has_gone:
+        of, labels = self._outline.policy.actions[need.kind].target, dict(labels_in(item)) or None
+        veto = Hold(of, need.target, True, need.kind, "recovery", labels=labels, author=by, reason=reason)
+        if deploy is not None:
+            self._place(replace(veto, until="deploy", deploy=deploy), self._clock.time)
+        elif self._cases[need].level.of(item).has_gone:
             # The recovery came first, at some time after the action.
             state = self._targets[self._outline.key_of(need)]
-            taken = max((past.committed.time for past in state.past if past.kind == need.kind), default=0.0)
-            self._remember(veto, taken, 0)
+            taken = (one.committed.time for one in state.past if (one.kind, one.item) == (need.kind, item))
+            self._remember(veto, max(taken, default=0.0), 0)
         else:
-            self._set(veto if deploy is None else replace(veto, until="deploy", deploy=deploy))
-            self._controls.vetoed_at[veto.name] = self._clock.time
+            self._place(veto, self._clock.time)
 
     def hear(self, need: Need, level: Level) -> None:
-        """Ends the need's veto, if this level shows what it was waiting for."""
-        action = self._outline.policy.actions.get(need.kind)
-        hold = action and self._controls.hold_on(action.target, need.target, need.kind)
-        if not (action and hold):
-            return
-        if hold.until == "recovery":
-            if level.went_at > self._controls.set_at[hold.name] and level.went_ts >= self._since(hold):
-                self.end_by_recovery(need)
-            if self._items(need) and self._clock.position not in self._controls.policies_at[-1:]:
-                for item in level.named:
-                    if level.items[item].went_at == self._clock.position and item in self._items(need):
-                        self.lift(need, item)
-        elif hold.until == "deploy" and level.notices and action.reverts_deploy_within_s:
-            rollbacks = self._targets.standing_for(need).rollbacks
-            if (
-                current_release(level.notices, rollbacks, action.reverts_deploy_within_s).position
-                != hold.deploy
-            ):
-                self.lift(need)
+        """Ends each of the need's vetoes for which this level shows what it was waiting for."""
+        for one in self._of(need):
+            within_s = self._outline.policy.actions[need.kind].reverts_deploy_within_s
+            if one.hold.until == "recovery":
+                if self._has_recovered(need, one, level):
+                    self._end_by_recovery(one)
+            elif level.notices and within_s:
+                rollbacks = self._targets.standing_for(need).rollbacks
+                if current_release(level.notices, rollbacks, within_s).position != one.hold.deploy:
+                    self._end(one)
+
+    def _has_recovered(self, need: Need, veto: Placed, level: Level) -> bool:
+        item, position = veto.hold.item, self._clock.position
+        is_edit = position in self._controls.policies_at[-1:]
+        if item and not is_edit and level.of(item).went_at == position:
+            return True
+        is_later = level.went_at > veto.position and level.went_ts >= veto.since
+        return is_later and self._ends_with_target(need, veto)
+
+    def _ends_with_target(self, need: Need, veto: Placed) -> bool:
+        """For an undo, any one item's failure ends the whole target's health, and says nothing of others."""
+        return not (veto.hold.labels and self._outline.policy.actions[need.kind].undoes)
 
     def end_by_recovery(self, need: Need) -> None:
-        if self._outline.policy.actions[need.kind].undoes and self._items(need):
-            return  # Any one item's failure ends the whole target's health, and says nothing of these.
-        veto = self._controls.holds[self._name(need)]
-        since, cast_at = self._since(veto), self._controls.set_at[veto.name]
+        """Of its whole target."""
+        for one in self._of(need):
+            if one.hold.until == "recovery" and self._ends_with_target(need, one):
+                self._end_by_recovery(one)
+
+    def _end_by_recovery(self, veto: Placed) -> None:
         self._end(veto)
-        self._remember(veto, since, cast_at)
+        self._remember(veto.hold, veto.since, veto.position)
 
     def _remember(self, veto: Hold, since: float, after: int) -> None:
-        ended = EndedVeto(veto, since, (after, self._clock.position))
-        remember(self._controls.ended_vetoes, veto.name, ended, ENDED_MAX)
-
-    def ended(self, need: Need) -> EndedVeto | None:
-        return self._controls.ended_vetoes.get(self._name(need))
+        table = self._controls.ended_vetoes
+        others = [one for one in table.pop(veto.name, ()) if not is_repeat(one.veto, veto)]
+        ended = *others[1 - ENDED_MAX :], EndedVeto(veto, since, (after, self._clock.position))
+        remember(table, veto.name, ended, ENDED_MAX)
 
     def restore(self, ended: EndedVeto) -> None:
         """Its recovery has been retracted. An action that has started since is cancelled or aborted."""
-        self._set(veto := ended.veto)
-        self._controls.vetoed_at[veto.name] = ended.since
-        self._targets.changed.add(target_key(veto.of, veto.target))
+        veto = ended.veto
+        self._controls.forget_ended(veto.name, lambda one: one == veto)
+        if not any(is_repeat(one.hold, veto) for one in self._controls.holds.get(veto.name, ())):
+            self._place(veto, ended.since)
 
-    def _name(self, need: Need) -> str:
-        return hold_name(self._outline.policy.actions[need.kind].target, need.target, need.kind)
+    def lift(self, need: Need, item: Item = WHOLE) -> None:
+        """A person has taken the action themselves."""
+        self._controls.forget_ended(self._name(need), lambda one: overlap(one.item, item))
+        for one in self._of(need):
+            if overlap(one.hold.item, item):
+                self._end(one)
 
     def follow(self, change: OutlineChange) -> None:
         """After a patch. A target that returns is a new one, so its approval may be asked for again."""
-        if not self._controls.holds:
-            return
-        for one in change.targets if self._controls.merged else ():
-            if one.of == "service" and one.slot is not None:
+        for one in change.targets:
+            if one.slot is None:
+                for kind in self._outline.kinds_on[one.of]:
+                    self._see_off(Need(kind, one.name), change.now.time)
+            elif one.of == "service" and self._controls.merged:
                 self._hold_part(one.name, change)
-        for hold in self._on((one.of, one.name) for one in change.targets if one.slot is None):
-            self._controls.vetoed_at[hold.name] = change.now.time
-            if is_unapproved(hold):
-                self._end(hold)
+
+    def _see_off(self, need: Need, time: float) -> None:
+        for one in self._of(need):
+            if is_unapproved(one.hold):
+                self._end(one)
+        if staying := self._controls.holds.get(name := self._name(need)):
+            self._controls.holds[name] = tuple(replace(one, since=time) for one in staying)
+            self.changed = True
 
     def _hold_part(self, part: str, change: OutlineChange) -> None:
         """A service that is split by namespace leaves its holds to each part, once."""
         controls, whole = self._controls, part.partition("/")[2]
         for kind in None, *self._outline.policy.actions:
-            hold = controls.hold_on("service", whole, kind)
-            if hold and part not in (seen := controls.merged.get(hold.name, (part,))):
-                controls.merged[hold.name] = (*seen, part)
-                self._holds.put(own := replace(hold, target=part, prefix=None), change.position)
-                self.changed = True
-                if own.until != "release":
-                    controls.vetoed_at[own.name] = change.now.time
+            name = hold_name("service", whole, kind)
+            if part not in (seen := controls.merged.get(name, (part,))):
+                controls.merged[name], self.changed = (*seen, part), True
+                for one in controls.holds[name]:
+                    own = replace(one.hold, target=part, prefix=None)
+                    self._holds.place(replace(one, hold=own, position=change.position, since=change.now.time))
 
     def forget_departed(self) -> None:
-        for hold in self._all():
-            is_away = hold.target not in self._outline.targets[hold.of]
-            if is_away and self._clock.time - self._since(hold) > AWAY_S_MAX:
-                self._end(hold)
+        for one in self._all():
+            is_away = one.hold.target not in self._outline.targets[one.hold.of]
+            if is_away and self._clock.time - one.since > AWAY_S_MAX:
+                self._end(one)
 
     def awaited(self) -> dict[Need, float]:
-        """The needs whose vetoes a healthy run ends, and from when it counts."""
-        holds = self._all()
-        return {Need(h.kind or "", h.target): self._since(h) for h in holds if h.until == "recovery"}
+        """The needs whose vetoes a healthy run ends, and from when it counts for them all."""
+        awaiting = sorted(self._all(), key=lambda one: one.since)
+        return {_need_of(one.hold): one.since for one in awaiting if one.hold.until == "recovery"}
 
     def awaited_since(self, need: Need) -> float | None:
-        hold = self._controls.holds.get(self._name(need))
-        return self._controls.vetoed_at.get(hold.name) if hold and hold.until == "recovery" else None
-
-    def _since(self, hold: Hold) -> float:
-        """A veto from before an upgrade may have no date, and then counts from the upgrade."""
-        return self._controls.vetoed_at.setdefault(hold.name, self._clock.time)
-
-    def _all(self) -> list[Hold]:
-        return [hold for hold in self._controls.holds.values() if hold.until != "release"]
-
-    def _on(self, targets: Iterable[tuple[Target, str]]) -> list[Hold]:
-        kinds, controls = self._outline.policy.actions, self._controls
-        holds = (
-            controls.hold_on(*one, kind) for one in (targets if controls.holds else ()) for kind in kinds
-        )
-        return [hold for hold in holds if hold and hold.until != "release"]
+        return max((one.since for one in self._of(need) if one.hold.until == "recovery"), default=None)
 
     def needs(self) -> list[Need]:
         """Those that are under a veto."""
-        return [
-            need for hold in self._all() if self._outline.knows(need := Need(hold.kind or "", hold.target))
-        ]
+        return list(filter(self._outline.knows, dict.fromkeys(_need_of(one.hold) for one in self._all())))
 
-    def _items(self, need: Need) -> list[Item]:
-        return self._targets[self._outline.key_of(need)].vetoed_items(need.kind)
+    def _all(self) -> list[Placed]:
+        return [one for its in self._controls.holds.values() for one in its if one.hold.is_veto]
 
-    def _cover(self, need: Need, items: Iterable[Item]) -> None:
-        state = self._targets[key := self._outline.key_of(need)]
-        others = (one for one in state.vetoed if one[0] != need.kind)
-        self._targets.put(key, replace(state, vetoed=(*others, *((need.kind, one) for one in sorted(items)))))
+    def _of(self, need: Need) -> list[Placed]:
+        if need.kind not in self._outline.policy.actions:
+            return []
+        return [one for one in self._controls.holds.get(self._name(need), ()) if one.hold.is_veto]
 
-    def review(self, key: str) -> None:
-        """Forgets the items of vetoes that have been released or replaced."""
-        state, holds = self._targets[key], self._controls.hold_on
-        kept = tuple(
-            one
-            for one in state.vetoed
-            if (hold := holds(*split_key(key), one[0])) and hold.until != "release"
-        )
-        if kept != state.vetoed:
-            self._targets.put(key, replace(state, vetoed=kept))
+    def _name(self, need: Need) -> str:
+        return hold_name(self._outline.policy.actions[need.kind].target, need.target, need.kind)
 
-    def lift(self, need: Need, item: Item = WHOLE) -> None:
-        if item and (others := set(self._items(need)) - {item}):
-            self._cover(need, others)
-            return
-        self._controls.ended_vetoes.pop(name := self._name(need), None)
-        if (hold := self._controls.holds.get(name)) and hold.until != "release":
-            self._end(hold)
+    def _place(self, veto: Hold, since: float) -> None:
+        self._controls.place(Placed(veto, self._clock.position, since))
+        self._stir(veto)
 
-    def _end(self, hold: Hold) -> None:
-        self._set(Hold(hold.of, hold.target, False, hold.kind))
-        self.review(target_key(hold.of, hold.target))
+    def _end(self, veto: Placed) -> None:
+        self._controls.lift(veto.hold.name, [veto], self._clock.position)
+        self._stir(veto.hold)
 
-    def _set(self, hold: Hold) -> None:
-        self._controls.veto(hold, self._clock.position)
+    def _stir(self, veto: Hold) -> None:
+        self._targets.changed.add(target_key(veto.of, veto.target))
         self.changed = True
+
+
+def _need_of(veto: Hold) -> Need:
+    return Need(veto.kind or "", veto.target)

@@ -3,11 +3,16 @@
 That is only at a retraction, and at the end of a halt.
 """
 
+from galewatch.evidence import symptom
+from galewatch.evidence.items import Items
 from galewatch.evidence.premises import Premises
 from galewatch.evidence.recoveries import has_recovered_since
+from galewatch.evidence.retraction import Retraction
 from galewatch.gate.messages import Findings, Undermined, Unwatched
 from galewatch.gate.shard.shard import Shard
 from galewatch.gate.shard.watches import is_recovery
+from galewatch.gate.state.controls import EndedVeto
+from galewatch.policy.world import Need
 
 
 def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
@@ -16,14 +21,26 @@ def undermined(asked: Undermined, shard: Shard, time: float) -> Findings:
     own = seen.own_series(retraction.series)
     needs = {need for one in own if world.present[one] for need in world.needs_reading(one)}
     for need in filter(shard.owns, sorted(needs & asked.ended.keys())):
-        ended, found = asked.ended[need], Premises(need, seen, time)
+        found = Premises(need, seen, time)
         series = {seen.numbers.fleet_number(one) for census in found.censuses for one in census.instances}
         # An earlier retraction may have taken the recovery, and this one the run that stood in for it.
         taken = [one for one in asked.retractions if not series.isdisjoint(one.series)]
-        is_undermined = retraction in taken and any(one.overlaps(ended.positions) for one in taken)
-        if is_undermined and not (is_recovery(found) or has_recovered_since(found, ended.since, taken)):
-            findings.undermined.append(need)
+        for ended in asked.ended[need] if retraction in taken else ():
+            is_hit = any(one.overlaps(ended.positions) for one in taken)
+            if is_hit and not _has_another_recovery(found, ended, taken, shard):
+                findings.undermined.append((need, ended))
     return findings
+
+
+def _has_another_recovery(whole: Premises, ended: EndedVeto, taken: list[Retraction], shard: Shard) -> bool:
+    """An item is read on its own series, if it still has any."""
+    if (item := ended.veto.item) and whole.need.kind in shard.seen.world.sources:
+        watch = shard.watches.get(Need(whole.action.undoes or whole.need.kind, whole.need.target))
+        items = Items(whole, watch.recalled.traces if watch else None)
+        if item in items.traces and not items.has_left(item):
+            own = items.of(item)
+            return symptom.has_gone(own, ended.since) or has_recovered_since(own, ended.since, taken)
+    return is_recovery(whole) or has_recovered_since(whole, ended.since, taken)
 
 
 def unwatched(asked: Unwatched, shard: Shard, time: float) -> Findings:

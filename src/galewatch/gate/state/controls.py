@@ -2,9 +2,12 @@
 
 The stop, each hold and each mode is a *switch*. An order that lifts one may arrive late, so it names what its
 sender saw, as a prefix of the log, and is refused if the switch was set after that.
+
+Invariant: each author's hold, and each veto of each item, is a record of its own. Only the same author's same
+order replaces one.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import get_args
 from urllib.parse import parse_qs
 
@@ -30,7 +33,30 @@ from galewatch.policy.schema import Target
 
 REUSED_MAX = 4096
 """Once so many switches have been reused, all are taken to have been."""
+UNAPPROVED = "nobody approved it in time"
 _FREEDOM = {"shadow": 0, "approve": 1, "live": 2}
+
+
+def is_unapproved(hold: Hold) -> bool:
+    """Whether an approval that expired left it, and so nobody's wish."""
+    return (hold.author, hold.reason) == (AGENT, UNAPPROVED)
+
+
+def is_repeat(old: Hold, new: Hold) -> bool:
+    """For two of one name."""
+    first, second = ((one.author, one.until, one.labels, is_unapproved(one)) for one in (old, new))
+    return first == second
+
+
+class Placed(msgspec.Struct, frozen=True):
+    """A hold or a veto that is in force."""
+
+    hold: Hold
+    position: int
+    since: float
+    """The log time of its placing, or of a vetoed target's leaving. No earlier sample ends a veto."""
+    outlasted: tuple[str, ...] = ()
+    """The authors of those of its name that ended while it stood. Their releases are not meant for it."""
 
 
 class EndedVeto(msgspec.Struct, frozen=True):
@@ -66,10 +92,8 @@ class Controls(msgspec.Struct):
     scrape_intervals_s: dict[str, float] = {}
     """From the same. Gateways store a sample with its job's."""
     stop: Stop | None = None
-    holds: dict[str, Hold] = {}
-    """By `Hold.name`."""
-    under_vetoes: dict[str, Hold] = {}
-    """Holds that expire, whose names later vetoes have taken in `holds`. Each of the two ends by itself."""
+    holds: dict[str, tuple[Placed, ...]] = {}
+    """By `Hold.name`, the oldest first. None is empty."""
     merged: dict[str, tuple[str, ...]] = {}
     """The holds on services that an earlier release may have merged across namespaces. With each, the ids of
     the form NAMESPACE/NAME that it is not to be copied to: they were listed then, or have had their copy."""
@@ -82,9 +106,7 @@ class Controls(msgspec.Struct):
     reused: dict[str, None] = {}
     """The switches on which an order has been lifted, or replaced by a different one, by their names in
     `set_at`. A request to lift one of these may have been meant for that earlier order."""
-    vetoed_at: dict[str, float] = {}
-    """For each veto, the log time of its casting or of its target's leaving. No earlier sample ends it."""
-    ended_vetoes: dict[str, EndedVeto] = {}
+    ended_vetoes: dict[str, tuple[EndedVeto, ...]] = {}
     """By `Hold.name`, the oldest first."""
     set_aside_at: tuple[float, ...] = ()
     """The steady times of the last few entries that were set aside."""
@@ -126,17 +148,17 @@ class Controls(msgspec.Struct):
             return "shadow"
         return self.modes[kind].mode if kind in self.modes else "live"
 
-    def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
-        """The hold that names the target, for one kind of action or for all. `Coverage` adds selectors."""
-        return self.holds.get(hold_name(of, target, kind)) if self.holds else None
+    def placed_on(self, of: Target, target: str, kind: str | None = None) -> tuple[Placed, ...]:
+        """Those that name the target, for one kind of action or for all. `Coverage` adds selectors."""
+        return self.holds.get(hold_name(of, target, kind), ()) if self.holds else ()
 
     @property
     def all_holds(self) -> list[Hold]:
-        return [*self.holds.values(), *self.under_vetoes.values()]
+        return [one.hold for its in self.holds.values() for one in its]
 
     def types_on_hold(self, target: str, kinds: Iterable[str]) -> list[Target]:
         """Which of a host, a tenant and a service with this id are on hold, wholly or for these kinds."""
-        return [of for of in get_args(Target) if any(self.hold_on(of, target, k) for k in (None, *kinds))]
+        return [of for of in get_args(Target) if any(self.placed_on(of, target, k) for k in (None, *kinds))]
 
     def set_stop(self, order: Stop, position: int) -> None:
         self._switch("stop", self.stop, order if order.stopped else None, position)
@@ -144,32 +166,57 @@ class Controls(msgspec.Struct):
         if not order.stopped:
             self.resumed_at = position
 
-    def hold(self, order: Hold, position: int) -> None:
-        self._switch(order.name, self.holds.get(order.name), order if order.held else None, position)
-        self.vetoed_at.pop(order.name, None)
-        self.ended_vetoes.pop(order.name, None)
-        self.under_vetoes.pop(order.name, None)
-        if order.held:
-            self.holds[order.name] = order
-        else:
-            del self.holds[order.name]
-            self.merged.pop(order.name, None)
+    def place(self, new: Placed) -> None:
+        before = self.holds.get(name := new.hold.name, ())
+        if any(_are_different_wishes(one.hold, new.hold) for one in before):
+            self._note_reused(name)
+        for old in (one for one in before if is_repeat(one.hold, new.hold)):
+            new = msgspec.structs.replace(new, outlasted=old.outlasted)
+        self.holds[name] = (*(one for one in before if not is_repeat(one.hold, new.hold)), new)
+        self.set_at[name] = new.position
 
-    def veto(self, order: Hold, position: int) -> None:
-        """Casts or ends a veto, and keeps a hold of the same name that has yet to expire."""
-        old = self.under_vetoes.get(order.name) or self.holds.get(order.name)
-        if not (old and old.expires):
-            self.hold(order, position)
-        elif order.held:
-            self.hold(order, position)
-            self.under_vetoes[order.name] = old
-        else:
-            self._note_reused(order.name)
-            self.hold(old, position)
-
-    def leave_only_veto(self, name: str) -> None:
-        del self.under_vetoes[name]
+    def lift(self, name: str, lifted: Collection[Placed], position: int) -> None:
+        """If others stay, the switch counts as set anew: a late release was not meant for those."""
+        if not lifted:
+            return
         self._note_reused(name)
+        authors = {one.hold.author for one in lifted}
+        staying = tuple(
+            msgspec.structs.replace(one, outlasted=tuple(sorted(authors.union(one.outlasted))))
+            for one in self.holds[name]
+            if one not in lifted
+        )
+        if staying:
+            self.holds[name], self.set_at[name] = staying, position
+        else:
+            del self.holds[name]
+            self.set_at.pop(name, None)
+            self.merged.pop(name, None)
+
+    def released_by(self, order: Hold) -> list[Placed]:
+        """Those of the author that it names, or else its sender's own. A sender who had none lifts all.
+
+        The agent's vetoes are nobody's own, and go with any person's veto.
+        """
+        every = self.holds.get(order.name, ())
+        if order.placed_by is not None:
+            return [one for one in every if one.hold.author == order.placed_by]
+        own = [one for one in every if one.hold.author == order.author]
+        if any(one.hold.is_veto for one in own):
+            return [one for one in every if one.hold.author in (order.author, AGENT)]
+        return own if own or any(order.author in one.outlasted for one in every) else list(every)
+
+    def release(self, order: Hold, position: int) -> None:
+        """No retraction brings back a veto of those whose word it lifts."""
+        lifted = self.released_by(order)
+        self.lift(order.name, lifted, position)
+        self.forget_ended(order.name, lambda veto: any(one.hold.author == veto.author for one in lifted))
+
+    def forget_ended(self, name: str, is_void: Callable[[Hold], bool]) -> None:
+        if kept := tuple(one for one in self.ended_vetoes.get(name, ()) if not is_void(one.veto)):
+            self.ended_vetoes[name] = kept
+        else:
+            self.ended_vetoes.pop(name, None)
 
     def set_mode(self, order: SetMode, position: int) -> None:
         old = self._restraint(order)
@@ -232,7 +279,9 @@ class Controls(msgspec.Struct):
         if isinstance(order, SetMode):
             old = self.modes.get(order.kind)
             return old if old and old.mode != "live" else None
-        return self.stop if isinstance(order, Stop) else self.holds.get(order.name)
+        if isinstance(order, Stop):
+            return self.stop
+        return self.holds[order.name][-1].hold if order.name in self.holds else None
 
 
 def _name_of(order: Stop | Hold | SetMode) -> str:

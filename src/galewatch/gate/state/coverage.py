@@ -11,9 +11,9 @@ from functools import cached_property
 
 from galewatch.errors import InvalidInput
 from galewatch.gate.records import Hold
-from galewatch.gate.state.controls import Controls
+from galewatch.gate.state.controls import Controls, is_unapproved
 from galewatch.matchers import Matcher, Matchers, Regex, compile_regex, compiled
-from galewatch.policy.items import HOST, Item, labels_in
+from galewatch.policy.items import HOST, WHOLE, Item, labels_in, overlap
 from galewatch.policy.schema import Target
 
 PATTERNS_PER_BUNDLE = 64
@@ -106,7 +106,7 @@ class Coverage:
         """`labels_of` gives None for a target that the inventory lacks. No selector covers such a one."""
         self._controls, self._labels_of = controls, labels_of
         self._selectors: dict[tuple[Target, str | None], _Selectors] = {}
-        for hold in controls.holds.values():
+        for hold in controls.all_holds:
             self.follow(hold)
 
     def follow(self, order: Hold) -> None:
@@ -114,7 +114,7 @@ class Coverage:
         if not order.select:
             return
         name, selectors = order.name, self._selectors.setdefault((order.of, order.kind), _Selectors())
-        if not order.held:
+        if name not in self._controls.holds:
             selectors.remove(name)
         elif name not in selectors.matchers:
             selectors.add(name, compiled(order.select))
@@ -128,19 +128,21 @@ class Coverage:
     def has_selectors(self, of: Target, kind: str | None = None) -> bool:
         return (of, kind) in self._selectors
 
-    def hold_on(self, of: Target, target: str, kind: str | None = None) -> Hold | None:
-        """A hold on one kind or, with no kind, on all. It is a veto only if nothing else covers it."""
-        named = self._controls.hold_on(of, target, kind)
-        if named and named.until == "release":
-            return named
+    def hold_on(self, of: Target, target: str, kind: str | None = None, item: Item = WHOLE) -> Hold | None:
+        """A hold on one kind or, with no kind, on all. It is a veto only if nothing else covers the item,
+        and an expired approval's only if no other veto does."""
+        named = [one.hold for one in self._controls.placed_on(of, target, kind)]
+        for hold in named:
+            if not hold.is_veto:
+                return hold
         selectors = self._selectors.get((of, kind))
         if (
             selectors
             and (labels := self._labels_of(of, target))
             and (name := selectors.first_matching(labels))
         ):
-            return self._controls.holds[name]
-        return named and self._controls.under_vetoes.get(named.name, named)
+            return self._controls.holds[name][0].hold
+        return min((one for one in named if overlap(one.item, item)), key=is_unapproved, default=None)
 
     def hold_on_item(self, of: Target, target: str, item: Item) -> Hold | None:
         """A hold on all kinds that covers the target or, if the item is an instance, its host."""

@@ -20,6 +20,7 @@ from galewatch.gate.upgrade.from_0_5.memory import memory_from_0_5_0
 from galewatch.gate.upgrade.from_0_5.world import world_from_0_5_0
 from galewatch.gate.upgrade.from_0_6.debts import debts_from_0_6_0
 from galewatch.gate.upgrade.from_0_7 import move_traces
+from galewatch.gate.upgrade.from_0_8.holds import separate_holds
 from galewatch.gate.upgrade.notices import notices_from_0_5_0, notices_from_0_6_0
 from galewatch.policy.slots import by_subject
 from galewatch.policy.world import Need, World, split_key
@@ -102,6 +103,7 @@ def _from_0_7_0(state: Plain) -> None:
 def _from_0_8_0(state: Plain) -> None:
     """From here on, evidence is in every section whose name begins with `partition`."""
     drop_working_state(state)
+    separate_holds(state)
 
 
 def _state_of_case(case: Plain) -> Plain:
@@ -140,9 +142,9 @@ def note_merged_holds(controls: Controls, world: World) -> None:
     qualified = defaultdict[str, list[str]](list)
     for service in sorted(world.targets["service"]):
         qualified[service.partition("/")[2]].append(service)
-    for name, hold in controls.holds.items():
+    for hold in controls.all_holds:
         if hold.of == "service" and "/" not in hold.target and hold.until != "deploy":
-            controls.merged[name] = tuple(qualified[hold.target])
+            controls.merged[hold.name] = tuple(qualified[hold.target])
 
 
 STEPS: dict[int, Callable[[Plain], None]] = {

@@ -113,7 +113,7 @@ def _awaited(view: View, need: Need, evidence: NeedView, coverage: Coverage) -> 
         return Prospect("held", f"{stop.as_reason}: {stop.reason or 'no reason given'}")
     item = standing.turns[kind].item if kind in standing.turns else WHOLE
     of, target = action.target, need.target
-    if hold := coverage.hold_on_item(of, target, item) or coverage.hold_on(of, target, kind):
+    if hold := coverage.hold_on_item(of, target, item) or coverage.hold_on(of, target, kind, item):
         what = "it" if (hold.of, hold.target) == (of, target) else hold.subject
         return Prospect("held", f"{hold.author} holds {what} back: {hold.reason or 'no reason given'}")
     question = view.questions.get(need)

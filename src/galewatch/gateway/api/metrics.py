@@ -215,7 +215,7 @@ def _of_machine(status: Status, events_stored: int) -> Iterator[Metric]:
 def _of_cluster(seen: api.Overview, settings: api.Settings) -> Iterator[Metric]:
     counts, controls = Counts.of(seen), settings.controls
     yield _gauge("stopped", "Whether the stop switch is on.", controls.stop is not None)
-    yield _gauge("holds", "Holds and vetoes in force.", len(controls.holds))
+    yield _gauge("holds", "Holds and vetoes in force.", len(controls.all_holds))
     yield _gauge("open_slots", "Decisions being made.", counts.open_slots)
     yield _gauge("blocked", "Admissible actions that a rule holds back.", counts.blocked)
     yield _gauge("silent_series", "Series that have stopped reporting.", counts.silent_series)

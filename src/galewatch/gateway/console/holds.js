@@ -49,15 +49,15 @@ export function HoldButton({ scope, name, kinds }) {
 
 function HoldRow({ hold }) {
   const { may, order } = useShared();
-  const { of, target, select, kind, prefix, until, expires } = hold;
+  const { of, target, select, kind, prefix, until, expires, author, labels } = hold;
   const what = kind ? `${kind} of ${covered(hold)}` : covered(hold);
   const rack = of === "host" && select?.length === 1 && /^rack=([^~"].*)$/.exec(select[0])?.[1];
   const release = () =>
-    order({ title: `Release the hold on ${what}? ${signed(hold)}`, path: "/v1/release", body: { of, target, select, kind, prefix } });
+    order({ title: `Release the hold on ${what}? ${signed(hold)}`, path: "/v1/release", body: { of, target, select, kind, prefix, placed_by: author } });
   return html`<${Row} to=${target ? targetHref(of, target) : rack && targetHref("rack", rack)} title=${html`Hold on <strong>${what}</strong>`}
-    note=${joined(signed(hold), VETO_ENDS[until] ?? (expires ? expiry(expires) : "Until released"))}>
+    note=${joined(signed(hold), labels && `For ${Object.values(labels).join(", ")}`, VETO_ENDS[until] ?? (expires ? expiry(expires) : "Until released"))}>
     ${may("operate") && html`<button aria-label="Release the hold on ${what}" onClick=${release}>Release</button>`}
   <//>`;
 }
 
-export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.kind, hold.until])} hold=${hold} />`;
+export const holdRow = (hold) => html`<${HoldRow} key=${JSON.stringify([hold.of, hold.target, hold.select, hold.kind, hold.until, hold.author, hold.labels, hold.reason])} hold=${hold} />`;

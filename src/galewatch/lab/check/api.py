@@ -163,6 +163,7 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     kind: str | None = None
     subject: str | None = None
     cause: Culprit | None = None
+    by: str = "agent"
 
     @property
     def about(self) -> str | None:
@@ -197,6 +198,8 @@ class _Order(msgspec.Struct, frozen=True, kw_only=True):
     reason: str = ""
     key: str = ""
     """In the log, an order under a key that was used before changes nothing."""
+    author: str = ""
+    """Only in the log."""
 
 
 class _Switch(_Order, frozen=True, kw_only=True):
@@ -220,6 +223,8 @@ class Hold(_Switch, frozen=True, tag="hold"):
     select: tuple[str, ...] | None = None
     """Sorted, as the log has them."""
     expires_s: float | None = None
+    placed_by: str | None = None
+    """Whose hold a release is for."""
 
 
 class SetMode(_Switch, frozen=True, tag="mode"):

@@ -28,13 +28,16 @@ class _Life(RoughLife):
     def send(self, events: list[Event]) -> None:
         super().send(events)
         if self.decisions and self._rng.random() < 0.03:
-            self._record(replace(self._random_order(), author="ada", key=str(self.position)))
+            author = self._rng.choice(["ida", "max"])
+            self._record(replace(self._random_order(), author=author, key=str(self.position)))
 
     def _random_order(self) -> records.Hold:
         rng, decision = self._rng, self._rng.choice(self.decisions[-3:])
-        if (held := list(self._gate.memory.controls.holds.values())) and rng.random() < 0.4:
-            old = rng.choice(held)
-            return records.Hold(old.of, old.target, rng.random() < 0.2, old.kind, select=old.select)
+        if (placed := self._gate.memory.controls.all_holds) and rng.random() < 0.4:
+            old, held = rng.choice(placed), rng.random() < 0.5
+            return records.Hold(
+                old.of, old.target, held, old.kind, select=old.select, expires_s=2.0 if held else None
+            )
         of, target = self._policy.actions[decision.kind].target, decision.subject
         label, value = rng.choice(sorted(self._gate.world.topology.labels_of(of, target).items()))
         texts = [f"{label}={value}", f"{label}=~{value}|x", "role=db", "role!=db", "role=~w.*", "role!~.+"]
@@ -46,7 +49,7 @@ class _Life(RoughLife):
 class _Judge:
     def __init__(self, timeline: Timeline, gate: Gate) -> None:
         self._marks, self._gate = timeline.marks, gate
-        self._ends: dict[tuple[Target, str, tuple[str, ...] | None, str | None], float] = {}
+        self._ends: dict[tuple[Target, str, tuple[str, ...] | None, str | None, str], float] = {}
 
     def follow(self, entry: Entry) -> None:
         for hold in [hold for hold, end in self._ends.items() if end <= entry.time]:
@@ -55,9 +58,11 @@ class _Judge:
         self._gate.apply([entry])
         order = records.unpack_record(entry.payload) if entry.holds_record else None
         if isinstance(order, records.Hold) and not self._gate.view.answers[entry.first].error:
-            self._ends.pop(hold := (order.of, order.target, order.select, order.kind), None)
+            what = order.of, order.target, order.select, order.kind
             if order.held:
-                self._ends[hold] = entry.time + (order.expires_s or math.inf)
+                self._ends[*what, order.author] = entry.time + (order.expires_s or math.inf)
+            elif self._ends.pop((*what, order.author), None) is None:
+                self._ends = {hold: end for hold, end in self._ends.items() if hold[:-1] != what}
         if ends_round(entry):
             self._check_actions()
             self._check_needs()
@@ -92,7 +97,7 @@ class _Judge:
         is_there, labels = target in topology.targets[of], topology.labels_of(of, target)
         return any(
             is_there and matches(select, labels) if select else name == target
-            for sort, name, select, kind in self._ends
+            for sort, name, select, kind, _ in self._ends
             if sort == of and kind in kinds
         )
 

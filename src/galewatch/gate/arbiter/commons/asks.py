@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from galewatch.gate.state.pages import Cause
 from galewatch.policy.world import Need
 
 PAGE_AFTER_S = 60.0
@@ -35,3 +36,8 @@ class Block(msgspec.Struct, frozen=True, gc=False):
     """It will soon pass, so the replicas should have their votes ready."""
     is_fleet_wide: bool = False
     """It blocks every need of its kind, so one page covers them all."""
+
+    def page(self, need: Need) -> Cause:
+        summary = f"{need.kind} of {need.target} is blocked: {self.reason}"
+        details = {"rule": self.rule, "target": need.target}
+        return Cause(self.page_key, summary, details, self.is_fleet_wide, not self.is_fleet_wide)

@@ -121,7 +121,13 @@ class Orders:
         """Nobody has resumed since then, though some may have stopped again."""
         self.unordered: list[tuple[int, set[Subject]]] = []
         """Where holds expired or a patch changed what they cover, with the subjects that this bears on."""
-        self._expires_at: dict[Held | Selector, int] = {}
+        self._holders: dict[Held | Selector, dict[str, set[str]]] = defaultdict(dict)
+        """Who holds each. With each of them, the people whose holds have ended beside theirs."""
+        self.releases: dict[int, tuple[str, bool]] = {}
+        """By position: whose word each lifts, and whether it spares others' even if they have no veto."""
+        self.cancellers: dict[str, str] = {}
+        """Who first cancelled each action."""
+        self._expires_at: dict[tuple[Held | Selector, str], int] = {}
         self._coverage = Coverage(edits)
         self._edits, self._time_at, self._round_end_at = edits, time_at, round_end_at
         keys: set[str] = set()
@@ -149,7 +155,9 @@ class Orders:
             elif isinstance(note, Stop | Hold | SetMode):
                 self._switch(position, note)
             elif isinstance(note, Approve | Resolve):
-                self.all.append(Ordered(position, msgspec.structs.replace(note, key="")))
+                self.all.append(Ordered(position, msgspec.structs.replace(note, key="", author="")))
+                if isinstance(note, Approve) and not note.approved:
+                    self.cancellers.setdefault(note.action, note.author)
                 self.about[note.action].append(self.all[-1])
             for step in note.steps if isinstance(note, Steps) else [note]:
                 if isinstance(step, Claim) and not step.to_settle:
@@ -164,14 +172,34 @@ class Orders:
         self._expire(math.inf)
 
     def _expire(self, until: float) -> None:
-        due = [switch for switch, position in self._expires_at.items() if position <= until]
-        for switch in sorted(due, key=self._expires_at.__getitem__):
-            position, before = self._expires_at.pop(switch), self._controls[-1]
-            del self._in_force[switch]
+        due = [hold for hold, position in self._expires_at.items() if position <= until]
+        for switch, author in sorted(due, key=self._expires_at.__getitem__):
+            position, before = self._expires_at[switch, author], self._controls[-1]
             self._reused.add(switch)
+            if self._let_go(switch, {author}, position):
+                continue
+            del self._in_force[switch]
             self._put_in_force(replace(before, position=position, holds=before.holds - {switch}))
             freed = [switch] if isinstance(switch, Held) else before.covered - self._controls[-1].covered
             self.unordered.append((position, {each.subject for each in freed}))
+
+    def _let_go(self, switch: Held | Selector, authors: set[str], position: int) -> bool:
+        """Returns whether somebody else still holds it."""
+        holders = self._holders[switch]
+        for author in authors:
+            holders.pop(author, None)
+            self._expires_at.pop((switch, author), None)
+        for former in holders.values():
+            former |= authors
+        if holders:
+            self._in_force[switch] = self._in_force[switch]._replace(position=position)
+        return bool(holders)
+
+    def _only_for(self, release: Hold) -> str | None:
+        """Whoever has or had a hold beside the others lifts no other, unless they name it."""
+        holders = self._holders[switch_of(release)]
+        is_a_holder = release.author in set(holders).union(*holders.values())
+        return release.placed_by or (release.author if is_a_holder else None)
 
     def _put_in_force(self, controls: Controls) -> None:
         selectors = {each for each in controls.holds if isinstance(each, Selector)}
@@ -181,6 +209,9 @@ class Orders:
         """The release of a target's hold may be that of a veto, which no order shows."""
         switch, actions = switch_of(hold), self._edits.policy_at(position).actions
         if not hold.held:
+            may_be_a_veto = hold.kind and isinstance(switch, Held)
+            if not may_be_a_veto and self._only_for(hold) not in (None, *self._holders[switch]):
+                return True
             return isinstance(switch, Selector) and switch not in self._in_force
         if hold.kind and not (hold.kind in actions and actions[hold.kind].target == hold.of):
             return True
@@ -188,14 +219,14 @@ class Orders:
 
     def _switch(self, position: int, logged: Stop | Hold | SetMode) -> None:
         """An order that was refused is in the log too."""
-        order = msgspec.structs.replace(logged, prefix=None, saw=None, key="")
+        order = msgspec.structs.replace(logged, prefix=None, saw=None, key="", author="")
         switch: object
         match order:
             case Stop():
                 switch, loosens, ends = "stop", not order.stopped, not order.stopped
             case Hold():
                 switch, loosens, ends = switch_of(order), not order.held, not order.held
-                if self._is_refused(position, order):
+                if self._is_refused(position, msgspec.structs.replace(order, author=logged.author)):
                     return
             case SetMode():
                 switch, loosens, ends = ("mode", order.kind), order.mode != "shadow", False
@@ -209,13 +240,19 @@ class Orders:
             if is_by_two_people or (loosens and not _keeps_mode(before.order, order)):
                 self._reused.add(switch)
         self.all.append(Ordered(position, order))
+        if isinstance(logged, Hold) and logged.held:
+            self._holders[held := switch_of(logged)].setdefault(logged.author, set())
+            self._expires_at.pop((held, logged.author), None)
+            if logged.expires_s:
+                expires = self._time_at(position) + logged.expires_s
+                self._expires_at[held, logged.author] = self._round_end_at(expires)
+        elif isinstance(logged, Hold):
+            whose, held = self._only_for(logged), switch_of(logged)
+            self.releases[position] = logged.placed_by or logged.author, whose is not None
+            if self._let_go(held, set(self._holders[held]) if whose is None else {whose}, position):
+                return
         self._put_in_force(self._controls[-1].after(position, order))
         self._in_force[switch] = self.all[-1]
-        if isinstance(order, Hold):
-            self._expires_at.pop(switch_of(order), None)
-            if order.held and order.expires_s:
-                expires = self._time_at(position) + order.expires_s
-                self._expires_at[switch_of(order)] = self._round_end_at(expires)
         if ends:
             del self._in_force[switch]
             self._awaits_resume &= switch != "stop"

@@ -425,7 +425,7 @@ class Replay:
             return
         subject = Subject(order.of, order.target)
         if order.kind and not order.held:
-            self._world.release(Remedy(order.kind), subject)
+            self._world.release_word_of(*self._log.orders.releases[self._position], order.kind, subject)
         self._follow_controls({subject})
 
     def _follow_controls(self, subjects: set[Subject]) -> None:
@@ -467,6 +467,11 @@ class Replay:
                 self.checks.merged(decision, remedy, subject)
             self._world.adopt(remedy, subject)
             self._review(subject, "unblocked", self._time)
+        if request and is_granted and (subject := epoch.subject_of(request.kind, request.target)):
+            undone = epoch.policy.actions[request.kind].undoes
+            self._world.sign(
+                epoch.policy.remedy(request.kind, request.params).of_kind(undone), subject, decision.by
+            )
 
     def _judge(self, decision: Decision, action: Action, by_operator: bool) -> None:
         if (subject := self.checks.admissible(Check.ADMISSIBLE, decision, action)) is None:
@@ -520,6 +525,7 @@ class Replay:
             world.veto(taken, is_wished=True)
         elif state == "cancelled" and orders.cancelled(*at):
             world.cancel(taken, self._time)
+            world.sign(taken.remedy, taken.subject, orders.cancellers[taken.action.id])
         elif state == "cancelled" and self._went_unapproved(taken):
             world.veto(taken, is_wished=False)
         if self._share.has(taken.subject.id):

@@ -85,6 +85,8 @@ class Standing:
     """Those whose symptom has gone since the veto, though no samples have shown that yet."""
     vetoed_at: dict[Remedy, int] = field(default_factory=dict)
     """Where each veto began."""
+    vetoed_by: dict[Remedy, set[str]] = field(default_factory=dict)
+    """The people who cast each. There are none for one that was overruled or left unapproved."""
     recovered: dict[Remedy, Recovery] = field(default_factory=dict)
     """The vetoes that a recovery ended, and that retracting it would bring back."""
     retractions: list[Retract] = field(default_factory=list)
@@ -127,7 +129,11 @@ class Ledger:
         """One that leaves takes its past with it, but for what is unfinished, a person's wish, and its place
         in the budgets."""
         if standing := self.of.get(subject):
-            self.of[subject] = Standing(standing.unfinished, vetoed=standing.vetoed - standing.unapproved)
+            self.of[subject] = Standing(
+                standing.unfinished,
+                vetoed=standing.vetoed - standing.unapproved,
+                vetoed_by=standing.vetoed_by,
+            )
             for taken in standing.counted:
                 taken.orphaned, taken.left_rack = True, rack
                 if self.holding[taken.remedy].get(subject.id) is taken:

@@ -163,10 +163,29 @@ class World:
             and self.evidence.lacking(kind, subject, surely=False)
             and self.evidence.is_gone(kind, subject, surely=False)
         )
+        if remedy not in standing.vetoed:
+            standing.vetoed_by[remedy] = set()
         standing.vetoed.add(remedy)
         (standing.maybe_lifted.add if is_open else standing.maybe_lifted.discard)(remedy)
         standing.vetoed_at[remedy] = self._position()
         standing.recovered.pop(remedy, None)
+
+    def sign(self, remedy: Remedy, subject: Subject, author: str) -> None:
+        """Says who has just cast its veto, if it has one."""
+        if remedy in (standing := self.ledger.of[subject]).vetoed:
+            standing.vetoed_by[remedy].add(author)
+
+    def release_word_of(self, author: str, spares_others: bool, kind: str, subject: Subject) -> None:
+        """Someone who has a hold or a veto of their own lifts no other person's."""
+        standing = self.ledger.of[subject]
+        casters = {each: standing.vetoed_by[each] for each in standing.vetoed if each.kind == kind}
+        if author == "agent" or any(author in people for people in casters.values()):
+            for remedy, people in casters.items():
+                people.discard(author)
+                if not people:
+                    self.release(remedy, subject)
+        elif not spares_others:
+            self.release(Remedy(kind), subject)
 
     def release(self, remedy: Remedy, subject: Subject) -> None:
         """A person ends their veto, for good. With no item, that is on all of the kind's."""
