@@ -188,7 +188,9 @@ class Scene:
         self.time += 0.01
         fields = msgspec.to_builtins(order)
         self.append(fields.pop("type"), **fields)
-        self.seen.append(OrderSent("n1", self.time - 0.002, self.time + 0.002, 200, order))
+        self.seen.append(
+            OrderSent("n1", self.time - 0.002, self.time + 0.002, 200, replace(order, author=""))
+        )
 
     def configure(self, **change):
         self.time += 0.01

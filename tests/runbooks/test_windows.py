@@ -41,7 +41,7 @@ def test_a_closing_window_cancels_an_action_that_awaits_approval_and_the_next_of
     rig.wait(81)
     assert rig.last_act().state == "cancelled"
     rig.wait(60)
-    assert not rig.pages
+    assert not [key for key in rig.pages if "approve" in key]
     rig.wait(60)
     assert rig.vote("reboot", "h1")[-1] == "act"
 

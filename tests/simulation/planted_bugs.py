@@ -26,6 +26,13 @@ RESTORES_WRONGLY = "a restore at entry|a gate that was restored|.* lost somethin
 
 BUGS = [
     Bug(
+        "let a hold replace a colleague's",
+        "holds",
+        "a need is blocked by the wrong rule|.* under a hold",
+        "gate/state/controls.py",
+        {"(one.author, one.until, one.labels,": "(one.until, one.labels,"},
+    ),
+    Bug(
         "wake nothing that a selector covers",
         "holds",
         "a need is blocked by the wrong rule|.* under a hold",

@@ -147,33 +147,9 @@ class Premises:
             for one in self.censuses
         )
 
-    def has_gone(self, since: float | None = None) -> bool:
-        """Whether some premise is known to be false on every instance, which no one flapping instance can do.
-
-        With `since`, each must show that by a whole run from then on.
-        """
-        for census in self.censuses:
-            if not (census.agreeing or census.unknown):
-                instances = [one for its in census.instances.values() for one in its] if since else ()
-                if since is None or not instances or census.dates(instances)[0] >= since:
-                    return True
-        return False
-
-    def has_recovered(self) -> bool:
-        """Whether its symptom has gone, and not merely because some series has never been heard."""
-        return self.has_gone() and all(census.all_were_heard() for census in self.censuses)
-
     def is_blind(self) -> bool:
         """Whether some premise is unknown on every instance, or rests on recoveries long unproven."""
         return any(map(self._is_all_unknown, self.censuses))
-
-    def is_unobserved(self) -> bool:
-        """Whether some premise has no instance to speak of it, as on a host that a drain has emptied. A
-        rollback's new instances need not have reported, since a deploy ends its symptom."""
-        return any(
-            not (census.total and (self.notices or any(map(census.was_heard, census.instances))))
-            for census in self.censuses
-        )
 
     def _is_all_unknown(self, census: Census) -> bool:
         if not self.is_recovery(census):

@@ -32,7 +32,7 @@ class Mounts(Rig):
         super().__init__(policy.encode())
         self.patch(hosts=[SPARE])
 
-    def report(self, times=3, age_s=0, **used):
+    def fill(self, times=3, age_s=0, **used):
         """Returns the retraction of these samples."""
         first = self.head + 1
         for mount, value in used.items():
@@ -50,7 +50,7 @@ class Mounts(Rig):
         self.record(records.Approve(self.last_act().id, False, author=author))
 
     def veto(self, author, mount):
-        self.report(**{mount: 1})
+        self.fill(**{mount: 1})
         assert self.offer(mount)
         self.cancel(author)
 
@@ -78,7 +78,7 @@ def test_a_hold_that_ends_leaves_a_colleagues_veto_or_hold(rig, first, end):
     first(rig)
     rig.hold("bob", expires_s=10)
     end(rig)
-    rig.report(a=1)
+    rig.fill(a=1)
     assert not rig.offer("a")
     assert "--placed-by" in rig.hold("bob", False).message
     assert rig.hold("bob", False, placed_by="ada").error is None
@@ -88,22 +88,22 @@ def test_a_hold_that_ends_leaves_a_colleagues_veto_or_hold(rig, first, end):
 def test_an_expired_approval_pages_beside_another_items_veto_and_a_thirds_turn(rig):
     rig.record(records.SetMode("seal", "approve", 5))
     rig.veto("ada", "a")
-    rig.report(b=1)
+    rig.fill(b=1)
     assert rig.offer("b")
     rig.wait(6)
     assert "unapproved seal" in rig.pages
-    rig.report(c=1)
+    rig.fill(c=1)
     assert "unapproved seal" in rig.pages
-    rig.report(b=0)
+    rig.fill(b=0)
     assert "unapproved seal" not in rig.pages
 
 
 @pytest.mark.parametrize("other", [0, 1], ids=["alone", "beside another that fires"])
 def test_a_retraction_restores_a_veto_for_just_its_item(rig, other):
     rig.veto("ada", "a")
-    rig.report(b=other)
-    rig.record(rig.report(a=0))
-    rig.report(a=1, b=1)
+    rig.fill(b=other)
+    rig.record(rig.fill(a=0))
+    rig.fill(a=1, b=1)
     assert rig.offer("b")
     rig.finish()
     assert not rig.offer("a")
@@ -112,9 +112,10 @@ def test_a_retraction_restores_a_veto_for_just_its_item(rig, other):
 def test_an_items_veto_stays_ended_if_it_had_another_recovery(rig):
     rig.veto("ada", "a")
     rig.veto("bob", "b")
-    false = rig.report(4, a=0)
-    rig.report(4, a=0)
-    rig.report(8, a=1)
+    false = rig.fill(4, a=0)
+    for _ in range(5):
+        rig.fill(1, a=0)
+    rig.fill(8, a=1)
     rig.record(false)
     assert rig.standing() == {("bob", "b")}
 
@@ -144,24 +145,24 @@ class Ledger:
 @pytest.mark.parametrize("seed", range(8))
 def test_whatever_else_happens_just_the_right_ones_stand(rig, seed):
     rng, ledger, used, is_busy = random.Random(seed), Ledger(), dict.fromkeys("abc", 1), False
-    rig.report(**used)
+    rig.fill(**used)
     for _ in range(70):
         author, mount = rng.choice(["ada", "bob", "cy"]), rng.choice("abc")
         match rng.choice(["offer"] * 4 + ["sample", "release"] * 2 + ["hold", "guard", "edit", "restart"]):
             case "offer":
                 vetoed = {one for _, one in ledger.ends}
                 needed = {one for one in used if used[one] and not (is_busy or {one, None} & vetoed)}
-                taken = next(filter(rig.offer, used), None)
+                taken = rig.last_act().params["mount"] if any(map(rig.offer, used)) else None
                 assert taken in (needed or {None})
                 if taken:
                     rig.cancel(author)
                     ledger.add((author, taken))
             case "sample" if rng.random() < 0.3 and used[mount]:
-                rig.record(rig.report(**{mount: 0}))
-                rig.report(**used)
+                rig.record(rig.fill(**{mount: 0}))
+                rig.fill(**used)
             case "sample":
                 used[mount] = 1 - used[mount]
-                rig.report(**used)
+                rig.fill(**used)
                 ledger.drop(key for key in ledger.ends if key[1] == mount)
             case "hold":
                 expires = rig.hold(author, expires_s=rng.choice([None, 2.5, 6.5])).expires

@@ -25,7 +25,7 @@ from galewatch.lab.check.api import Action, Decision, Hold, Patch, Resolve, Retr
 from galewatch.lab.check.evidence.series import SeriesHistory
 from galewatch.lab.check.evidence.silences import TICK_S
 from galewatch.lab.check.fleet import InstanceName, Subject, subjects_in
-from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Remedy, Window
+from galewatch.lab.check.policy import Budget, HoldDown, Kind, Policy, Rate, Window
 from galewatch.lab.check.promises import Check, Findings, OwedPage
 from galewatch.lab.check.reading.controls import Controls
 from galewatch.lab.check.reading.edits import Edit
