@@ -133,12 +133,16 @@ def release(
     select: SelectOption = None,
     of: OfOption = None,
     kind: KindOption = None,
+    placed_by: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Lift this person's, and leave your own.")
+    ] = None,
     reason: Reason = "",
     cluster: ClusterOption = HERE,
     token: TokenOption = None,
 ) -> None:
     """Lift a hold, by its target or by the same matchers in any order. A veto is a hold on one kind."""
     order = _covered(target or [], rack or [], select or [], of, Matchers) | {"kind": kind, "reason": reason}
+    order |= {"placed_by": placed_by}
     try:
         held = ask(cluster, token, "POST", "/v1/release", order)
     except InvalidInput as error:
@@ -175,7 +179,10 @@ def _other_holds(cluster: Path, token: str | None, order: dict[str, Any]) -> str
     """Those on the same target or selector, and the selectors that cover that target."""
     holds, target = ask(cluster, token, "GET", "/v1/controls")["holds"], order.get("target")
     same = [hold for hold in holds if (hold["target"], hold["select"]) == (target, order.get("select"))]
-    kinds = [f"--kind {hold['kind']}" if hold.get("kind") else "every kind" for hold in same]
+    kinds = dict.fromkeys(
+        (f"--kind {hold['kind']}" if hold.get("kind") else "every kind") + f" by {hold['author']}"
+        for hold in same
+    )
     said = f". It is still held for {', '.join(kinds)}" if kinds else ""
     sorts = {hold["of"] for hold in holds if target and hold["select"] and order["of"] in (None, hold["of"])}
     for of in sorted(sorts):

@@ -80,7 +80,7 @@ class SwitchOrder(Reasoned, kw_only=True):
     """The head when the order was given."""
 
 
-class ReleaseOrder(SwitchOrder):
+class Covering(SwitchOrder):
     target: Id | None = None
     select: Annotated[list[MatcherText], Meta(min_length=1, max_length=MATCHERS_MAX)] | None = None
     """In place of `target`: matchers on the inventory's labels, in any order."""
@@ -90,7 +90,12 @@ class ReleaseOrder(SwitchOrder):
     """The one kind of action that it covers, if not all."""
 
 
-class HoldOrder(ReleaseOrder):
+class ReleaseOrder(Covering):
+    placed_by: Id | None = None
+    """Whose holds and vetoes to lift. By default the sender's own or, if the sender had none, all."""
+
+
+class HoldOrder(Covering):
     expires_s: Lifetime | None = None
 
 
@@ -260,6 +265,7 @@ async def post_hold(request: web.Request) -> web.Response:
         is_guess=not (given.of or given.select),
         select=canonical(read(given.select, "select")) if given.select else None,
         expires_s=given.expires_s if isinstance(given, HoldOrder) else None,
+        placed_by=given.placed_by if isinstance(given, ReleaseOrder) else None,
         **_signed(request, given) | ({} if held else _seen(request, given)),
     )
     answer = await obey(request, order)
