@@ -65,6 +65,7 @@ def check_what_stands(cluster, told, is_recovered=False):
     held = told["controls"]["holds"]
     if is_recovered:
         held = [{name: value for name, value in hold.items() if name != "prefix"} for hold in held]
+    holds, held = (sorted(some, key=lambda hold: hold["target"] or "") for some in (holds, held))
     assert includes(holds, held), holds
     assert includes(seen["controls"]["modes"], told["controls"]["modes"])
     assert {one["target"] for one in was["in_force"]} <= {one["target"] for one in seen["in_force"]}
