@@ -267,11 +267,14 @@ async def _collect(
     backend: Backend, sought: Sought, expected: int, start: int, end: int, most: int
 ) -> dict[Series, list[Found]]:
     """It stops early once the expected number of series have `most` samples each."""
+    declared = backend.settings.policy.signals.get(sought.signal)
     samples: dict[Series, list[Found]] = {}
     async with backend.log_readers, aclosing(scan(backend, sought, start, end, CONTEXT_S)) as steps:
         async for step in steps:
             for found in step:
-                if len(its := samples.setdefault((found.key, found.variant), [])) < most:
+                its = samples.setdefault((found.key, found.variant), [])
+                is_same_scrape = declared and declared.query and its and its[-1].ts == found.ts
+                if len(its) < most and not is_same_scrape:
                     its.append(found)
             if sum(map(len, samples.values())) == most * max(expected, len(samples), 1):
                 break
