@@ -208,7 +208,7 @@ def test_an_episode_of_0_8_0_goes_on_or_halts_by_todays_rules(monkeypatch, resul
     assert (climb(rig), no_better(rig)) == (taken, [f"no better {taken[-1]}"])
 
 
-@pytest.mark.parametrize("seed", [0])
+@pytest.mark.parametrize("seed", [0, 17])
 def test_ladders_and_drains_keep_their_rules_under_random_edits_and_orders(seed):
     outcome = simulate(Scope.EPISODES, seed)
     assert outcome.failure is None

@@ -117,6 +117,38 @@ BUGS = [
         {"is None or one.step": "is None"},
     ),
     Bug(
+        "read a step's place from the new policy",
+        "episodes",
+        "a step was repeated",
+        "gate/arbiter/edits.py",
+        {
+            "step_after(after, one.kind, one.item, earlier)": (
+                'Step("", policy.actions[one.kind].after or "")'
+            )
+        },
+    ),
+    Bug(
+        "go on after a refusal or a person's undo",
+        "episodes",
+        "a step followed a halt",
+        "gate/arbiter/targets.py",
+        {" and not self.halt(state, trial)": ""},
+    ),
+    Bug(
+        "halt a ladder with no page",
+        "episodes",
+        "a ladder came to rest with no page",
+        "gate/arbiter/aftermath/ladders.py",
+        {"self._targets.admits_a_step(state, trial) and ": ""},
+    ),
+    Bug(
+        "return a host that another kind has drained",
+        "episodes",
+        "an undo lifted another's drain",
+        "gate/arbiter/effects.py",
+        {"if own not in self._kinds.rivals:": "if True:"},
+    ),
+    Bug(
         "let one unit's step admit another's",
         "runbooks",
         "a step was skipped",

@@ -2,9 +2,10 @@
 
 import pytest
 
+from galewatch.actuators import kubernetes
 from galewatch.gate import records
-from tests.gate.rig import Rig
-from tests.runbooks.test_episodes import UNDRAIN
+from tests.gate.rig import ACTUATOR, Rig
+from tests.runbooks.test_episodes import UNDRAIN, edit
 from tests.runbooks.test_items import Fleet
 from tests.runbooks.test_outcomes import FAULTY, WHEN, rig_with
 
@@ -72,3 +73,40 @@ def test_a_drain_for_one_item_is_not_lifted_by_anothers_undo():
     assert [act.kind for act in site.actions.values()] == ["drain"] * 2
     site.units(20, a=0, b=0)
     assert [act.kind for act in site.actions.values()] == ["drain"] * 2 + ["undrain"] * 2
+
+
+def test_a_persons_drain_stays_theirs_when_the_agent_repeats_it():
+    rig = drained(", verb: drain_host")
+    rig.request("evacuate", "h1")
+    rig.finish()
+    rig.send("busy", 50, 50, 50, host="h1")
+    rig.do("evacuate", "h1")
+    rig.send("busy", 0, 0, 0, host="h1")
+    assert waits(rig, "undrain", "h1")
+
+
+@pytest.mark.parametrize(("address", "is_refused"), [("http://other", True), (ACTUATOR, False)])
+def test_a_kind_that_awaits_its_undo_is_not_moved_to_another_actuator(address, is_refused):
+    rig = rig_with(DRAIN, UNDRAIN)
+    rig.do("drain", "h1")
+    rig.record(records.Setting("actuator.new", address))
+    answer = edit(rig, f"drain: {{{WHEN}, actuator: new}}", UNDRAIN)
+    assert ("another actuator could not undo it" in answer.message, bool(answer.error)) == (is_refused,) * 2
+
+
+def test_a_webhooks_drain_is_not_undone_through_kubernetes():
+    rig = drained("")
+    rig.record(records.Setting("actuator", f"{kubernetes.PREFIX}/config"))
+    assert (rig.vote("undrain", "h1"), list(rig.pages)) == (["other_actuator"], ["other_actuator undrain"])
+    rig.record(records.Setting("actuator", ACTUATOR))
+    rig.do("undrain", "h1")
+    assert not rig.pages
+
+
+def test_an_undo_at_a_new_address_pages():
+    rig = drained("")
+    rig.record(records.Setting("actuator", "http://other"))
+    rig.vote("undrain", "h1")
+    rig.claim(act := rig.last_act(), actuator="http://other")
+    rig.result(act, "done")
+    assert (act.state, list(rig.pages)) == ("done", ["moved undrain h1"])

@@ -6,9 +6,11 @@ kind would orphan that, so it is refused while any of it still matters.
 
 import math
 from collections.abc import Iterator
+from itertools import chain
 
 from msgspec.structs import replace
 
+from galewatch.actuators.credentials import place_of
 from galewatch.errors import InvalidInput
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.expiry import Expiry
@@ -23,7 +25,7 @@ from galewatch.policy.world import split_key
 
 
 def check(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> None:
-    for cause in _orphans(old, new, states, controls):
+    for cause in chain(_orphans(old, new, states, controls), _moves(old, new, states, controls)):
         raise InvalidInput(f"policy: actions: {cause}")
 
 
@@ -55,6 +57,24 @@ def _orphans(old: Policy, new: Policy, states: dict[str, TargetState], controls:
             what = hold.subject if hold.select else f"{hold.of} {hold.target}"
             cause = f"{hold.kind} is held back on the {what}, and no other name would heed that"
             yield f"{cause}. Put a hold on all of {hold.target or 'them'} first, for as long, or release it"
+
+
+def _moves(old: Policy, new: Policy, states: dict[str, TargetState], controls: Controls) -> Iterator[str]:
+    """An undo goes to its kind's present actuator, which must be the one that has something to undo."""
+    moved = {
+        kind: place_of(controls.setting(new.named_actuators().get(kind, "actuator")) or "")
+        for kind, action in old.actions.items()
+        if new.undo_of(kind) and new.actions[kind].actuator != action.actuator
+    }
+    for key, state in states.items() if moved else ():
+        sent = [(kind, force.actuator) for kind, force in state.forces()]
+        sent += [(act.kind, act.actuator)] if (act := state.unfinished) else []
+        for kind, actuator in sent:
+            if actuator and kind in moved and place_of(actuator) != moved[kind]:
+                yield (
+                    f"{kind} is in force or under way on the {' '.join(split_key(key))}, and another actuator"
+                    " could not undo it. Undo it first"
+                )
 
 
 def _still_ailing(state: TargetState) -> set[str]:

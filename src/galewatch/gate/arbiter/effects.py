@@ -10,11 +10,12 @@ Invariants:
 
 from msgspec.structs import replace
 
+from galewatch.actuators import kubernetes
 from galewatch.evidence.conditions.conditions import CLEAR
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.cases import Cases, Idle
 from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Block
-from galewatch.gate.arbiter.targets import Force, Targets
+from galewatch.gate.arbiter.targets import Force, Targets, TargetState
 from galewatch.gate.levels import Persistence
 from galewatch.gate.state.controls import Controls
 from galewatch.policy.items import Item
@@ -48,13 +49,34 @@ def switched(kinds: Needs, in_force: dict[str, Force], kind: str, item: Item) ->
     return in_force | {name: replace(one, is_bypassed=bool(undoes)) for name, one in others.items()}
 
 
+def undone_by(kinds: Needs, state: TargetState, kind: str, item: Item) -> Force | None:
+    """What an action of this kind would undo."""
+    declared = kinds.policy.actions.get(kind)
+    return state.in_force.get(declared.undoes + item) if declared and declared.undoes else None
+
+
 class Effects:
     def __init__(self, kinds: Needs, targets: Targets, cases: Cases, controls: Controls) -> None:
         self._kinds, self._targets, self._cases, self._controls = kinds, targets, cases, controls
 
+    def _other_actuator(self, need: Need, item: Item) -> Block | None:
+        """Kubernetes cannot undo a webhook's work, nor a webhook its. Either would call that done."""
+        force = undone_by(self._kinds, self._targets[self._kinds.key_of(need)], need.kind, item)
+        if not (force and force.actuator and (now := self._controls.actuator_for(need.kind))):
+            return None
+        if force.actuator.startswith(kubernetes.PREFIX) == now.startswith(kubernetes.PREFIX):
+            return None
+        reason = (
+            f"{force.action} went to another sort of actuator. Set that one again, or undo it by hand and"
+            f" run `galewatch act {need.kind} {need.target}`"
+        )
+        return Block("other_actuator", reason, page_key=f"other_actuator {need.kind}", page_after_s=0)
+
     def other_cause(self, need: Need, item: Item, is_shadow: bool) -> Block | None:
         """Why the agent's undo must wait. A real one waits for nothing that is only pretended."""
         own = self._kinds.policy.actions[need.kind].undoes
+        if own and (block := self._other_actuator(need, item)):
+            return block
         if own not in self._kinds.rivals:
             return None
         every = self._targets[self._kinds.key_of(need)].in_force

@@ -21,7 +21,7 @@ from galewatch.actuators.credentials import address_of, place_of
 from galewatch.evidence.deploys.releases import Rollback
 from galewatch.evidence.premises import AGENT, Plan
 from galewatch.gate.arbiter.cases import Cases
-from galewatch.gate.arbiter.effects import switched
+from galewatch.gate.arbiter.effects import switched, undone_by
 from galewatch.gate.arbiter.fences import Fences
 from galewatch.gate.arbiter.outline import Outline
 from galewatch.gate.arbiter.paging.notices import Notices
@@ -149,6 +149,8 @@ class Lifecycle:
             force = Force(*began, params=act.params, actuator=address_of(act.actuator), item=act.item)
             if act.reverts is None and (last := in_force.get(name)):
                 force = replace(force, first_finished=last.first_finished or last.finished)
+                if act.by == AGENT and act.kind in self._outline.waiting_undos and not last.shadow:
+                    force = replace(force, by=last.by)  # A person's stays theirs, so no undo lifts it.
                 if force.half_done and not last.shadow and act.kind in self._outline.undos:
                     force = replace(force, over=last.over or last)
             in_force[name] = replace(force, rollback=rollback) if force.half_done else force
@@ -512,6 +514,7 @@ class Lifecycle:
         is_certain = not act.settling or act.state == "unknown"
         match outcome:
             case "done":
+                self._warn_if_undone_elsewhere(act)
                 self.end(act, "done", "all", act.note)
             case "failed":
                 self._fail(act, "some", act.note)
@@ -545,6 +548,16 @@ class Lifecycle:
                 self._targets.put_act(replace(act, state="unknown"))
             case _:
                 self._targets.put_act(act)
+
+    def _warn_if_undone_elsewhere(self, undo: Act) -> None:
+        """An actuator's setting has changed. Only a person knows if that is the same one at a new address."""
+        force = undone_by(self._outline, self._targets[undo.key], undo.kind, undo.item)
+        if force and force.actuator and place_of(force.actuator) != place_of(undo.actuator):
+            summary = (
+                f"{undo.kind} of {undo.target} is done, but at another address than {force.action} went to."
+                " Check that it has taken effect"
+            )
+            self._pages.notify(Cause(f"moved {undo.kind} {undo.target}", summary, {"action": undo.id}))
 
     def _reopen(self, act: Act) -> None:
         pending = replace(act, state="pending", claimant=None, actuator="", settling=False, never_ran=None)
