@@ -4,6 +4,7 @@
 
     straight       zone by zone: its log member, and then its other machines
     half-done      left for 20 s with two zones upgraded, and again with three
+    one-down       the same, while the last member is dead. Only 0.8.0 and later can do this
     member-killed  an upgraded member that does not lead is killed in the hand-over
     leader-killed  the leader is killed in the hand-over
     back           two zones are upgraded and go back, and then all are upgraded
@@ -23,7 +24,7 @@ from galewatch.lab.bench.local import READY_WITHIN_S, LocalCluster, statuses
 from galewatch.lab.bench.run import Layout
 from galewatch.lab.bench.scenarios import Plan
 
-WAYS = "straight", "half-done", "member-killed", "leader-killed", "back", "back-late"
+WAYS = "straight", "half-done", "one-down", "member-killed", "leader-killed", "back", "back-late"
 BETWEEN_ZONES_S = 3.0
 POLL_S = 0.05
 LEFT_S = 20.0
@@ -52,10 +53,10 @@ class Upgrade:
         await self._restart(first)
         await asyncio.sleep(BETWEEN_ZONES_S)
         await self._restart(second)
-        await asyncio.sleep(LEFT_S * (self._way == "half-done"))
+        await self._leave_half_done()
         await self._restart(third[:1])
         await asyncio.gather(self._restart(third[1:]), self._strike([first[0], second[0], third[0]]))
-        await asyncio.sleep(LEFT_S * (self._way == "half-done"))
+        await self._leave_half_done()
         for zone in rest:
             await self._restart(zone)
             await asyncio.sleep(BETWEEN_ZONES_S)
@@ -68,6 +69,16 @@ class Upgrade:
                 await self._cluster.stop(name)
                 self._cluster.use(program)
                 self._cluster.start(name)
+
+    async def _leave_half_done(self) -> None:
+        if self._way == "half-done":
+            await asyncio.sleep(LEFT_S)
+        elif self._way == "one-down":
+            with recorded(self._record, self._start, "kill", last := self._cluster.names[ZONES - 1]):
+                self._cluster.kill(last)
+                await asyncio.sleep(LEFT_S)
+                self._cluster.use(self._old)
+                self._cluster.start(last)
 
     async def _try_and_go_back(self, names: list[str], third: str) -> None:
         await self._restart(names)
