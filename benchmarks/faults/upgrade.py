@@ -3,6 +3,8 @@
     python -m benchmarks.faults.upgrade OLD/bin/galewatch [WAY]
 
     straight       zone by zone: its log member, and then its other machines
+    members-first  every log member, and 20 s later the other machines
+    members-last   the other way round
     half-done      left for 20 s with two zones upgraded, and again with three
     one-down       the same, while the last member is dead. Only 0.8.0 and later can do this
     member-killed  an upgraded member that does not lead is killed in the hand-over
@@ -24,7 +26,17 @@ from galewatch.lab.bench.local import READY_WITHIN_S, LocalCluster, statuses
 from galewatch.lab.bench.run import Layout
 from galewatch.lab.bench.scenarios import Plan
 
-WAYS = "straight", "half-done", "one-down", "member-killed", "leader-killed", "back", "back-late"
+WAYS = (
+    "straight",
+    "members-first",
+    "members-last",
+    "half-done",
+    "one-down",
+    "member-killed",
+    "leader-killed",
+    "back",
+    "back-late",
+)
 BETWEEN_ZONES_S = 3.0
 POLL_S = 0.05
 LEFT_S = 20.0
@@ -42,12 +54,24 @@ class Upgrade:
 
     async def steps(self, _: Plan, cluster: LocalCluster, record: Path, start: float) -> None:
         self._cluster, self._record, self._start = cluster, record, start
-        first, second, third, *rest = map(cluster.zone_of, cluster.names[:ZONES])
         await asyncio.sleep(start + self._after_s - time.time())
         with recorded(record, start, "backup"):
             await cluster.command(
                 "backup", cluster.folder / "data" / "n5", cluster.folder.with_name("backup")
             )
+        await (self._role_by_role() if self._way.startswith("members-") else self._zone_by_zone())
+        with recorded(record, start, "wait until all are ready"):
+            await cluster.ready()
+
+    async def _role_by_role(self) -> None:
+        members, others = self._cluster.names[:ZONES], self._cluster.names[ZONES:]
+        first, last = (members, others) if self._way == "members-first" else (others, members)
+        await self._restart(first)
+        await asyncio.sleep(LEFT_S)
+        await self._restart(last)
+
+    async def _zone_by_zone(self) -> None:
+        first, second, third, *rest = map(self._cluster.zone_of, self._cluster.names[:ZONES])
         if self._way in ("back", "back-late"):
             await self._try_and_go_back([*first, *second], third[0])
         await self._restart(first)
@@ -60,8 +84,6 @@ class Upgrade:
         for zone in rest:
             await self._restart(zone)
             await asyncio.sleep(BETWEEN_ZONES_S)
-        with recorded(record, start, "wait until all are ready"):
-            await cluster.ready()
 
     async def _restart(self, names: list[str], program: Path | None = None) -> None:
         for name in names:
@@ -99,9 +121,9 @@ class Upgrade:
         cluster = self._cluster
         leader = None
         async with asyncio.timeout(READY_WITHIN_S):
-            while not leader:  # Machines of the old release still name their last leader.
+            while not leader:
                 views = await statuses(cluster.client, members, within_s=3)
-                leader = next((view.leader for view in views.values() if view.leader in members), None)
+                leader = next((view.leader for view in views.values() if view.leader), None)
                 await asyncio.sleep(POLL_S)
         await self._until_said(CONVERTED, members, any)
         victim = leader if self._way == "leader-killed" else next(one for one in members if one != leader)

@@ -28,8 +28,11 @@ def two_upgraded_and_n5_dead(commit, folder):
 
 def test_four_machines_decide_before_during_and_after_the_hand_over(tmp_path):
     with two_upgraded_and_n5_dead(COMMIT, tmp_path) as (cluster, target):
+        said(cluster, ["n1", "n2"], "the replicas are waiting for")
         drains = [drain(cluster, "h10")]
         eventually(lambda: cluster.status()["leader"] in ("n3", "n4"), "a leader beside which queries run")
+        log = cluster.lines(f"/v1/log?from={drains[0]['position']}&limit=100000")
+        assert not [one for one in log if one["type"] == "join" and one["worker"] in ("n1", "n2")]
 
         with released(COMMIT):
             cluster.start("n5")
