@@ -248,6 +248,9 @@ class Slots:
     def _block(self, case: Case, grounds: Grounds, block: Block) -> tuple[Case, list[Cause]]:
         need, time = grounds.need, self._clock.time
         earlier = rest if isinstance(rest := case.rest, Blocked) else Blocked()
+        if block.queue and block.rule != earlier.rule:
+            # A budget or a brake comes and goes, and must not resolve the page of an obstacle that stays.
+            block = self._commons.still_kept(earlier.rule, need) or block
         # One that was woken from a queue, only for another to take its place, has been decided already.
         has_lost_its_turn = case.slot and earlier.queue and block.queue and block.page_key
         if not (isinstance(case.state, Blocked) or has_lost_its_turn):

@@ -73,6 +73,12 @@ class Commons:
             return None
         return self._out_of_turn(need, ask.is_shadow, ask.ticket)
 
+    def still_kept(self, name: str, need: Need) -> Block | None:
+        """If the rule of that name is a `keep`, and blocks the agent's action."""
+        if isinstance(rule := dict(self._rules[need.kind]).get(name), Keep):
+            return self._keep(name, rule, need, self._targets.is_shadow(need), by_person=False)
+        return None
+
     def wants(self, need: Need, is_shadow: bool) -> dict[str, str]:
         """The queue in which it would wait for each budget that bears on it, with that budget's name."""
         return {

@@ -84,7 +84,7 @@ class Brakes:
         if (gauge := self.gauges.get(name)) and gauge.is_low:
             gauge.holds_until = time + gauge.rule.lifts_after_s
 
-    def conflicts(self, kind: str, _: Subject, position: int, time: float) -> Iterator[Conflict]:
+    def conflicts(self, kind: str, position: int, time: float) -> Iterator[Conflict]:
         for name, gauge in self.gauges.items():
             is_sure = gauge.is_low or time < gauge.holds_until
             if covers(gauge.rule, kind) and (is_sure or gauge.may_be_low or position < gauge.may_hold_to):

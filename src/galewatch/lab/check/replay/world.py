@@ -309,7 +309,7 @@ class World:
     def restraints(self, kind: str, subject: Subject, time: float) -> Iterator[Conflict]:
         """Windows and brakes. They bind only the agent, and do so again when its action is claimed."""
         yield from self.ledger.closed_windows(kind, subject, time)
-        yield from self.brakes.conflicts(kind, subject, self._position(), time)
+        yield from self.brakes.conflicts(kind, self._position(), time)
 
     def other_causes(self, remedy: Remedy, subject: Subject, controls: Controls) -> Iterator[Conflict]:
         """What keeps the agent from lifting a drain or a throttle."""
