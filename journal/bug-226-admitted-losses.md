@@ -24,7 +24,9 @@ newer than its listing, and still misses a segment that is archived meanwhile. L
 
 **A bare mount point that fstab does not list.** For five members on one host, every system call answers as for a folder that is meant as the archive,
 and that must work. So it cannot be refused, and the fix is to make the mistake lose nothing. It loses data when the folder is on the root's file system and the data on a volume that outlives it.
-There, members now keep their segments while over a quarter of their disk is free (`tests/log/archive/test_mount_points.py`). Past that they archive, since a full disk stops the log.
+There, 0.8.0's members kept their segments while over a quarter of their disk was free. A model-run tester filled the disks to 80%, replaced the root, and lost acknowledged evidence with no page.
+Now no segment leaves for such a folder, no move to it ends, and `archive_failing` pages (`tests/log/archive/test_mount_points.py`). The cost is that an ignored page ends in a full disk, which refuses events and loses none.
+Someone who means that folder puts a file `on-root` into it. A setting would not do, since it would still hold when a mount is missing. The check is one `stat` a round, and was not timed.
 
 Keeping segments also when the archive shares the data's file system was proposed, and rejected. Such an archive lasts exactly as long as the data, and the rule would turn archiving off
 for every cluster on one disk. A disk that is mounted over it hides the segments and pages `archive_failing`, and they are still beneath it.

@@ -40,7 +40,10 @@ def test_a_drain_and_an_undrain_take_turns(tmp_path, target):
             return len(target.executed) >= 3
 
         eventually(flap_until_three_actions, "a drain, an undrain and a drain")
-        acts = [d for d in cluster.decisions() if d["outcome"] == "act"][:3]
+        # An action is rightly cancelled if the symptom flaps before it is sent.
+        acts = [d for d in cluster.decisions() if d["outcome"] == "act" and cluster.ended(d) != "cancelled"][
+            :3
+        ]
         assert [d["kind"] for d in acts] == ["drain_host", "undrain_host", "drain_host"]
         assert len({act["slot"].split("/")[0] for act in acts}) == 1  # A host has one owner.
         assert [call["id"] for call in target.executed[:3]] == [d["action"]["id"] for d in acts]
