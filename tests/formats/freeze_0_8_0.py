@@ -106,7 +106,11 @@ def taken(cluster, host):
 
 
 def keep_failing(cluster, host, until):
-    eventually(lambda: until() or not cluster.send(unit(host, 1)), f"the ladder of {host}", gap_s=0.5)
+    def is_over():
+        dated_before_the_look = unit(host, 1)
+        return until() or not cluster.send(dated_before_the_look)
+
+    eventually(is_over, f"the ladder of {host}", gap_s=0.5)
 
 
 def climb(cluster, host, step, outcome="act"):
