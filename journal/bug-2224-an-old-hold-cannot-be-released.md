@@ -1,7 +1,11 @@
-# Bug 2224: a hold from 0.8.0 cannot be released
+# Bug 2224: a hold from 0.8.0 could not be released
 
-**Found by** a model-run tester, on real processes. **Open.** 0.8.0 took `hold --select 'tags="a,b=c"'`. On `2e43f29` the same words get "there is no hold", and without the quotes they are refused. The hold stays, and its faulty host is not drained. By reading, so it is for a mistyped `role=db,rack=r0`.
+**Found by** a model-run tester. It came from the fix of [bug 990](bug-990-a-mistyped-selector-holds-nothing.md), and was in no release. After an upgrade, `release --select 'tags="a,b=c"'` got "there is no hold".
 
-**Cause.** `matchers.py:59` now quotes such a value in the canonical form, which is the hold's name. Stored holds keep the old form, and `gate/arbiter/holds.py:46` compares the two as text.
+**Cause.** A selector's canonical text is its hold's name, and that fix changed which values are quoted.
 
-**Test.** `tests/known_bugs/test_operators_tools.py`, an expected failure.
+**Fix.** A hold's name is worked out from its matchers, and the upgrade renames those that are stored.
+
+**Test.** `tests/formats/state/test_old_selectors.py`.
+
+**Cost.** Not measured: each order by selector formats its matchers a few more times.

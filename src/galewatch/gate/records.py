@@ -21,6 +21,7 @@ from galewatch.log.ledger.orders import pack_record as pack_record
 from galewatch.log.ledger.tokens import Grant as Grant
 from galewatch.log.ledger.tokens import Revoke as Revoke
 from galewatch.log.ledger.tokens import Role as Role
+from galewatch.matchers import canonical, compiled
 from galewatch.policy.inventory import Inventory, Patch
 from galewatch.policy.items import WHOLE, Item, item_of
 from galewatch.policy.schema import ACTUATOR_NAME, Params, Policy, Target
@@ -321,8 +322,8 @@ class Hold(Switch, frozen=True):
     @property
     def name(self) -> str:
         """All holds and vetoes on the same targets and kinds share it."""
-        if self.select:
-            return repr((self.kind, self.of, self.select))
+        if self.select:  # 0.8.0 quoted some values otherwise.
+            return repr((self.kind, self.of, canonical(compiled(self.select))))
         return hold_name(self.of, self.target, self.kind)
 
     @property

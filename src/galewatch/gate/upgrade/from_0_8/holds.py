@@ -2,6 +2,9 @@
 
 from typing import Any
 
+import msgspec
+
+from galewatch.gate.records import Hold
 from galewatch.policy.items import labels_in
 from galewatch.policy.world import target_key
 
@@ -25,3 +28,15 @@ def separate_holds(state: Plain) -> None:
         }
         controls["holds"][name] = [{"hold": one, **when} for one in own]
     controls["ended_vetoes"] = {name: [one] for name, one in controls.get("ended_vetoes", {}).items()}
+    _rename_selectors(controls)
+
+
+def _rename_selectors(controls: Plain) -> None:
+    """A selector's name is its canonical text, whose quoting has changed. Two may now have the same."""
+    holds, set_at = controls.get("holds", {}), controls.setdefault("set_at", {})
+    for old in [name for name, its in holds.items() if its[0]["hold"].get("select")]:
+        if (new := msgspec.convert(holds[old][0]["hold"], Hold).name) != old:
+            holds[new] = sorted([*holds.get(new, ()), *holds.pop(old)], key=lambda one: one["position"])
+            set_at[new] = max(set_at.get(new, 0), set_at.pop(old, 0))
+            if old in controls.get("reused", ()):
+                controls["reused"][new] = None
