@@ -328,3 +328,13 @@ def test_a_ladder_that_ends_with_its_first_symptom_firing_pages():
     site.units(22, web=1, slow={"web": 1})
     site.units(300, web=1, slow={"web": 0})
     assert (site.did(), site.paged()) == (["restart", "reboot"], ["no better restart"])
+
+
+def test_a_successor_whose_samples_are_all_bad_shows_no_help_before_it_fires():
+    text = text_of([f"delete: {{{CRASHING}, settles_s: 15}}"])
+    site = Fleet(text=text.replace("{signal: crashes,", "{signal: crashes, for_s: 30,"))
+    site.place(a="h1", b="h2")
+    site.pods(36, a=1, b=0)
+    site.place(c="h1", b="h2")
+    site.pods(22, c=1, b=0)
+    assert site.judged() == ["unknown"]

@@ -40,7 +40,7 @@ class _Place(NamedTuple):
 
 
 def _as_a_recovery(reading: Reading) -> Reading:
-    """The series of an item that returns starts clear. That is no recovery while its samples are bad."""
+    """A series that returns, or a successor's, starts clear. That is no recovery while it is bad."""
     return _UNSEEN if reading.toward is FIRING and reading.dated == -math.inf else reading
 
 
@@ -126,8 +126,10 @@ class Items:
                 found += [(it.born if it.pod else joined[number], number, it.pod, slot) for it in pods]
         for at, (born, _, pod, slot) in enumerate(sorted(found, reverse=True)):
             readings = self._readings(unit, place := _Place(slot, [pod]), first, set())
-            if not at or any(one.state is not CLEAR for its in readings.values() for one in its):
-                yield born, self._narrowed(unit, place)
+            if not at or any(
+                _as_a_recovery(one).state is not CLEAR for its in readings.values() for one in its
+            ):
+                yield born, self._narrowed(unit, place, is_new=True)
 
     # Naming
 
@@ -194,12 +196,12 @@ class Items:
 
     # Reading
 
-    def _narrowed(self, unit: Item, place: _Place | None) -> Premises:
+    def _narrowed(self, unit: Item, place: _Place | None, is_new: bool = False) -> Premises:
         whole, censuses, variants = self._whole, [], dict[str, set[tuple[int, int]]]()
         for census in whole.censuses:
             used = variants.setdefault(census.premise.condition, set())
             readings = self._readings(unit, place, census, used)
-            if whole.is_recovery(census):
+            if is_new or whole.is_recovery(census):
                 readings = {series: list(map(_as_a_recovery, its)) for series, its in readings.items()}
             own = Census(whole.need, census.premise, self._seen, readings)
             if census.premise.state == "firing" and not self.are_instances and own.unknown < own.total:

@@ -4,6 +4,10 @@ A kind's *symptom* is the premises that call for it. The others are *guards*, su
 A false guard keeps an action from being decided or started, and says nothing of the symptom.
 """
 
+import math
+
+from galewatch.evidence.conditions.conditions import CLEAR, FIRING
+from galewatch.evidence.conditions.labels import Variant
 from galewatch.evidence.deploys.census import Census
 from galewatch.evidence.premises import Premises
 from galewatch.policy.schema import Action, Policy, Premise
@@ -41,14 +45,30 @@ def has_gone(found: Premises, since: float | None = None) -> bool:
     With `since`, each must show that by a whole run from then on.
     """
     return any(
-        not (census.agreeing or census.unknown) and (not since or _has_runs(census, since))
+        not (census.agreeing or census.unknown) and (not since or _has_runs(census, found, since))
         for census in censuses(found)
     )
 
 
-def _has_runs(census: Census, since: float) -> bool:
+def _has_runs(census: Census, found: Premises, since: float) -> bool:
     instances = [one for its in census.instances.values() for one in its]
-    return not instances or census.dates(instances)[0] >= since
+    if instances and census.dates(instances)[0] < since:
+        return False
+    if found.variants is not None or found.notices or census.premise.state != "firing":
+        return True
+    return not any(
+        _hides_a_variant(found.seen.variants(one, census.premise.condition)) for one in census.instances
+    )
+
+
+def _hides_a_variant(variants: list[Variant]) -> bool:
+    """A series is dated by its healthiest variant, and each starts clear, as when its host returns.
+
+    So one with no healthy run may be the one that fired, unless it is calm and another was seen to recover.
+    """
+    clear = [one.reading for one in variants if one.reading.state is CLEAR]
+    is_explained = any(one.proof[1] for one in clear)
+    return any(one.dated == -math.inf and (one.toward is FIRING or not is_explained) for one in clear)
 
 
 def has_recovered(found: Premises) -> bool:

@@ -394,3 +394,20 @@ rules: {{few: {{type: budget, action: limit, per: fleet, share: 0.25}}}}
     follow(40)
     rig.vote("limit", "x5")
     assert {act.target for act in rig.live.values()} == {"x0", "x1", "x5"}
+
+
+@pytest.mark.parametrize("hosts", [["h1"], ["h1", "h9"]])
+def test_each_repeat_of_an_action_takes_a_place_in_a_timed_budget(hosts):
+    rule = budget("fleet", 3, ", within_s: 3600").replace("drain_host", "cordon")
+    rig, taken = Rig(policy(rule, actions=[CORDON]), bare_hosts()), 0
+    for host in hosts * 5:
+        if rig.request("cordon", host).action:
+            rig.finish()
+            taken += 1
+        rig.wait(1)
+        rig.gate = Gate(rig.gate.checkpoint())
+    assert taken == 3
+    rig.patch(remove={"hosts": hosts})
+    assert rig.request("cordon", "h3").rule == "few"
+    rig.wait(3601)
+    assert rig.request("cordon", "h3").action

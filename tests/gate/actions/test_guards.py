@@ -42,6 +42,16 @@ def test_an_action_that_trips_its_guard_keeps_its_place_until_its_symptom_goes()
     assert rig.vote("fix", "h11") == ["one", "act"]
 
 
+def test_a_guard_does_not_hide_that_an_action_did_not_help():
+    rig = decided(BUDGET)
+    rig.finish()
+    for _ in range(4):
+        busy(rig, 1)
+        rig.fail("h1")
+        rig.wait(20)
+    assert "no better fix" in rig.pages
+
+
 def test_a_guard_that_has_never_reported_does_not_hide_a_recovery():
     rig = Rig(POLICY + BUDGET)
     rig.fail("h1")

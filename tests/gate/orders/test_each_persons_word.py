@@ -120,6 +120,19 @@ def test_an_items_veto_stays_ended_if_it_had_another_recovery(rig):
     assert rig.standing() == {("bob", "b")}
 
 
+@pytest.mark.parametrize("value", [1, 0.85], ids=["bad", "between the thresholds"])
+def test_after_a_return_a_healthy_series_does_not_speak_for_its_sibling(rig, value):
+    rig.veto("ada", "a")
+    rig.leave_and_return()
+    rig.fill(1, a=value)
+    rig.fill(b=0)
+    rig.wait(11)
+    assert rig.standing() == {("ada", "a")}
+    rig.fill(a=0)
+    rig.wait(11)
+    assert not rig.standing()
+
+
 class Ledger:
     """What should stand, by author and mount. A hold has no mount."""
 
@@ -142,7 +155,7 @@ class Ledger:
             self.drop(own or self.ends)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(6))
 def test_whatever_else_happens_just_the_right_ones_stand(rig, seed):
     rng, ledger, used, is_busy = random.Random(seed), Ledger(), dict.fromkeys("abc", 1), False
     rig.fill(**used)

@@ -43,6 +43,11 @@ class Step(NamedTuple):
     """Why nothing may follow it, such as `REFUSED`."""
 
 
+def deed_of(kind: str, params: Params) -> str:
+    """The same for an action and its repeats."""
+    return repr((kind, sorted(params.items())))
+
+
 class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the rules ask about an action that was not cancelled."""
 
@@ -56,6 +61,11 @@ class Past(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item: Item = WHOLE
     step: Step | None = None
     """While it is unfinished. Its trial then takes this over."""
+
+    @property
+    def deed(self) -> str:
+        """Empty if it did not run."""
+        return "" if self.shadow or self.refused else deed_of(self.kind, self.params)
 
     @property
     def dated(self) -> Moment:
@@ -106,6 +116,8 @@ class Window(NamedTuple):
     shadow: bool
     rack: str | None = None
     """Where it counts, if not wherever the target is now."""
+    repeat: int = 0
+    """A target has one place, numbered 0, and another for each repeat of the same action."""
 
 
 class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -116,6 +128,8 @@ class Spent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     dated: Moment
     rack: str | None
     is_unfinished: bool = False
+    deed: str = ""
+    """As in `Past`."""
 
 
 class Departure(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from galewatch.evidence.conditions.conditions import FIRING
 from galewatch.evidence.premises import AGENT
 from galewatch.gate.arbiter.aftermath.trials import no_better
 from galewatch.gate.arbiter.cases import Cases
@@ -70,7 +71,7 @@ class Aftercare:
             force = in_force.get(name)
             kind, item = (force.kind(name), force.item) if force else (name, WHOLE)
             level = self._cases.level(kind, target).of(item)
-            if not (level.persists if level.notices else level.symptoms):
+            if not (level.persists if level.notices else level.symptoms or level.shows is FIRING):
                 continue
             if self._has_a_trial(state, kind, item, force):
                 continue

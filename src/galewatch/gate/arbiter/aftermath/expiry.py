@@ -63,7 +63,7 @@ class Expiry:
         state, of = self._targets[key], split_key(key)[0]
         earlier = (replace(one, rack=rack) if one.rack is None else one for one in state.spent)
         later = (
-            Spent(timed.name, past.kind, past.dated, rack, past.finished is None)
+            Spent(timed.name, past.kind, past.dated, rack, past.finished is None, past.deed)
             for timed in self._timed
             for past in state.past
             if timed.of == of and past.kind in timed.kinds and past.kind in kinds and not past.shadow
@@ -90,17 +90,21 @@ class Expiry:
         for name, counted, kinds, within_s in self._timed:
             if counted != of:
                 continue
+            places: dict[tuple[str, Moment], Window] = {}
             for one in state.spent:
                 is_its = one.rule == name or one.kind in kinds
                 if is_its and (left_s := self._left_s(one.dated, within_s, one.is_unfinished)) >= 0:
-                    windows[Window(name, False, one.rack)] = None
+                    places[one.deed, one.dated] = window = Window(name, False, one.rack)
+                    windows[window] = None
                     counting.add(one)
                     lefts_s.append(left_s)
             for past in state.past:
                 left_s = self._left_s(past.dated, within_s, past.finished is None)
                 if past.kind in kinds and left_s >= 0:
-                    windows[Window(name, past.shadow)] = None
+                    places[past.deed, past.dated] = window = Window(name, past.shadow)
+                    windows[window] = None
                     lefts_s.append(left_s)
+            windows |= dict.fromkeys(_repeats(places))
         return tuple(windows), tuple(filter(counting.__contains__, state.spent))
 
     def _left_s(self, dated: Moment, within_s: float, is_unfinished: bool) -> float:
@@ -121,6 +125,16 @@ class Expiry:
             return None
         lefts_s += [left_s for left_s in (budget_s, page_s) if left_s >= 0]
         return replace(departure, returned=returned, holds_budget=budget_s >= 0)
+
+
+def _repeats(places: dict[tuple[str, Moment], Window]) -> list[Window]:
+    """Each key is one action: its deed and its date."""
+    seen, repeats = set[str](), list[Window]()
+    for (deed, _), window in places.items():
+        if deed and deed in seen:
+            repeats.append(window._replace(repeat=len(repeats) + 1))
+        seen.add(deed)
+    return repeats
 
 
 def _return_of(target: str, departure: Departure) -> Cause:

@@ -5,6 +5,7 @@ import math
 import msgspec
 
 from galewatch.gate.state.pages import Cause
+from galewatch.policy.schema import Params
 from galewatch.policy.world import Need
 
 PAGE_AFTER_S = 60.0
@@ -20,6 +21,8 @@ class Ask(msgspec.Struct, frozen=True, gc=False):
     by_person: bool = False
     ticket: float | None = None
     """It may have only the room that needs with earlier tickets leave. None if it waits for nobody's turn."""
+    params: Params | None = None
+    """None once it has committed, and so has its places."""
 
 
 class Block(msgspec.Struct, frozen=True, gc=False):

@@ -15,7 +15,7 @@ from galewatch.gate.arbiter.commons.asks import PAGE_AFTER_S, Ask, Block
 from galewatch.gate.arbiter.commons.holdings import Holdings, keep_queue, service_queue
 from galewatch.gate.arbiter.commons.queues import Queues, is_budget_queue
 from galewatch.gate.arbiter.outline import Outline
-from galewatch.gate.arbiter.targets import Targets
+from galewatch.gate.arbiter.targets import Targets, deed_of
 from galewatch.gate.messages import OutlineChange
 from galewatch.gate.state.clock import Clock
 from galewatch.gate.state.controls import Controls
@@ -62,7 +62,7 @@ class Commons:
             block = None
             if type(rule) is Budget:
                 if not holdings.has_ample_room(name, rule, need.target):
-                    block = self._budget(name, rule, need, ask.is_shadow)
+                    block = self._budget(name, rule, ask)
             elif type(rule) is Exclusive:
                 block = self._exclusive(name, rule, need)
             elif type(rule) is Keep:
@@ -71,7 +71,7 @@ class Commons:
                 return block
         if ask.ticket is None or not self.queues.budgets:
             return None
-        return self._out_of_turn(need, ask.is_shadow, ask.ticket)
+        return self._out_of_turn(ask, ask.ticket)
 
     def still_kept(self, name: str, need: Need) -> Block | None:
         """If the rule of that name is a `keep`, and blocks the agent's action."""
@@ -110,18 +110,18 @@ class Commons:
 
     # The rules
 
-    def _out_of_turn(self, need: Need, is_shadow: bool, ticket: float) -> Block | None:
+    def _out_of_turn(self, ask: Ask, ticket: float) -> Block | None:
         """If those before it in a budget's queue are enough to take all the room."""
+        need = ask.need
         for name, rule in self._rules[need.kind]:
             if name.partition(" ")[0] not in self.queues.budgets or not isinstance(rule, Budget):
                 continue
-            queue = self.holdings.budget_queue(name, need.target, is_shadow)
-            if (older := self.queues.older_in(queue, ticket, need)) and older >= self._room(
-                name, need, queue
-            ):
+            queue = self._queue(name, rule, ask)
+            used, limit = self._use(name, rule, ask)
+            if (older := self.queues.older_in(queue, ticket, need)) and older >= limit - used:
                 scope = self.holdings.scope(rule, need.target)
                 reason = f"older needs wait for what {scope} allows of {rule.action}"
-                block = self._queued(name, rule, need, is_shadow, reason)
+                block = self._queued(name, rule, ask, reason)
                 return replace(block, page_after_s=PAGE_AFTER_S)  # The budget is not full.
         return None
 
@@ -161,8 +161,26 @@ class Commons:
             name, reason, service_queue(service), math.inf, f"{name} {need.kind}", PAGE_AFTER_S, True
         )
 
-    def _budget(self, name: str, rule: Budget, need: Need, is_shadow: bool) -> Block | None:
-        used, limit = self.holdings.budget(name, need.target, is_shadow)
+    def _repeats_for_s(self, rule: Budget, ask: Ask) -> float | None:
+        """For how long this budget still counts the very same action on the target, if it does."""
+        if not rule.within_s or ask.params is None:
+            return None
+        state, deed = self._targets[self._outline.key_of(ask.need)], deed_of(ask.need.kind, ask.params)
+        dates = [one.dated for one in state.past if one.deed == deed]
+        dates += [one.dated for one in state.spent if one.deed == deed]
+        return left_s if dates and (left_s := self._clock.left_s(max(dates), rule.within_s)) >= 0 else None
+
+    def _use(self, name: str, rule: Budget, ask: Ask) -> tuple[int, int]:
+        """A repeat cannot use the place that its target has already."""
+        used, limit = self.holdings.budget(name, ask.need.target, ask.is_shadow)
+        return used + (self._repeats_for_s(rule, ask) is not None), limit
+
+    def _queue(self, name: str, rule: Budget, ask: Ask) -> str:
+        is_repeat = self._repeats_for_s(rule, ask) is not None
+        return self.holdings.budget_queue(name, ask.need.target, ask.is_shadow, is_repeat)
+
+    def _budget(self, name: str, rule: Budget, ask: Ask) -> Block | None:
+        need, (used, limit) = ask.need, self._use(name, rule, ask)
         if used < limit:
             return None
         scope = self.holdings.scope(rule, need.target)
@@ -171,13 +189,14 @@ class Commons:
             if rule.within_s
             else f"{used} under {rule.action}"
         )
-        return self._queued(name, rule, need, is_shadow, f"{scope} has {taken}, and allows {limit}")
+        return self._queued(name, rule, ask, f"{scope} has {taken}, and allows {limit}")
 
-    def _queued(self, name: str, rule: Budget, need: Need, is_shadow: bool, reason: str) -> Block:
-        scope, page_after_s = self.holdings.scope(rule, need.target), 0 if rule.page else PAGE_AFTER_S
+    def _queued(self, name: str, rule: Budget, ask: Ask, reason: str) -> Block:
+        scope, page_after_s = self.holdings.scope(rule, ask.need.target), 0 if rule.page else PAGE_AFTER_S
         page_key = f"{name} {'racks' if rule.per == 'rack' else scope}"  # One alarm can fill every rack's.
-        queue = self.holdings.budget_queue(name, need.target, is_shadow)
-        return Block(name, reason, queue, math.inf, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
+        queue, left_s = self._queue(name, rule, ask), self._repeats_for_s(rule, ask)
+        wait_s = math.inf if left_s is None else left_s
+        return Block(name, reason, queue, wait_s, page_key, page_after_s, is_fleet_wide=rule.per == "fleet")
 
     def _keep(self, name: str, rule: Keep, need: Need, is_shadow: bool, by_person: bool) -> Block | None:
         """A person can see whether instances serve that answer no scrape."""

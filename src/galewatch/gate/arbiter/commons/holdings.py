@@ -13,6 +13,7 @@ from itertools import product
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from galewatch.gate.arbiter.commons.queues import Queues
 from galewatch.gate.arbiter.outline import Outline
@@ -38,6 +39,8 @@ class Pool(msgspec.Struct, frozen=True, order=True, gc=False):
     with_shadows: bool
     rack: str = ""
     """Empty for a count of the whole fleet."""
+    repeat: int = 0
+    """Tells apart one target's places in a budget. They all count in the pool that has 0."""
 
 
 _OUT = Pool("out", "", False), Pool("out", "", True)
@@ -75,9 +78,9 @@ def _rack_scope(rack: str) -> str:
     return f"rack {rack}"
 
 
-def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "") -> tuple[Pool, Pool]:
+def _both(sort: Sort, name: str, is_shadow: bool, rack: str = "", repeat: int = 0) -> tuple[Pool, Pool]:
     """A real action is in both counts, and a shadow only in the one with shadows."""
-    return Pool(sort, name, True, rack), Pool(sort, name, is_shadow, rack)
+    return Pool(sort, name, True, rack, repeat), Pool(sort, name, is_shadow, rack, repeat)
 
 
 def service_queue(service: str) -> str:
@@ -170,8 +173,9 @@ class Holdings:
                 reaches.add(share.reach, self._unfinished[pool.name], change)
             else:
                 self._stirred_racks.add(pool.rack)
-                if used := self._used.pop(pool, 0) + change:
-                    self._used[pool] = used
+                whole = replace(pool, repeat=0) if pool.repeat else pool
+                if used := self._used.pop(whole, 0) + change:
+                    self._used[whole] = used
 
     def _queues_behind(self, share: Share, pools: frozenset[Pool]) -> list[str]:
         """Those that may move once a target has left these pools."""
@@ -238,22 +242,22 @@ class Holdings:
                     pools += *_both("unready", "", shadow), *_both("unready", "", shadow, rack)
         for window in state.windows:
             if window.rack is None:
-                pools += self._places(window.rule, of, window.shadow, rack)
+                pools += self._places(window.rule, of, window.shadow, rack, window.repeat)
         if is_unready or (of == "host" and target in self._silent_hosts):
             pools += _OUT
         return pools
 
-    def _places(self, name: str, of: Target, is_shadow: bool, rack: str) -> tuple[Pool, ...]:
+    def _places(self, name: str, of: Target, is_shadow: bool, rack: str, repeat: int = 0) -> tuple[Pool, ...]:
         """Until its review after a new policy, a target may name a budget that is not for it."""
         if self._sorts.get(name) != of:
             return ()
-        return _both("budget", name, is_shadow, rack if self._budgets[name].per == "rack" else "")
+        return _both("budget", name, is_shadow, rack if self._budgets[name].per == "rack" else "", repeat)
 
     def _departed_pools(self, of: Target, state: TargetState) -> list[Pool]:
         pools: list[Pool] = []
         for window in state.windows:
             if window.rack is not None:
-                pools += self._places(window.rule, of, False, window.rack)
+                pools += self._places(window.rule, of, False, window.rack, window.repeat)
         for departure in state.departures:
             names = *self._budgets_of.get(departure.kind, ()), *departure.budgets
             for name in names if departure.holds_budget else ():
@@ -307,10 +311,10 @@ class Holdings:
     def _own_pools(self, of: Target, target: str) -> frozenset[Pool]:
         return self._shares.get(target_key(of, target), _NO_SHARE).pools
 
-    def budget_queue(self, name: str, target: str, with_shadows: bool) -> str:
+    def budget_queue(self, name: str, target: str, with_shadows: bool, is_repeat: bool = False) -> str:
         rule, of = self._budgets[name], self._sorts[name]
         is_absent, rack = self._is_absent(of, target), self._rack(rule, target)
-        is_counted = Pool("budget", name, with_shadows, rack) in self._own_pools(of, target)
+        is_counted = not is_repeat and Pool("budget", name, with_shadows, rack) in self._own_pools(of, target)
         return _budget_queues(name, _scope(rule, rack))[is_absent + 2 * is_counted + 4 * with_shadows]
 
     def service_with_unfinished(self, kind: str, of: Target, target: str) -> str | None:

@@ -165,14 +165,15 @@ class Ledger:
                 case Exclusive():
                     why = self._exclusive(rule, kind, subject)
                 case Budget():
+                    again = (subject, kind, params) in self._runs(rule, time)
                     if (
-                        why := self._budget(rule, subject, time)
+                        why := self._budget(rule, subject, time, again)
                         if kind in self._sharing_budget(rule)
                         else None
                     ):
                         # A target that counts against the budget already takes no more of it.
-                        binding = subject.id not in self._users(rule, time, surely=False)
-                        binding &= self._budget(rule, subject, time, surely=True) is not None
+                        binding = again or subject.id not in self._users(rule, time, surely=False)
+                        binding &= self._budget(rule, subject, time, again, surely=True) is not None
                 case Keep():
                     if why := self._keep(rule, subject) if rule.action == kind else None:
                         binding = self._keep(rule, subject, surely=True) is not None
@@ -213,14 +214,22 @@ class Ledger:
 
     # With `surely`, an action counts only if its symptom surely lasts. Without, it counts if that may.
 
-    def _budget(self, rule: Budget, subject: Subject, time: float, surely: bool = False) -> str | None:
+    def _budget(
+        self, rule: Budget, subject: Subject, time: float, is_repeat: bool, surely: bool = False
+    ) -> str | None:
         rack = self.epoch.fleet.hosts[subject.id].rack if rule.per == "rack" else None
-        if self.has_room(rule, rack, time, subject.id, surely):
+        if self.has_room(rule, rack, time, subject.id, surely, is_repeat):
             return None
         return f"it is used up in {rack or 'the fleet'}"
 
     def has_room(
-        self, rule: Budget, rack: str | None, time: float, candidate: str | None = None, surely: bool = False
+        self,
+        rule: Budget,
+        rack: str | None,
+        time: float,
+        candidate: str | None = None,
+        surely: bool = False,
+        is_repeat: bool = False,
     ) -> bool:
         """The `candidate` is among the hosts that the budget is a share of, even if it is not ready."""
         fleet, target = self.epoch.fleet, self.epoch.policy.actions[rule.action].target
@@ -243,7 +252,17 @@ class Ledger:
             left = {each.subject.id for each, end in departed if each.action.kind in kinds and time < end}
             used += sum(host not in users and host != candidate for host in left)
         again = candidate in users and (rule.within_s or self._holds(rule.action, candidate or "", False))
-        return used - bool(again) < limit
+        runs = [run for run in self._runs(rule, time) if run[0].id in users]
+        used += len(runs) - len(
+            {(subject, kind, frozenset(params.items())) for subject, kind, params in runs}
+        )
+        return used - bool(again and not is_repeat) < limit
+
+    def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str, Params]]:
+        """What a budget with `within_s` counts. Each that is the same as an earlier one takes a place more."""
+        recent = self._recent(rule, time) if rule.within_s else ()
+        ran = (taken for taken in recent if not taken.refused)
+        return [(taken.subject, taken.action.kind, taken.action.params) for taken in ran]
 
     def _sharing_budget(self, rule: Budget) -> set[str]:
         """The kinds that `keep` rules name count against one another's budgets."""
