@@ -259,7 +259,7 @@ class Ledger:
         return used - bool(again and not is_repeat) < limit
 
     def _runs(self, rule: Budget, time: float) -> list[tuple[Subject, str, Params]]:
-        """What a budget with `within_s` counts. Each that is the same as an earlier one takes a place more."""
+        """What a budget with `within_s` counts. Each repeat of an earlier one takes another place."""
         recent = self._recent(rule, time) if rule.within_s else ()
         ran = (taken for taken in recent if not taken.refused)
         return [(taken.subject, taken.action.kind, taken.action.params) for taken in ran]
