@@ -221,6 +221,14 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 Redesigns and checks that came of them:
 
+- [A record for each person's word](a-record-for-each-persons-word.md)
+- [Dating a query's answer, and who asks](dating-a-querys-answer.md)
+- [Episodes own their steps, and shared effects have one account](episodes-and-shared-effects.md)
+- [Labels in every batch](labels-in-every-batch.md)
+- [Partitions that do not affect one another](pure-partitions.md)
+- [A record under faults and wrong clocks, before the fixes of 0.9.0](record-before-the-fixes-of-0.9.0.md)
+- [Tuning that was left out](tuning-left-out.md)
+- [Two releases, one log](two-releases-one-log.md)
 - [A series that fired owes a healthy run](a-debt-of-a-healthy-run.md)
 - [Testing holds, retention and Kubernetes's verbs](testing-holds-retention-and-verbs.md)
 - [Testing the work on speed](testing-the-speed-work.md), and [the checks that it changed](review-of-checks-changed-for-speed.md)
@@ -665,6 +673,7 @@ Redesigns and checks that came of them:
 | [707](bug-707-a-gate-starts-over-at-each-seal.md) | a restarted gate starts over at each new seal |
 | [730](bug-730-stale-census-after-a-restore.md) | after a restore, a wide target's count of failing instances never changes |
 | [786](bug-786-up-at-one-gateway.md) | a machine's gateways read one series differently |
+| [795](bug-795-only-the-leader-asked.md) | only the leader sent queries |
 | [796](bug-796-cost-of-bad-samples.md) | a bad scraped sample costs as much as a new series |
 | [820](bug-820-a-failure-counted-twice.md) | a version's verdict counts a failing instance twice, if the service has just grown |
 | [821](bug-821-an-heir-on-an-undated-version.md) | a host's errors on one version count against the next, if that is undated and the host is replaced |
@@ -680,6 +689,7 @@ Redesigns and checks that came of them:
 | [836](bug-836-a-hung-first-gateway.md) | a first gateway that hangs is never restarted |
 | [855](bug-855-edit-of-a-pattern.md) | an edit of a pattern passes for a recovery |
 | [856](bug-856-an-edit-pages-an-item-as-silent.md) | an edit of a signal pages a reporting target as silent |
+| [856](bug-856-renamed-kind-drops-reverted-page.md) | renaming a kind resolved its `reverted` page |
 | [857](bug-857-a-teams-incident-outlives-its-targets.md) | a team's incident stays open while another team's target keeps the page standing |
 | [858](bug-858-an-incident-under-an-old-routing-key.md) | an incident stays open when its receiver gets another routing key |
 | [860](bug-860-notices-omit-parameters.md) | a notice does not say which unit or instance was acted on |
@@ -738,3 +748,62 @@ Redesigns and checks that came of them:
 | [1140](bug-1140-withheld-actions.md) | actions that the gate withholds, with bugs 1141, 1142 and a case of 157 |
 | [1143](bug-1143-a-round-stayed-open.md) | the simulator says that a stalled leader left a round open |
 | [1150](bug-1150-two-histories-with-rivals.md) | the checker objects to an action in two random histories |
+| [1170](bug-1170-a-budget-hid-a-lasting-obstacle.md) | in a flood, a standing page was resolved and raised again |
+| [2001](bug-2001-full-batch-loses-labels.md) | a Collector's default batch lost labels |
+| [2002](bug-2002-retention-strips-labels.md) | retention deleted the labels of kept samples |
+| [2003](bug-2003-archive-outage-strips-labels.md) | in an archive's outage, new samples read without labels |
+| [2004](bug-2004-a-move-left-segments-behind.md) | an archive's move left segments behind, and said that it was done |
+| [2005](bug-2005-protobuf-on-the-wrong-route.md) | protobuf logs that were sent to `/v1/metrics` vanished |
+| [2006](bug-2006-copies-count-against-limits.md) | copies counted against a sender's limits |
+| [2007](bug-2007-where-a-recovered-log-starts.md) | a recovered cluster did not know where its log starts |
+| [2008](bug-2008-a-drill-at-a-replaced-members-address.md) | a drill at a replaced member's address took the original's writes |
+| [2011](bug-2011-another-accounts-login.md) | an attempt was settled with another account's login |
+| [2012](bug-2012-a-runner-with-an-empty-folder.md) | a runner with an empty folder ran a command twice |
+| [2015](bug-2015-an-abort-that-left-work-running.md) | an aborted command's work went on |
+| [2017](bug-2017-undo-at-another-actuator.md) | an undo was done at an actuator that had nothing to undo |
+| [2018](bug-2018-done-action-loses-its-note.md) | every done action lost its note |
+| [2018](bug-2018-half-a-drain-read-as-done.md) | half a drain read as done |
+| [2019](bug-2019-unknown-action-outlives-its-timeout.md) | an unknown action was not aborted at its deadline |
+| [2020](bug-2020-a-long-number.md) | a long id reached a command as another number |
+| [2021](bug-2021-a-late-body.md) | a revoked token gave orders with a late body |
+| [2022](bug-2022-a-token-in-a-bad-header.md) | a malformed header put its token in the machine's output |
+| [2022](bug-2022-a-token-in-a-querys-warning.md) | a token in a query's warning |
+| [2023](bug-2023-a-token-named-like-a-rotations.md) | a rotation revoked a person's token |
+| [2031](bug-2031-a-hold-erases-a-veto.md) | a hold erases another person's veto or hold |
+| [2032](bug-2032-a-guard-ends-a-veto.md) | a guard ends a veto |
+| [2033](bug-2033-a-sibling-ends-a-veto.md) | a healthy sensor ends the veto for a hot one |
+| [2034](bug-2034-items-share-one-veto.md) | items share one veto |
+| [2035](bug-2035-fast-clocks-end-a-hold.md) | clocks that step forwards end a hold |
+| [2036](bug-2036-a-closing-window-leaves-an-approval.md) | a closing window leaves an approval pending |
+| [2041](bug-2041-a-guard-refunds-the-budget.md) | a guard refunds the budget |
+| [2042](bug-2042-ladder-climbs-past-a-refusal.md) | a ladder went on after a refusal or a person's undo |
+| [2043](bug-2043-edit-repeats-a-ladder.md) | an edit or a merged request repeated a ladder's steps |
+| [2044](bug-2044-undo-lifts-anothers-effect.md) | one kind's undo lifted another's drain or throttle |
+| [2045](bug-2045-a-brake-that-bound-nothing.md) | a brake with `select` bound nothing |
+| [2046](bug-2046-stop-halts-a-ladder.md) | a ladder halted with no page |
+| [2047](bug-2047-a-bad-successor-passes-for-help.md) | a successor that has yet to fire passes for help |
+| [2051](bug-2051-one-scrape-three-readings.md) | one scrape made three readings |
+| [2052](bug-2052-the-exporters-node.md) | the starter drained the exporter's node |
+| [2053](bug-2053-which-up-tells.md) | a scraper's label blamed the wrong host or tenant |
+| [2055](bug-2055-number-counts-for-sibling.md) | one signal's series number counted for another |
+| [2056](bug-2056-a-failed-answer-undrained.md) | a failed or partial answer undrained a host |
+| [2057](bug-2057-or-and-hints.md) | `or` never recovered, and a hint blinded a query |
+| [2058](bug-2058-mapped-node-conditions.md) | mapped node conditions reached no signal |
+| [2059](bug-2059-long-label-fails-reasoners.md) | a long label failed every reasoner |
+| [2071](bug-2071-a-querys-range.md) | a query's range blamed the hotfix |
+| [2084](bug-2084-one-death-in-mid-upgrade.md) | one death in mid-upgrade stopped all decisions |
+| [2094](bug-2094-terminating-pod-unmatched.md) | a terminating pod's JSON Lines paged as unmatched |
+| [2121](bug-2121-a-status-that-was-not-written-yet.md) | a Kubernetes test failed now and then |
+| [2201](bug-2201-slow-gateway-clock-loses-a-look-alike.md) | 2201. One slow clock misdates undated OTLP records, and the agent acts wrongly |
+| [2202](bug-2202-leaders-slow-clock-misdates-queries.md) | 2202. The leader's slow clock misdates every query's answer |
+| [2203](bug-2203-one-fast-clock-moves-log-time.md) | 2203. One clock that runs fast moves log time, and shortens holds and hold-downs |
+| [2204](bug-2204-edit-makes-all-machines-unready.md) | 2204. Declaring three more signals makes all five machines unready at once |
+| [2205](bug-2205-set-aside-batch-kills-gates-again.md) | 2205. A batch whose facts kill the gates goes on killing them after it is set aside |
+| [2206](bug-2206-set-aside-order-applies-later.md) | 2206. An order that was set aside gets 400, and a copy under its key then applies |
+| [2207](bug-2207-unlisted-pods-outrun-the-gates.md) | 2207. Samples of ever new pods, at the brief's rate, make unrelated decisions late |
+| [2220](bug-2220-an-early-start-discards-the-recovered-log.md) | members that start before the recovered log is copied discard it |
+| [2221](bug-2221-a-recovery-repeats-a-scales-undo.md) | after a recovery, a scale is undone twice |
+| [2222](bug-2222-a-retraction-omits-a-renamed-kind.md) | a retraction omits the decisions of a renamed kind |
+| [2223](bug-2223-a-recent-page-stops-the-upgrade-from-0-8-0.md) | a recent page stops the upgrade from 0.8.0 |
+| [2224](bug-2224-an-old-hold-cannot-be-released.md) | a hold from 0.8.0 could not be released |
+| [2225](bug-2225-the-recovered-log-outgrows-the-witness-volume.md) | the chart's recovery has room for only 1 GiB of log |
