@@ -63,6 +63,10 @@ class Attempt:
     """Protection holds back only the agent's own actions."""
     verb: str = ""
     """What Kubernetes is to do, if that is not the kind's name."""
+    decided_at: float = math.inf
+    """Log time. An object that was made later is not the one that was meant, whatever its name."""
+    undoes: str = ""
+    """The kind whose effect it takes back, if that has the same verb."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -23,6 +23,7 @@ import msgspec
 import xxhash
 
 from galewatch.actuators.base import BLOCKED, Attempt, Outcome, Reply
+from galewatch.actuators.fence import given_at
 from galewatch.actuators.receivers.messages import shorten
 from galewatch.cluster.config import ZONES, Machine
 from galewatch.evidence.premises import AGENT
@@ -373,6 +374,8 @@ class Executor:
             act.templates,
             act.by != AGENT,
             act.verb,
+            act.decided_at or given_at(act.fence),
+            act.undoes,
         )
         return Call(verb, attempt, self._actuator_of(act), job.ticket, act.abort)
 

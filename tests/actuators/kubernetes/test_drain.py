@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 
 from galewatch.actuators.base import Outcome
-from galewatch.actuators.kubernetes import api
+from galewatch.actuators.kubernetes import api, eviction
 from galewatch.actuators.kubernetes import drain as draining
 from galewatch.actuators.kubernetes.api import Api
 from galewatch.actuators.kubernetes.mark import Mark
@@ -201,7 +201,7 @@ def test_an_abort_or_a_reopening_halts_a_round_of_evictions(plane, name, monkeyp
 
 
 def test_a_check_of_the_node_that_has_grown_old_licenses_no_eviction(plane, name, monkeypatch):
-    monkeypatch.setattr(draining, "CHECK_LIFETIME_S", 0)
+    monkeypatch.setattr(eviction, "CHECK_LIFETIME_S", 0)
     plane.create(pod(name, "web"))
     drain = action("drain_host", name)
     execute(plane, drain)

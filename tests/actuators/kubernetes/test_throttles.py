@@ -240,10 +240,6 @@ def scale(plane, namespace, replicas):
     eventually(lambda: sum(asked_for(plane, namespace)) == replicas, "the scaling")
 
 
-def counted(plane, namespace):
-    return sum(each["status"]["replicas"] for each in plane.get("replicasets", "-n", namespace)["items"])
-
-
 def asked_for(plane, namespace):
     return [each["spec"]["replicas"] for each in plane.get("replicasets", "-n", namespace)["items"]]
 
@@ -284,8 +280,7 @@ def test_a_rollback_that_the_log_no_longer_has_under_way_gets_no_room_beyond_its
         eventually(lambda: web(plane, name) == ["web:v2"], "v2")
         assert execute(plane, roll_back(name, "v2", "v1")) == Outcome.RUNNING  # Its label stays so.
         eventually(lambda: web(plane, name) == ["web:v1"], "v1")
-    # A throttle takes the workload's size from its ReplicaSets' statuses, which lag behind their pods.
-    eventually(lambda: sum(asked_for(plane, name)) == counted(plane, name) == 1, "the rollout's end")
+    eventually(lambda: sum(asked_for(plane, name)) == 1, "the rollout's end")
     throttle = throttled(plane, name)
     assert (annotations(plane, name)["galewatch.io/sizes"], limit(plane, name)) == ("web=1", 1)
     scale(plane, name, 30)

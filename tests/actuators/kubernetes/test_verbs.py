@@ -153,11 +153,12 @@ def test_a_pod_that_is_protected_or_anothers_is_not_evicted(plane, name):
         assert execute(plane, verb("delete_pod", name, instance=instance, host=name)) == Outcome.REFUSED
 
 
-@pytest.mark.parametrize(("kind", "moved"), [("Deployment", Outcome.REFUSED), ("StatefulSet", Outcome.DONE)])
-def test_a_pod_on_another_node_is_called_gone_only_if_it_can_be_a_successor(plane, name, kind, moved):
+@pytest.mark.parametrize("kind", ["Deployment", "StatefulSet"])
+def test_a_pod_on_another_node_is_neither_evicted_nor_called_gone(plane, name, kind):
     before = serve(plane, name, kind)
-    for host, outcome in ("10.0.0.7", Outcome.REFUSED), ("elsewhere", moved):
-        assert execute(plane, verb("delete_pod", name, instance=min(before.values()), host=host)) == outcome
+    for host in "10.0.0.7", "elsewhere":
+        delete = verb("delete_pod", name, instance=min(before.values()), host=host)
+        assert execute(plane, delete) == Outcome.REFUSED
     assert uids(plane, name) == before
 
 

@@ -9,6 +9,7 @@ Each object carries a mark: the latest attempt on it, and how that attempt stand
 4. Work that follows an edit is done only under a `running` mark. An abort ends that mark, for every machine.
 5. Every write but an abort's waits for the caller's permit.
 6. An edit over another action's mark waits for the caller to recognise that action.
+7. Once a write has been sent, only a read that finds no mark of the attempt shows that it did not run.
 """
 
 import contextlib
@@ -31,10 +32,11 @@ from galewatch.actuators.base import (
 )
 from galewatch.actuators.fence import given_at
 from galewatch.actuators.kubernetes.api import Api, ApiError, Connector, Object, Unreachable
-from galewatch.actuators.kubernetes.change import Change, Declined, annotations, labels
+from galewatch.actuators.kubernetes.change import Change, Declined, Deleted, annotations, labels
+from galewatch.actuators.kubernetes.delete_pod import DeletePod
 from galewatch.actuators.kubernetes.drain import Drain, Undrain
-from galewatch.actuators.kubernetes.mark import MARK_LABEL, Mark
-from galewatch.actuators.kubernetes.restart import DeletePod, Restart
+from galewatch.actuators.kubernetes.mark import MARK_LABEL, NOTE_ANNOTATION, Mark
+from galewatch.actuators.kubernetes.restart import Restart
 from galewatch.actuators.kubernetes.rollback import Rollback
 from galewatch.actuators.kubernetes.scale import Scale
 from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
@@ -42,7 +44,6 @@ from galewatch.actuators.kubernetes.throttle import Throttle, Unthrottle
 T = TypeVar("T")
 
 ACTION_ANNOTATION = "galewatch.io/action"  # The mark has only a hash of the id.
-NOTE_ANNOTATION = "galewatch.io/note"
 NOTE_CHARS_MAX = 1000
 WRITE_TRIES = 8  # Status updates change an object's version too, so a conflict is routine.
 
@@ -120,13 +121,27 @@ async def _execute(attempt: Attempt, recognise: Recognise, api: Api) -> Reply:
         return await _despite_conflicts(partial(_make_edit, change, recognise))
     except Declined as error:
         return Reply(Outcome.REFUSED, str(error))
+    except Deleted as what:
+        return _without(what, attempt)
     except ApiError as error:
-        if error.gone and change.is_undo:
+        if error.gone and (change.is_undo or attempt.undoes):
             return _NOTHING_TO_UNDO
-        if error.permanent:
+        if error.permanent and not (api.may_have_written and await _may_have_run(change)):
             return Reply(Outcome.REFUSED, str(error))
-        # A proxy's 502, or a 429 to the library's resend, may follow a write that was made.
+        # A proxy's 502, or any answer to a proxy's second try, may follow a write that was made.
         return Reply(Outcome.LOST if api.may_have_written else Outcome.DEFERRED, str(error), error.wait_s)
+
+
+async def _may_have_run(change: Change) -> bool:
+    try:
+        mark = Mark.on(await change.read())
+    except (ApiError, Declined, Deleted):
+        return True
+    return mark is not None and not mark.precedes(change.attempt)
+
+
+def _without(what: Deleted, attempt: Attempt) -> Reply:
+    return Reply(Outcome.DONE if attempt.undoes else Outcome.OVERRULED, f"someone removed {what}")
 
 
 async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply:
@@ -138,9 +153,11 @@ async def _settle(attempt: Attempt, abort_reason: str | None, api: Api) -> Reply
         return await _despite_conflicts(partial(_follow_up, change, abort_reason))
     except Declined as error:
         return Reply(Outcome.CANNOT_SETTLE, str(error))
+    except Deleted as what:
+        return _without(what, attempt)
     except ApiError as error:
         if error.gone:
-            return _NOTHING_TO_UNDO if change.is_undo else change.once_deleted
+            return _NOTHING_TO_UNDO if change.is_undo or attempt.undoes else change.once_deleted
         return Reply(Outcome.LOST, str(error), error.wait_s)
 
 
@@ -178,13 +195,26 @@ async def _make_edit(change: Change, recognise: Recognise) -> Reply:
     if mark and not mark.is_of(attempt.id) and (other := _action_behind(mark, target)):
         await recognise(other, mark.fence)
     if mark is None or mark.precedes(attempt):
-        reply = await _record(change, target, await change.edit(target))
-        with contextlib.suppress(ApiError, Unreachable, Withheld):
-            await _despite_conflicts(change.tidy)
-        return reply
-    if mark.state is not Outcome.VOID and mark.is_of(attempt.id) and mark.attempt == attempt.attempt:
-        return _recorded(mark, target)  # Our write landed, and the conflict came from the library's resend.
+        change.check_identity(target)
+        if await change.redirect(target):
+            return await _make_edit(change, recognise)
+        return await _tidied(change, await _record(change, target, await change.edit(target)))
+    if mark.state is not Outcome.VOID and mark.records(attempt):
+        # Our write landed, and the conflict came from the library's resend.
+        return await _tidied(change, _recorded(mark, target))
     return Reply(Outcome.REFUSED, f"it is fenced off by the label {MARK_LABEL}={mark}", is_fenced=True)
+
+
+async def _tidied(change: Change, reply: Reply) -> Reply:
+    """A running attempt tidies as it goes on. Any other is not called done while a further try may help."""
+    try:
+        await _despite_conflicts(change.tidy)
+    except (Declined, Deleted, Withheld):
+        pass
+    except (ApiError, Unreachable) as error:
+        if reply.outcome is Outcome.DONE and not (isinstance(error, ApiError) and error.permanent):
+            return Reply(Outcome.LOST, str(error))
+    return reply
 
 
 def _action_behind(mark: Mark, target: Object) -> str | None:
@@ -205,6 +235,8 @@ async def _follow_up(change: Change, abort_reason: str | None) -> Reply:
         raise Declined(f"a later action has replaced its mark with {mark}")
     if mark.attempt != attempt.attempt:
         return Reply(Outcome.VOID)  # Nothing else allows a later attempt at the same action.
+    if mark.state is Outcome.DONE:
+        return await _tidied(change, _recorded(mark, target))
     if mark.state is not Outcome.RUNNING:
         return _recorded(mark, target)
     reply = (
@@ -221,12 +253,15 @@ async def _record(change: Change, target: Object, reply: Reply) -> Reply:
     attempt = change.attempt
     labels(target)[MARK_LABEL] = str(Mark.of(attempt, reply.outcome))
     annotations(target)[ACTION_ANNOTATION] = f"{attempt.verb or attempt.kind} {attempt.id}: {reply.outcome}"
-    annotations(target).pop(NOTE_ANNOTATION, None)
+    if reply.outcome is not Outcome.VOID:  # The next attempt at an undo may need its action's note.
+        annotations(target).pop(NOTE_ANNOTATION, None)
     if reply.note:
         annotations(target)[NOTE_ANNOTATION] = reply.note[:NOTE_CHARS_MAX]
-    await change.api.write(change.collection, target)
+    await change.store(target)
     return reply
 
 
 def _recorded(mark: Mark, target: Object) -> Reply:
-    return Reply(mark.state, annotations(target).get(NOTE_ANNOTATION, ""))
+    return Reply(
+        mark.state, "" if mark.state is Outcome.VOID else annotations(target).get(NOTE_ANNOTATION, "")
+    )

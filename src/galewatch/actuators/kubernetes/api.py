@@ -8,6 +8,8 @@ import contextlib
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from datetime import datetime
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -126,6 +128,23 @@ class Api:
         self.wait_out: Callable[[ApiError], Awaitable[None]] | None = None
         """If set, a page that a busy server turns away is asked for again once this returns."""
         self._deadline = math.inf
+        self._copies_sent = 0
+        """Of the latest write. aiohttp sends a PUT again if its connection drops."""
+        self._server_ahead_s = 0.0
+
+    async def count_copy(self, _: object, __: object, sent: aiohttp.TraceRequestHeadersSentParams) -> None:
+        self._copies_sent += sent.method != "GET"
+
+    def made_between(self, found: Object) -> tuple[float, float]:
+        """Unix times. The server keeps whole seconds, and either its clock or this machine's may be wrong."""
+        stamp = datetime.fromisoformat(found["metadata"]["creationTimestamp"]).timestamp()
+        return stamp - max(0, self._server_ahead_s), stamp + 1 - min(0, self._server_ahead_s)
+
+    def _compare_clocks(self, date: str, asked: float) -> None:
+        """Notes the least difference that explains an answer's `Date` header."""
+        with contextlib.suppress(ValueError):
+            second = parsedate_to_datetime(date).timestamp()
+            self._server_ahead_s = max(0, second - time.time()) + min(0, second + 1 - asked)
 
     @contextlib.contextmanager
     def writing_until(self, deadline: float) -> Iterator[None]:
@@ -196,9 +215,9 @@ class Api:
     async def create(self, collection: str, body: Object) -> Object:
         return await self._call("POST", collection, {"fieldManager": FIELD_MANAGER}, body)
 
-    async def evict(self, pod: Object, *, if_unchanged: bool = False) -> None:
-        """`pod` is its metadata. Fails with 409 if it was replaced or, with `if_unchanged`, has changed."""
-        await self.create(*_eviction(pod, ("uid", "resourceVersion") if if_unchanged else ("uid",)))
+    async def evict(self, pod: Object) -> None:
+        """Only for `eviction.Guard`. `pod` is its metadata. Fails with 409 if it has changed at all."""
+        await self.create(*_eviction(pod, ("uid", "resourceVersion")))
 
     async def try_eviction(self, pod: Object) -> ApiError | None:
         """A dry run, which returns what the server would answer. `pod` is its metadata."""
@@ -240,7 +259,8 @@ class Api:
             if time.monotonic() > self._deadline:
                 raise TooLate
             # Not even a failed connect disproves a write: aiohttp sends a PUT again if its connection drops.
-            self.may_have_written = True
+            self.may_have_written, self._copies_sent = True, 0
+        asked = time.time()
         try:
             async with asyncio.timeout(timeout_s):  # aiohttp's own can swallow a cancellation.
                 response = await self._client.call_api(
@@ -255,6 +275,7 @@ class Api:
                 )
                 async with response:
                     if 200 <= response.status < 300:
+                        self._compare_clocks(response.headers.get("Date", ""), asked)
                         yield response
                         return
                     answer = await read_bounded(response, ANSWER_BYTES_MAX)
@@ -264,6 +285,11 @@ class Api:
             raise Unreachable(f"no answer from the API server: {str(error) or 'timed out'}") from error
         if response.status == 401:
             raise Unreachable("the API server answered 401: it does not take the kubeconfig's credentials")
+        if method != "GET" and self._copies_sent > 1 and response.status != 409:
+            # This says nothing of the first copy. After a conflict, the caller reads what became of it.
+            raise Unreachable(
+                f"no answer from the API server to a write, and {response.status} to its repeat"
+            )
         raise ApiError(response.status, answer, retry_after_s(response.headers))
 
 
@@ -292,7 +318,11 @@ class Connector:
             try:
                 client, namespace = await self._new_client()
                 async with client:
-                    yield Api(client, namespace)
+                    api, tracing = Api(client, namespace), aiohttp.TraceConfig()
+                    tracing.on_request_headers_sent.append(api.count_copy)
+                    tracing.freeze()
+                    client.rest_client.pool_manager.trace_configs.append(tracing)
+                    yield api
             except Unreachable:
                 self.log_out()
                 raise

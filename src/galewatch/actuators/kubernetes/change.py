@@ -6,17 +6,26 @@ from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import ClassVar
 
+import xxhash
+
 from galewatch.actuators.base import Attempt, Outcome, Reply, Standing
 from galewatch.actuators.kubernetes.api import Api, Object
 
 LIVE_PODS = "status.phase!=Succeeded,status.phase!=Failed"
 NAMES_SHOWN_MAX = 5
+PLACE_LABEL = "galewatch.io/written-on"
+"""A hash of the path of the object that an action's labels were written on. A copy has another path."""
 
+_ACTIONS_LABEL = re.compile(r"galewatch\.io/(attempt|last-rollback|restarting|evicting|pinned-.*|scaled-.*)")
 _NAME = re.compile(r"[a-z0-9]([-.a-z0-9]{0,251}[a-z0-9])?")
 
 
 class Declined(Exception):
     """The action must not be done to the object as it stands. The message says why."""
+
+
+class Deleted(Exception):
+    """An object that the attempt may have edited has gone. The message names it."""
 
 
 class Change(abc.ABC):
@@ -36,19 +45,45 @@ class Change(abc.ABC):
         """The path of the object's collection, and its name."""
 
     async def read(self) -> Object:
-        return await self.api.get(f"{self.collection}/{self.name}")
+        return self.own(self.collection, await self.api.get(f"{self.collection}/{self.name}"))
+
+    def own(self, collection: str, found: Object) -> Object:
+        """The object, without the labels that actions wrote on one that it was copied from."""
+        if self.is_copy(collection, found):
+            for name in list(filter(_ACTIONS_LABEL.fullmatch, labels(found))):
+                del labels(found)[name]
+        return found
+
+    def is_copy(self, collection: str, found: Object) -> bool:
+        return labels(found).get(PLACE_LABEL) not in (None, _place(collection, found))
+
+    async def store(self, target: Object) -> None:
+        labels(target)[PLACE_LABEL] = _place(self.collection, target)
+        await self.api.write(self.collection, target)
+
+    def check_identity(self, target: Object) -> None:
+        """Declines an object that only has the name of the one that the action was decided for."""
+        return
+
+    async def redirect(self, target: Object) -> bool:
+        """Whether another object is to be edited instead. If so, `read` gives that one from now on."""
+        return False
 
     @abc.abstractmethod
     async def edit(self, target: Object) -> Reply:
         """Edit the object in memory, and say how the attempt stands once that is stored. Writes nothing."""
 
     async def tidy(self) -> None:
-        """Make a write that should follow the edit at once. If it fails, `advance` must make it."""
+        """Make a write that should follow the edit at once. It must be safe to repeat."""
         return
 
     async def advance(self, target: Object) -> Reply:
         """Carry on after an edit that left the attempt running. Any machine may call this, at any time."""
         return Reply(Outcome.DONE)
+
+    def stands(self, target: Object) -> bool:
+        """Whether the edit of a running attempt is still in place, so that it may evict."""
+        return True
 
     async def cut_short(self, target: Object, reason: str) -> Reply:
         """How a running attempt ends if it is never advanced again."""
@@ -61,6 +96,15 @@ class Change(abc.ABC):
     async def tend(self, target: Object, standing: Standing) -> str | None:
         """Look after an action that has ended and is in force. If someone has undone it, say how."""
         return None
+
+
+def hashed(text: str) -> str:
+    """Short and plain enough for a label."""
+    return xxhash.xxh32_hexdigest(text.encode())
+
+
+def _place(collection: str, found: Object) -> str:
+    return hashed(f"{collection}/{found['metadata']['name']}")
 
 
 def checked(name: str) -> str:

@@ -47,15 +47,23 @@ class Demand:
 
 
 async def demands_in(api: Api, namespace: str, pods: list[Object] | None = None) -> dict[str, Demand]:
-    """By name. A Deployment's `replacing` is known only if the namespace's `pods` are given."""
+    """By name. A Deployment's `replacing` is known only if the namespace's `pods` are given.
+
+    Those are then counted too, since a controller's status lags far behind while it makes many.
+    """
     apps, demands = f"apis/apps/v1/namespaces/{namespace}", defaultdict[str, Demand](Demand)
     ending = Counter(controller(pod).get("uid") for pod in pods or () if is_terminating(pod))
+    staying = Counter(controller(pod).get("uid") for pod in pods or () if not is_terminating(pod))
+
+    def count(owner: Object, by_status: int) -> int:
+        return by_status if pods is None else staying[owner["metadata"]["uid"]]
+
     stopped: dict[str, int] = {}
     for each in await api.items(collection := f"{apps}/replicasets"):
         name, wants = (controller(each) or each["metadata"])["name"], each["spec"]["replicas"]
         demand, noted = demands[name], annotations(each).get(DESIRED_ANNOTATION, "")
         desired = int(noted) if noted.isdecimal() else wants
-        demand.add(collection, each, each["status"]["replicas"], wants)
+        demand.add(collection, each, count(each, each["status"]["replicas"]), wants)
         if wants:
             demand.desired, demand.revisions = max(demand.desired, desired), demand.revisions + 1
         elif ending[each["metadata"]["uid"]]:
@@ -65,16 +73,17 @@ async def demands_in(api: Api, namespace: str, pods: list[Object] | None = None)
             demands[name].replacing = max(0, desired - demands[name].has)
     for each in await api.items(collection := f"{apps}/statefulsets"):
         demand, status, wants = demands[each["metadata"]["name"]], each["status"], each["spec"]["replicas"]
-        demand.add(collection, each, status["replicas"], wants, status.get("updateRevision"))
+        has = count(each, status["replicas"])
+        demand.add(collection, each, has, wants, status.get("updateRevision"))
         demand.desired += wants
         is_updating = status.get("currentRevision") != status.get("updateRevision")
-        demand.replacing += is_updating and status["replicas"] < wants
+        demand.replacing += is_updating and has < wants
     for each in await _daemon_sets(api, collection := f"{apps}/daemonsets"):
         demand, status = demands[f"daemonset/{each['metadata']['name']}"], each["status"]
         demand.desired, has = status["desiredNumberScheduled"], status["currentNumberScheduled"]
         if surge := _surge(each):
             demand.revisions, has = 2, await _pods_of(api, each)  # Its status counts nodes.
-        demand.add(collection, each, has, demand.desired + surge, each["metadata"]["generation"])
+        demand.add(collection, each, count(each, has), demand.desired + surge, each["metadata"]["generation"])
     return demands
 
 

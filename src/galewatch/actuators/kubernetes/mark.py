@@ -6,13 +6,12 @@ It is a label because `kubectl rollout undo` replaces a Deployment's annotations
 import re
 from typing import NamedTuple
 
-import xxhash
-
 from galewatch.actuators.base import Attempt, Outcome
 from galewatch.actuators.kubernetes.api import Object
-from galewatch.actuators.kubernetes.change import Declined, labels
+from galewatch.actuators.kubernetes.change import Declined, hashed, labels
 
 MARK_LABEL = "galewatch.io/attempt"
+NOTE_ANNOTATION = "galewatch.io/note"
 
 _MARK = re.compile(r"v1\.(\d+)\.(\d+)\.([0-9a-f]{8})\.(running|done|failed|overruled|void)")
 
@@ -25,19 +24,22 @@ class Mark(NamedTuple):
 
     @classmethod
     def of(cls, attempt: Attempt, state: Outcome) -> "Mark":
-        return cls(attempt.fence, attempt.attempt, _hashed(attempt.id), state)
+        return cls(attempt.fence, attempt.attempt, hashed(attempt.id), state)
 
     @classmethod
-    def on(cls, target: Object) -> "Mark | None":
-        text = labels(target).get(MARK_LABEL)
+    def on(cls, target: Object, label: str = MARK_LABEL) -> "Mark | None":
+        text = labels(target).get(label)
         if text is None:
             return None
         if not (match := _MARK.fullmatch(text)):
-            raise Declined(f"its label {MARK_LABEL}={text} is not one that this version can read")
+            raise Declined(f"its label {label}={text} is not one that this version can read")
         return cls(int(match[1]), int(match[2]), match[3], Outcome(match[4]))
 
     def is_of(self, action: str) -> bool:
-        return self.action == _hashed(action)
+        return self.action == hashed(action)
+
+    def records(self, attempt: Attempt) -> bool:
+        return self.is_of(attempt.id) and self.attempt == attempt.attempt
 
     def precedes(self, attempt: Attempt) -> bool:
         """A log that has lost an action's claim may not know the fence under which it was sent."""
@@ -45,10 +47,6 @@ class Mark(NamedTuple):
 
     def __str__(self) -> str:
         return f"v1.{self.fence}.{self.attempt}.{self.action}.{self.state}"
-
-
-def _hashed(action: str) -> str:
-    return xxhash.xxh32_hexdigest(action.encode())
 
 
 def is_running_on(target: Object) -> bool:

@@ -12,6 +12,8 @@ from galewatch.actuators.kubernetes.taint import is_closed
 PEERS_PAGE_SIZE = 20
 TURN_ANNOTATION = "galewatch.io/turn"
 """A `resourceVersion` at which the node already had its drain's mark. It puts running drains in order."""
+EVICTING_LABEL = "galewatch.io/evicting"
+"""On a workload, the UID of the pod that a `delete_pod` is evicting. It is a label as the mark is."""
 
 
 def selector_of(workload: Object) -> str:
@@ -31,8 +33,8 @@ def _turn_of(node: Object) -> int | None:
     return int(turn) if turn.isdecimal() else None
 
 
-def _single(workload: Object) -> str | None:
-    return workload["metadata"]["uid"] if workload["spec"]["replicas"] <= 1 else None
+def _doomed_in(*workloads: Object) -> frozenset[str]:
+    return frozenset(labels(one).get(EVICTING_LABEL, "") for one in workloads if is_running_on(one))
 
 
 class Family(NamedTuple):
@@ -46,35 +48,35 @@ class Family(NamedTuple):
     """The workload's own label."""
     is_operators: bool = False
     """Its owner is of an operator's own kind."""
-    single: str | None = None
-    """The workload's UID, if it wants one pod at most, and so may be in a pool."""
+    workload: str | None = None
+    """Its UID."""
+    is_single: bool = False
+    """It wants one pod at most, and so may be in a pool."""
+    is_orphaned: bool = False
+    """The pod's controller is being deleted, and leaves its pods behind."""
+    doomed: frozenset[str] = frozenset()
+    """The UIDs of the pods that a `delete_pod` may evict at any moment."""
 
 
 class Peers:
-    """Finds the pods that go on serving when a drain evicts others. It remembers, so it lasts one round."""
+    """Finds what protects a pod, and which pods go on serving without it. It lasts for one eviction."""
 
-    def __init__(self, api: Api, node: Object) -> None:
-        self._api, self._node, self._turn = api, node["metadata"]["name"], _turn_of(node)
-        self._families: dict[str, Family | None] = {}
-        self._found: dict[Family, Object | None] = {}
+    def __init__(self, api: Api, pod: Object, target: Object) -> None:
+        """`target` is the object of the action that would evict it."""
+        self._api, self._pod, self._turn = api, pod, _turn_of(target)
         self._leaving: dict[str, bool] = {}
-        self._job_labels: dict[str, str | None] = {}
-        self._namespaces: dict[str, bool] = {}
-        """Whether each is protected."""
 
-    async def family_of(self, pod: Object) -> Family | None:
+    async def family(self) -> Family | None:
         """None for a pod that has no owner, or that runs to an end, as a Job's does."""
-        owner = controller(pod)
-        if not owner or pod["spec"].get("restartPolicy") != "Always":
+        owner = controller(self._pod)
+        if not owner or self._pod["spec"].get("restartPolicy") != "Always":
             return None
-        if owner["uid"] not in self._families:
-            self._families[owner["uid"]] = await self._family(pod["metadata"]["namespace"], owner)
-        return self._families[owner["uid"]]
+        return await self._family(self._pod["metadata"]["namespace"], owner)
 
-    async def protection_of(self, pod: Object, family: Family | None) -> str:
+    async def protection(self, family: Family | None) -> str:
         """Why the agent may not evict it. Empty if it may."""
         try:
-            is_kept = await self._is_protected(pod, family)
+            is_kept = await self._is_protected(self._pod, family)
         except ApiError as error:
             if error.status != 403:
                 raise
@@ -82,59 +84,55 @@ class Peers:
         return "is protected, so only a person may evict it" if is_kept else ""
 
     async def _is_protected(self, pod: Object, family: Family | None) -> bool:
-        """By a label on its workload, on itself or on its namespace. The first that there is decides."""
+        """By a label on its workload or on itself. If neither has one, by its namespace's."""
         of_workload = family.protected if family else await self._label_of_job(pod)
-        for label in of_workload, labels(pod).get(PROTECTED_LABEL):
-            if label is not None:
-                return is_protected(label)
-        if (name := pod["metadata"]["namespace"]) not in self._namespaces:
-            found = await self._api.items("api/v1/namespaces", fieldSelector=f"metadata.name={name}")
-            self._namespaces[name] = any(is_protected(labels(each).get(PROTECTED_LABEL)) for each in found)
-        return self._namespaces[name]
+        if said := {of_workload, labels(pod).get(PROTECTED_LABEL)} - {None}:
+            return any(map(is_protected, said))
+        name = pod["metadata"]["namespace"]
+        found = await self._api.items("api/v1/namespaces", fieldSelector=f"metadata.name={name}")
+        return any(is_protected(labels(each).get(PROTECTED_LABEL)) for each in found)
 
     async def _label_of_job(self, owned: Object, kind: str = "Job") -> str | None:
         """That of its owner, if that is of this kind. A Job with none has its CronJob's."""
         owner = controller(owned)
         if (owner.get("apiVersion"), owner.get("kind")) != ("batch/v1", kind):
             return None
-        if owner["uid"] not in self._job_labels:
-            batch, label = f"apis/batch/v1/namespaces/{owned['metadata']['namespace']}", None
-            if found := await self._named(f"{batch}/{kind.lower()}s", owner):
-                label = labels(found).get(PROTECTED_LABEL)
-                if label is None and kind == "Job":
-                    label = await self._label_of_job(found, "CronJob")
-            self._job_labels[owner["uid"]] = label
-        return self._job_labels[owner["uid"]]
+        batch = f"apis/batch/v1/namespaces/{owned['metadata']['namespace']}"
+        if not (found := await self._named(f"{batch}/{kind.lower()}s", owner)):
+            return None
+        label = labels(found).get(PROTECTED_LABEL)
+        return await self._label_of_job(found, "CronJob") if label is None and kind == "Job" else label
 
     async def peer_in(self, family: Family) -> Object | None:
         """A ready pod on a node that is not being drained, or whose drain has a later turn.
 
         A drain looks for peers only once it has its turn, so it sees the mark of each with an earlier one.
         So a drain relies only on later ones: none rely on each other's pods, and none wait for each other.
+        A `delete_pod` has no turn. It names its pod before it looks, and nobody relies on that pod.
         """
-        if family not in self._found:
-            peer = await self._search(family)
-            if peer is None and family.single and (pool := await self._pool_of(family)):
-                peer = await self._search(pool)
-            self._found[family] = peer
-        return self._found[family]
+        peer = await self._search(family)
+        if peer is None and family.is_single and (pool := await self._pool_of(family)):
+            return await self._search(pool)
+        return peer
 
-    async def still_serves(self, peer: Object | None) -> bool:
-        if peer is None:
-            return False
-        metadata = peer["metadata"]
-        found = await self._named(f"api/v1/namespaces/{metadata['namespace']}/pods", metadata)
-        return found is not None and is_serving(found)
+    async def reread(self, pod: Object | None) -> Object | None:
+        """None if it has gone."""
+        if pod is None:
+            return None
+        return await self._named(f"api/v1/namespaces/{pod['metadata']['namespace']}/pods", pod["metadata"])
 
     async def _search(self, family: Family) -> Object | None:
+        going = family.doomed | {self._pod["metadata"]["uid"]}
         async for page in self._api.pages(
             f"api/v1/namespaces/{family.namespace}/pods",
             Page[Object],
             PEERS_PAGE_SIZE,
             labelSelector=family.selector,
-            fieldSelector=f"spec.nodeName!={self._node},status.phase=Running",
+            fieldSelector="spec.nodeName!=,status.phase=Running",
         ):
             for pod in page.items:
+                if pod["metadata"]["uid"] in going:
+                    continue
                 is_ready_kin = controller(pod).get("uid") in family.owners and is_serving(pod)
                 if is_ready_kin and not await self._is_leaving(pod["spec"]["nodeName"]):
                     return pod
@@ -151,17 +149,21 @@ class Peers:
             return None
         if not budgets:
             return None
-        candidates = {
-            each["metadata"]["uid"]: Candidate.of(each["spec"]["template"], each["spec"]["replicas"])
+        workloads = [
+            each
             for plural in ("deployments", "statefulsets")
             for each in await self._api.items(f"{apps}/{plural}")
+        ]
+        candidates = {
+            each["metadata"]["uid"]: Candidate.of(each["spec"]["template"], each["spec"]["replicas"])
+            for each in workloads
         }
         found = pools((each["spec"].get("selector", {}) for each in budgets), candidates)
-        if not (members := {uid for pool in found if family.single in pool for uid in pool}):
+        if not (members := {uid for pool in found if family.workload in pool for uid in pool}):
             return None
         revisions = await self._api.items(f"{apps}/replicasets")
         kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") in members}
-        return Family(namespace, "", frozenset(members | kin))
+        return Family(namespace, "", frozenset(members | kin), doomed=_doomed_in(*workloads))
 
     async def _is_leaving(self, name: str) -> bool:
         """Whether that node was deleted, or has a drain which may be relying on this node's pods.
@@ -188,17 +190,24 @@ class Peers:
         found = await self._named(f"{apps}/{owner['kind'].lower()}s", owner)
         if found is None:
             return None
-        parent = controller(found)
-        if owner["kind"] == "StatefulSet" or not parent:
-            protected = labels(found).get(PROTECTED_LABEL)
-            return Family(namespace, selector_of(found), alone, protected, single=_single(found))
-        deployment = parent["kind"] == "Deployment" and await self._deployment(apps, parent)
-        selector = selector_of(deployment) if deployment else ""
-        revisions = await self._api.items(f"{apps}/replicasets", labelSelector=selector)
-        kin = {each["metadata"]["uid"] for each in revisions if controller(each).get("uid") == parent["uid"]}
-        workload = deployment or found
-        protected = labels(workload).get(PROTECTED_LABEL)
-        return Family(namespace, selector, alone | kin, protected, single=_single(workload))
+        parent, workload, selector, kin = controller(found), found, selector_of(found), set()
+        if owner["kind"] == "ReplicaSet" and parent:
+            deployment = parent["kind"] == "Deployment" and await self._deployment(apps, parent)
+            workload, selector = deployment or found, selector_of(deployment) if deployment else ""
+            revisions = await self._api.items(f"{apps}/replicasets", labelSelector=selector)
+            kin = {
+                each["metadata"]["uid"] for each in revisions if controller(each).get("uid") == parent["uid"]
+            }
+        return Family(
+            namespace,
+            selector,
+            alone | kin,
+            labels(workload).get(PROTECTED_LABEL),
+            workload=workload["metadata"]["uid"],
+            is_single=workload["spec"]["replicas"] <= 1,
+            is_orphaned="orphan" in found["metadata"].get("finalizers", ()),
+            doomed=_doomed_in(workload),
+        )
 
     async def _deployment(self, apps: str, reference: Object) -> Object | None:
         try:

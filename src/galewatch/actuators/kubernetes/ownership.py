@@ -1,4 +1,4 @@
-"""Keeps a rollback from getting in the way of the tool that deploys the fix.
+"""Keeps a rollback or a scale from getting in the way of the tool that deploys the fix.
 
 The API server records which *manager* set each field (`managedFields`). A server-side apply, as by Helm 4,
 Flux or Argo CD, fails if it would change another manager's field, and removes only fields of its own. A
@@ -14,6 +14,7 @@ from galewatch.actuators.kubernetes.api import FIELD_MANAGER, Object
 from galewatch.actuators.kubernetes.change import annotations
 
 LAST_APPLIED_ANNOTATION = "kubectl.kubernetes.io/last-applied-configuration"
+COUNTS = {"f:replicas", "f:maxReplicas"}
 MERGE_KEYS = {
     **dict.fromkeys(("containers", "initContainers", "env", "volumes", "imagePullSecrets"), "name"),
     **dict.fromkeys(("resourceClaims", "schedulingGates"), "name"),
@@ -38,6 +39,20 @@ def hand_back_template(workload: Object) -> bool:
         entry["fieldsV1"].get("f:metadata", {}).get("f:annotations", {}).pop(
             f"f:{LAST_APPLIED_ANNOTATION}", None
         )
+    return bool(ours)
+
+
+def hand_back_count(scaled: Object) -> bool:
+    """Leaves the number that a `scale` set with no manager, so that any may set it. Edits in memory."""
+    ours = [
+        entry["fieldsV1"]
+        for entry in scaled["metadata"].get("managedFields", ())
+        if entry.get("manager") == FIELD_MANAGER
+        and COUNTS & entry.get("fieldsV1", {}).get("f:spec", {}).keys()
+    ]
+    for fields in ours:
+        if rest := {name: inner for name, inner in fields.pop("f:spec").items() if name not in COUNTS}:
+            fields["f:spec"] = rest
     return bool(ours)
 
 

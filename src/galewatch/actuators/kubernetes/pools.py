@@ -5,7 +5,9 @@ budget. Each daemon is its workload's last pod, so no node could ever be drained
 they are really the replicas of one thing: a *pool*.
 """
 
+import re
 from collections.abc import Iterable, Mapping
+from itertools import takewhile
 from typing import Any, NamedTuple, TypeVar
 
 MEMBERS_MIN = 3
@@ -20,12 +22,23 @@ class Candidate(NamedTuple):
     is_single: bool
     """It wants one pod at most."""
     program: str
-    """The name of its first container. Images would not do, since they differ during an upgrade."""
+    """What its first container runs."""
 
     @classmethod
     def of(cls, template: Mapping[str, Any], replicas: int) -> "Candidate":
         pod_labels, first = template.get("metadata", {}).get("labels", {}), template["spec"]["containers"][0]
-        return cls(pod_labels, replicas <= 1, first.get("name", ""))
+        return cls(pod_labels, replicas <= 1, _program(first))
+
+
+def _program(container: Mapping[str, Any]) -> str:
+    """Its name, its image and its command, without what tells one daemon from the next.
+
+    Tags differ during an upgrade, and each daemon has its own number and options.
+    """
+    image = re.sub(r"(:[^/@]*)?(@.*)?$", "", container.get("image", ""))
+    words = [*(container.get("command") or ()), *(container.get("args") or ())]
+    command = " ".join(takewhile(lambda word: not word.startswith("-"), words))
+    return " ".join([container.get("name", ""), image, re.sub(r"\d+", "", command)])
 
 
 def pools(selectors: Iterable[Selector], workloads: Mapping[K, Candidate]) -> list[list[K]]:

@@ -3,7 +3,7 @@
 import xxhash
 
 from galewatch.actuators.base import Outcome, Reply
-from galewatch.actuators.kubernetes.api import ApiError, Object
+from galewatch.actuators.kubernetes.api import Object
 from galewatch.actuators.kubernetes.change import (
     Declined,
     annotations,
@@ -12,6 +12,7 @@ from galewatch.actuators.kubernetes.change import (
     labels,
     some_of,
 )
+from galewatch.actuators.kubernetes.eviction import Guard
 from galewatch.actuators.kubernetes.ownership import hand_back_template, note_as_applied
 from galewatch.actuators.kubernetes.templates import PUSH_SEPARATOR, Template, before_any_push
 from galewatch.actuators.kubernetes.workloads import Leftover, WorkloadChange
@@ -82,6 +83,11 @@ class Rollback(WorkloadChange):
             return Reply(Outcome.RUNNING, workload.progress)  # What was read is out of date now.
         return workload.as_running(await self._unblock(target, leftovers))
 
+    def stands(self, target: Object) -> bool:
+        return (
+            self._version(target["spec"]["template"]) == self._good and not self._workload(target).standstill
+        )
+
     async def cut_short(self, target: Object, reason: str) -> Reply:
         # Pausing or reverting the rollout here would keep the bad version in service.
         workload = self._workload(target)
@@ -129,12 +135,8 @@ class Rollback(WorkloadChange):
             await self.api.write(self.collection, target)
         elif evicted[pod["name"]] != pod["uid"]:
             return f"{pod['name']} was evicted, came back on the same version, and is not ready"
-        try:
-            await self.api.evict(pod, if_unchanged=True)  # It may have become ready.
-        except ApiError as error:
-            if not error.gone and error.status != 409:
-                return f"could not evict {pod['name']}, which holds the rollout up: {error}"
-        return ""
+        obstacle = await Guard(self, target).evict(broken.pod)
+        return obstacle and f"{pod['name']} holds the rollout up; {obstacle}"
 
     def _is_bad(self, template: Object) -> bool:
         return self._version(template) in (self._bad, *self.attempt.known_bad)

@@ -44,6 +44,10 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """For a rollback, the service's `templates`, by which an actuator tells its versions apart."""
     verb: str = ""
     """As the policy had it at the commit, so that an edit changes no attempt."""
+    undoes: str = ""
+    """The kind whose effect it takes back, if that has the same verb."""
+    decided_at: float = 0.0
+    """The log time of its commit. 0 in one from a release up to 0.8.0."""
     state: State = "pending"
     attempt: int = 1
     releases: int = 0
