@@ -1,7 +1,11 @@
-# Bug 2221: after a recovery, a scale is undone twice
+# Bug 2221: after a recovery, a scale was undone twice
 
-**Found by** a model-run tester, on real processes. **Open.** The agent scaled a Deployment from 4 to 7, a backup was taken, and the undo scaled it back to 4. After `recover` and `resume`, the undo ran again, and left 1 replica. No page names it. A drain in the same scene is not undone again.
+**Found by** a model-run tester, on a real control plane. A Deployment went from 4 to 7 and back. After a recovery from a backup in between, it went to 1.
 
-**Cause.** `actuators/kubernetes/scale.py` has no `tend`, so `change.py:61` never reports a lost undo, although the workload bears its mark. `executor/forgotten.py:31` lets an action pass over a lost one from before the generation.
+**Cause.** Nothing on the object said that the step had been taken back, and an undo subtracted its `by` whatever its action had added.
 
-**Test.** `tests/known_bugs/test_operators_tools.py`, an expected failure.
+**Fix.** The object keeps each kind's last step. An undo takes back what is left of that and notes so, and tending reports it.
+
+**Test.** `tests/actuators/kubernetes/test_own_objects.py`: `test_a_scale_whose_undo_the_log_has_lost_counts_as_undone`, and the two before it.
+
+**Cost.** One more list each time that a scale in force is tended. Not timed.

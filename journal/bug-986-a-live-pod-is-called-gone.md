@@ -6,6 +6,6 @@
 
 **Fix.** It counts as a successor only in a StatefulSet, and if `host` names another node. Otherwise the action is refused, with both names.
 
-**Test.** `test_a_pod_on_another_node_is_called_gone_only_if_it_can_be_a_successor`, in `tests/actuators/kubernetes/test_verbs.py`.
+**Test.** `test_a_pod_on_another_node_is_neither_evicted_nor_called_gone`, in `tests/actuators/kubernetes/test_verbs.py`.
 
 **Cost.** It is refused if a pod of a StatefulSet has moved and its old node has been deleted. An `instance` that never named a pod still reads as gone, since the API server keeps no record of deleted pods.

@@ -7,15 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from galewatch.actuators.base import Standing
 from galewatch.gate import records
 from galewatch.matchers import Matchers, canonical
 from galewatch.recovery.remains import Remains
-from tests.actuators.kubernetes.scene import allow, deploy, execute, reply
-from tests.actuators.kubernetes.test_verbs import verb
 from tests.cluster import running_cluster
 from tests.gate.rig import Rig
-from tests.kubernetes import control_plane
 from tests.operations.stage import faulty, ok
 from tests.programs import eventually
 
@@ -51,17 +47,6 @@ def test_2220_members_that_started_without_the_recovered_log_take_it_later(tmp_p
         run_briefly()
         members = Remains.read(folder / "data/n1").latest().members
         assert members and members.generation
-
-
-@known("2221: nothing tends a scale, so the agent sends its undo again")
-def test_2221_a_scale_whose_undo_the_log_has_lost_counts_as_undone(tmp_path):
-    with control_plane(tmp_path) as plane:
-        plane.kubectl("create", "namespace", "shop")
-        deploy(plane, "shop", "v1", replicas=4)
-        execute(plane, scale := verb("scale", "shop", by=3, max=20))
-        execute(plane, verb("scale", "shop", by=-3, max=20))
-        in_backup = Standing(scale.id, scale.kind, scale.target, verb="scale")
-        assert scale.id in reply(plane, "tend", [in_backup], allow)
 
 
 @known("2222: the search skips kinds that today's policy lacks")

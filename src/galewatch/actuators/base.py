@@ -66,7 +66,7 @@ class Attempt:
     decided_at: float = math.inf
     """Log time. An object that was made later is not the one that was meant, whatever its name."""
     undoes: str = ""
-    """The kind whose effect it takes back, if that has the same verb."""
+    """The kind whose effect it takes back, if it is an undo."""
 
 
 @dataclass(frozen=True, slots=True)

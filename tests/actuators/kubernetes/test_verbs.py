@@ -1,5 +1,6 @@
 """`restart`, `scale` and `delete_pod`, and kinds whose names are not their verbs."""
 
+import json
 from dataclasses import replace
 
 import pytest
@@ -20,6 +21,7 @@ from tests.actuators.kubernetes.scene import (
     start_pods,
 )
 from tests.cluster import running_cluster, samples
+from tests.kubelet import workload
 from tests.programs import eventually
 
 
@@ -122,6 +124,14 @@ def test_under_an_autoscaler_a_scale_moves_its_limit(plane, name):
     overtaken = verb("scale", name, by=1, max=9)
     execute(plane, verb("restart", name))
     assert (execute(plane, overtaken), spec_of(plane, name, "hpa")["maxReplicas"]) == (Outcome.REFUSED, 7)
+
+
+def test_the_deployer_can_apply_its_own_replicas_after_a_scale(plane, name):
+    manifest = json.dumps(workload(name, "web", "app:v1", 2))
+    assert not plane.try_kubectl("apply", "--server-side", "-f", "-", stdin=manifest).returncode
+    assert execute(plane, verb("scale", name, by=1, max=9)) == Outcome.DONE
+    assert not plane.try_kubectl("apply", "--server-side", "-f", "-", stdin=manifest).returncode
+    assert spec_of(plane, name)["replicas"] == 2
 
 
 @pytest.mark.parametrize("kind", ["Deployment", "StatefulSet"])

@@ -30,6 +30,7 @@ class Scale(WorkloadChange):
     async def read(self) -> Object:
         workload = await super().read()
         attempt, mark, pin = self.attempt, Mark.on(workload), Mark.on(workload, PIN_LABEL)
+        self._was_scaled = pin is not None or _step_label(attempt.undoes) in labels(workload)
         if mark and mark.records(attempt):
             return workload
         pinned = labels(workload).get(AUTOSCALER_LABEL, "") if pin and pin.records(attempt) else None
@@ -91,6 +92,8 @@ class Scale(WorkloadChange):
             return 0
         # Releases up to 0.8.0 recorded a step only in their note.
         found = re.search(r"(\d+)(?:\.| to )(\d+)$", step or annotations(target).get(NOTE_ANNOTATION, ""))
+        if not found and self._was_scaled:
+            return 0  # The step was made on another object: an autoscaler has come or gone since.
         if not found:
             raise Declined("nothing shows that this object was scaled: it may have replaced the one that was")
         before, after = map(int, found.groups())

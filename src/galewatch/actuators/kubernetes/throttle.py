@@ -39,6 +39,7 @@ LENT_ANNOTATION = "galewatch.io/lent-to"  # The UIDs of the controllers whose po
 OPEN_ANNOTATION = "galewatch.io/open-to"  # Other pods get in while the namespace has fewer than this.
 WOKEN_ANNOTATION = "galewatch.io/woken"
 SIZES_ANNOTATION = "galewatch.io/sizes"  # Such as "web=3 db=1".
+COUNTED_ANNOTATION = "galewatch.io/counted"  # The pods that the throttle found. The first loan removes it.
 SIZES_CHARACTERS_MAX = 200_000  # An object's annotations may hold 256 KiB.
 PROMPT_LOANS = 3
 LOAN_BACKOFF_S = 120.0
@@ -54,16 +55,15 @@ class _QuotaChange(Change):
         return _quotas(checked(target)), QUOTA_NAME
 
     async def read(self) -> Object:
-        return await _read_quota(self.api, self.attempt.target)
+        return self.own(self.collection, await _read_quota(self.api, self.attempt.target))
 
 
 class Throttle(_QuotaChange):
     async def edit(self, target: Object) -> Reply:
-        namespace = self.attempt.target
-        pods = await self.api.items(f"api/v1/namespaces/{namespace}/pods", fieldSelector=LIVE_PODS)
-        # A pod that is ending may not count against the quota, and its successor is counted or lent room.
-        _set_limit(target, str(sum(not is_terminating(pod) for pod in pods)))
-        demands = await demands_in(self.api, namespace, pods)
+        pods = await self._pods()
+        _set_limit(target, str(_staying(pods)))
+        annotations(target)[COUNTED_ANNOTATION] = str(_staying(pods))
+        demands = await demands_in(self.api, self.attempt.target, pods)
         sizes = " ".join(
             f"{name}={size}" for name, one in demands.items() if (size := one.has + one.replacing)
         )
@@ -78,15 +78,32 @@ class Throttle(_QuotaChange):
             living = f"metadata.name={self.attempt.target},status.phase=Active"
             is_alive = await self.api.items("api/v1/namespaces", fieldSelector=living)
             return f"someone removed the quota {QUOTA_NAME}" if is_alive else None
+        if await self._was_outrun(target):
+            await self.edit(target)
+            await self.store(target)
+            return None
         headroom = Headroom(self.api, self.attempt.target, target)
         demands = await demands_in(self.api, self.attempt.target)
         sizes = self._sizes(target, demands, standing.rolling_back)
         if any(demand.owed(sizes.get(name, 0)) for name, demand in demands.items()):
+            # A status may have yet to count pods, and a loan for those would let the workload grow.
+            counted = await demands_in(self.api, self.attempt.target, await self._pods())
+            demands |= {name: one for name, one in counted.items() if one.has > demands[name].has}
             await headroom.lend(demands, sizes)
         elif all(demand.revisions < 2 for demand in demands.values()):
             await headroom.take_back()
         await headroom.make_way(sum(one.borrowed(sizes.get(name, 0)) for name, one in demands.items()))
         return None
+
+    async def _pods(self) -> list[Object]:
+        return await self.api.items(f"api/v1/namespaces/{self.attempt.target}/pods", fieldSelector=LIVE_PODS)
+
+    async def _was_outrun(self, quota: Object) -> bool:
+        """Whether pods got in after they were counted, and before the quota was enforced."""
+        counted, used = annotations(quota).get(COUNTED_ANNOTATION), quota.get("status", {}).get("used", {})
+        limit = _count(quota["spec"]["hard"]["pods"])
+        is_over = counted == str(limit) and _count(used.get("pods", "0")) > limit
+        return is_over and _staying(await self._pods()) > limit
 
     def _sizes(
         self, quota: Object, demands: dict[str, Demand], rolling_back: Iterable[str]
@@ -147,6 +164,7 @@ class Headroom:
         limit = max(_count(used) + sum(owed.values()), _count(limits["pods"]))
         loans |= {name: _Loans(loans[name].state, loans[name].number + 1, int(time.time())) for name in owed}
         notes[LIMIT_ANNOTATION] = notes[OPEN_ANNOTATION] = self._limit_without_loans()
+        notes.pop(COUNTED_ANNOTATION, None)
         notes[RAISED_ANNOTATION] = limits["pods"] = str(limit)
         notes[LOANS_ANNOTATION] = " ".join(
             f"{name}={','.join(map(str, past))}" for name, past in loans.items() if past.number
@@ -222,6 +240,11 @@ class Headroom:
                 await self._api.write(collection, found)
 
 
+def _staying(pods: list[Object]) -> int:
+    """A pod that is ending may not count against the quota, and its successor is counted or lent room."""
+    return sum(not is_terminating(pod) for pod in pods)
+
+
 def _pairs(quota: Object, annotation: str) -> dict[str, str]:
     return dict(pair.partition("=")[::2] for pair in annotations(quota).get(annotation, "").split())
 
@@ -250,6 +273,7 @@ def _has_limit(quota: Object) -> bool:
 
 def _set_limit(quota: Object, pods: str | None) -> None:
     quota["spec"] = {} if pods is None else {"hard": {"pods": pods}}
+    annotations(quota).pop(COUNTED_ANNOTATION, None)
     _forget_loans(quota)
 
 

@@ -95,6 +95,8 @@ class Lifecycle:
             reverts=planned.deploy if declared.reverts_deploy_within_s else None,
             known_bad=planned.known_bad,
             verb=declared.verb or "",
+            undoes=declared.undoes or "",
+            decided_at=clock.time,
             templates=self._templates(need) if declared.reverts_deploy_within_s else {},
             waiting_since=clock.time,
         )

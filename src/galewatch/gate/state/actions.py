@@ -45,7 +45,7 @@ class Act(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     verb: str = ""
     """As the policy had it at the commit, so that an edit changes no attempt."""
     undoes: str = ""
-    """The kind whose effect it takes back, if that has the same verb."""
+    """The kind whose effect it takes back, if it is an undo."""
     decided_at: float = 0.0
     """The log time of its commit. 0 in one from a release up to 0.8.0."""
     state: State = "pending"
