@@ -22,7 +22,7 @@ from tests.cluster import samples
 from tests.formats import freeze_0_5_0, freeze_0_6_0, freeze_0_7_0
 from tests.formats.freeze_0_5_0 import ARCHIVE, YEARS_S, act
 from tests.programs import eventually
-from tests.runner.rig import runner_in
+from tests.runner.rig import kill, runner_in
 from tests.system.repairs import succeeds
 from tests.system.test_retention import ask_the_log
 
@@ -235,8 +235,9 @@ def freeze_runner(out):
             runner.ended(name)
         runner.settle("void")
         runner.execute("running", fence=7, params={"waits": True})
-        runner.began(3)
+        command = runner.began(3)
         runner.kill()
+        kill(command["pid"])
         with tarfile.open(out, "x:xz") as packed:
             packed.add(runner.folder / "data", "data", filter=freeze_0_5_0.without_reserve)
 
