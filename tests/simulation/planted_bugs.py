@@ -388,7 +388,7 @@ BUGS = [
         "system",
         "P2 COMPATIBLE",
         "gate/arbiter/commons/commons.py",
-        {"is_shadow)\n        if used < limit:": "is_shadow)\n        if used <= limit:"},
+        {"ask)\n        if used < limit:": "ask)\n        if used <= limit:"},
     ),
     Bug(
         "leave operators' keys out of the checkpoint",
